@@ -44,6 +44,7 @@ type Config struct {
 	Memory    *feed.Memory // bounds the caches, if set
 	Directory port.Directory
 	OnSwitch  func(status.Switch)
+	OnTake    func(route.Take) // may be nil; the router calls it
 }
 
 // Output takes what one shard sends to peers. See feed.Config.

@@ -44,6 +44,7 @@ type Router struct {
 	previews []string            // the watched paths that are such
 	namer    namer
 	past     past
+	keeper   keeper
 }
 
 type localSource struct {
@@ -54,10 +55,12 @@ type localSource struct {
 func newRouter(c *common) *Router {
 	r := &Router{common: c, watched: map[string]bool{}, told: map[string][]string{}, polled: map[string]bool{}, losses: map[string]int{}}
 	r.namer = namer{channels: map[string]*named{}, unrouted: map[string]absence{}}
+	r.keeper.dearer = map[string][]string{}
 	r.past.records = map[string]pastRecord{}
 	r.Routes = route.New(route.Config{
 		Name: c.cfg.Name, Incarnation: c.cfg.Incarnation,
 		Send: func(peer string, a wire.Advert) { c.cfg.Send(peer, a) }, OnHealth: r.noteHealth, OnHealthEnd: r.past.note,
+		Prefer: func(channel string) string { return r.steering(channel).Prefer }, OnTake: c.cfg.OnTake,
 		Listed: func(channel string) bool { return len(c.LatestEntry(channel).Sources) > 0 },
 	})
 	r.publishMesh()
@@ -67,6 +70,7 @@ func newRouter(c *common) *Router {
 // Tick runs the timers.
 func (r *Router) Tick(now time.Time) {
 	r.Routes.Tick(now)
+	r.keepFailovers(now)
 	r.forgetNames(now)
 	r.past.forget(now)
 	for len(r.refused) > 0 {
@@ -90,6 +94,7 @@ func (r *Router) Updates() []Update {
 	r.owed = r.owed[count:]
 	slices.Sort(channels)
 	channels = slices.Compact(channels)
+	r.keeper.changed = append(r.keeper.changed, channels...)
 	channels = append(channels, r.previewsOf(channels)...)
 	updates := make([]Update, len(channels))
 	for i, path := range channels {

@@ -57,7 +57,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse, Checked: s.Sources.Checked,
 	})
 	s.host = splice.Host{
-		Feeds: s.Feeds, Wake: s.wake, OnSwitch: cfg.OnSwitch, Rations: &c.rations,
+		Feeds: s.Feeds, Wake: s.wake, OnSwitch: s.noteSwitch, Rations: &c.rations,
 	}
 	s.previews = splice.Host{Feeds: s.Feeds, Wake: s.wake, OnSwitch: func(status.Switch) {}, Rations: new(splice.Rations)}
 	return s

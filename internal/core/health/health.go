@@ -135,3 +135,14 @@ func MergeEntries(texts []string) (merged lineup.Entry, open bool) {
 	}
 	return lineup.Merge(entries), open
 }
+
+// Steers reports whether an encoded record's entry may have Prefer or Manual. It is far cheaper than Decode.
+func Steers(encoded string) bool {
+	return strings.Contains(encoded, `"prefer":`) || strings.Contains(encoded, `"manual":`)
+}
+
+// Condition reports whether any of the source's tracks has stalled, and whether all bring whole groups.
+func (r Record) Condition() (stalled, working bool) {
+	stalled = slices.ContainsFunc(r.Tracks, func(t Track) bool { return t.Stalled })
+	return stalled, !stalled && !r.Waiting && !slices.ContainsFunc(r.Tracks, func(t Track) bool { return t.Starting })
+}

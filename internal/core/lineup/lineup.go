@@ -47,6 +47,8 @@ type Entry struct {
 	Timing  Timing        `json:"-"`
 	Sources []Source      `json:"s,omitempty"` // if there are none, any source may enter anywhere
 	Tracks  []Track       `json:"t,omitempty"`
+	Prefer  string        `json:"prefer,omitempty"` // the source that ranks first while no other is taken
+	Manual  bool          `json:"manual,omitempty"` // a failover stands until an operator ends it
 }
 
 // Source is a source that should exist.
@@ -56,7 +58,9 @@ type Source struct {
 }
 
 // IsZero reports whether the entry states nothing that matters beyond an ingress.
-func (e Entry) IsZero() bool { return e.Period == 0 && e.Sources == nil && e.Tracks == nil }
+func (e Entry) IsZero() bool {
+	return e.Period == 0 && e.Sources == nil && e.Tracks == nil && e.Prefer == "" && !e.Manual
+}
 
 // HasPartner reports whether the channel should have two sources or more.
 func (e Entry) HasPartner() bool { return len(e.Sources) > 1 }

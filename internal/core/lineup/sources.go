@@ -1,6 +1,7 @@
 package lineup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,6 +46,7 @@ func Merge(entries []Entry) (merged Entry) {
 		if merged.IsZero() {
 			merged.Period, merged.Tracks = e.Period, e.Tracks
 		}
+		merged.Prefer, merged.Manual = cmp.Or(merged.Prefer, e.Prefer), merged.Manual || e.Manual
 		for _, s := range e.Sources {
 			if i := slices.IndexFunc(merged.Sources, func(m Source) bool { return m.Name == s.Name }); i < 0 {
 				merged.Sources = append(merged.Sources, s)

@@ -27,6 +27,8 @@ const (
 	kindHealth
 	kindStranded
 	kindUnseen
+	kindTake // this is wire.FirstItemOf5
+	kindReceipt
 )
 
 const (
@@ -282,6 +284,10 @@ func (r *reader) item() (item, error) {
 		it = r.stranded()
 	case kindUnseen:
 		it = unseenItem{lifeID(r.fixed()), r.text("length of a relay's name", media.MaxName)}
+	case kindTake:
+		it = r.takeItem()
+	case kindReceipt:
+		it = r.receipt()
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}

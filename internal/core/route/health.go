@@ -108,7 +108,7 @@ func (t *Table) applyHealth(s *healthSet, e healthEntry) {
 		s.all = map[sourceKey]Health{}
 	}
 	s.all[e.sourceKey] = Health{Record: e.record, Made: t.now.Add(-e.age)}
-	if t.cfg.OnHealth != nil {
+	if t.Reconsider(e.channel); t.cfg.OnHealth != nil {
 		t.cfg.OnHealth(e.channel)
 	}
 }

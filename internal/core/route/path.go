@@ -16,6 +16,8 @@ type Route struct {
 	Unstable        bool     // the source is flapping, and may be away just now
 	Reserve         bool     // the source has a cost of its own, which is given to rank it behind another
 	Draining        bool     // its ingress is
+	// Taken is not 0 if a take or the line-up puts the source first. It changes with each take.
+	Taken uint64
 }
 
 // Ingress returns the relay that the source publishes to.
@@ -32,6 +34,7 @@ type path struct {
 const (
 	tierDraining = 1 << iota
 	tierUnstable
+	tierNotTaken
 )
 
 // find returns the best path to r under the terms. It repeats no name and is no
@@ -77,6 +80,9 @@ func (m *mesh) repeated(nodes []*node) *node {
 
 func measure(r *record, nodes []*node) path {
 	p := path{record: r, nodes: nodes, cost: uint64(r.cost)}
+	if r.taken == 0 {
+		p.tier |= tierNotTaken
+	}
 	if r.unstable {
 		p.tier |= tierUnstable
 	}
@@ -141,7 +147,7 @@ func (p path) route() Route {
 		hops[i] = n.name
 	}
 	r := p.record
-	return Route{Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, Reserve: r.cost > 0, Draining: r.ingress.draining}
+	return Route{Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, Reserve: r.cost > 0, Draining: r.ingress.draining, Taken: r.taken}
 }
 
 func routes(paths []path) []Route {

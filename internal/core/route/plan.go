@@ -14,9 +14,10 @@ const (
 
 // channel is the sources of one channel; it exists while there are any.
 type channel struct {
-	name    string
-	records []*record
-	changed bool // it is in Table.changed
+	name      string
+	records   []*record
+	changed   bool // it is in Table.changed
+	preferred preference
 
 	paths   []path // the last plan; nil once that is known to be wrong
 	plan    []Route
@@ -43,6 +44,7 @@ func (t *Table) list(r *record) {
 	t.arrive(c, r.source)
 	c.records = append(c.records, r)
 	t.stats.Sources++
+	t.Reconsider(c.name)
 }
 
 func (t *Table) unlist(r *record, finished bool) {
@@ -147,7 +149,7 @@ func (t *Table) Channels() []string { return slices.Sorted(maps.Keys(t.channels)
 
 // Routes returns the shortest route to each of a channel's sources. They are ranked
 // by cost, then hops, then a stable hash, except that those that depend on a
-// draining relay come after the rest, and unstable ones last.
+// draining relay come after the rest, and unstable ones last. A source that is taken comes first.
 func (t *Table) Routes(channel string) []Route { return routes(t.rank(t.channels[channel])) }
 
 func (m *mesh) rank(c *channel) []path {

@@ -22,6 +22,7 @@ type record struct {
 	hash     uint64
 	cost     uint32
 	unstable bool
+	taken    uint64 // see Route.Taken
 	listed   time.Time
 	outlived time.Time // when a later record of its name finished
 }

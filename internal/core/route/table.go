@@ -54,6 +54,10 @@ type Config struct {
 	Send func(peer string, a wire.Advert)
 	// Listed, if set, reports whether a line-up names a channel's sources. None of them is then another under a new name.
 	Listed func(channel string) bool
+	// Prefer, if set, returns the source that a line-up puts first, or "". It may read the Table. See Reconsider.
+	Prefer func(channel string) string
+	// OnTake, if set, is told of each take that comes into force here.
+	OnTake func(Take)
 	// OnHealth, if set, is told that a health record of a channel's has come or changed. It may read the Table.
 	OnHealth func(channel string)
 	// OnHealthEnd, if set, is told of a record that is replaced, withdrawn or out of reach.
@@ -78,6 +82,9 @@ type Table struct {
 	departed  map[string]*departures
 	vacant    map[place]string // the local source that was last lost there
 	local     map[sourceKey]*history
+
+	takes     map[string]heldTake // by channel
+	takeBytes int
 
 	lostChannels missing[string]
 	lostSources  missing[[2]string] // of those, by channel and name
@@ -107,14 +114,14 @@ type Table struct {
 
 // peer is one link's routing session.
 type peer struct {
-	name         string
-	cost         uint32
-	node         *node // nil until its hello
-	offered      bool  // we have offered it all that we know,
-	synced       bool  // and it has done the same
-	staged       *recordsItem
-	out, rosters outbox // for the next flush,
-	stranded     outbox // likewise
+	name            string
+	cost            uint32
+	node            *node // nil until its hello
+	offered         bool  // we have offered it all that we know,
+	synced          bool  // and it has done the same
+	staged          *recordsItem
+	out, rosters    outbox // for the next flush,
+	stranded, takes outbox // likewise
 
 	stagedHealth *healthItem
 	health       outbox
@@ -130,6 +137,7 @@ func New(cfg Config) *Table {
 		departed: map[string]*departures{},
 		vacant:   map[place]string{},
 		local:    map[sourceKey]*history{},
+		takes:    map[string]heldTake{},
 
 		lostChannels: missing[string]{},
 		lostSources:  missing[[2]string]{},
@@ -240,6 +248,10 @@ func (t *Table) handle(p *peer, it item) error {
 		t.receiveStranded(p, it)
 	case unseenItem:
 		t.receiveUnseen(p, it)
+	case takeItem:
+		t.adoptTake(p, it)
+	case receiptItem:
+		t.receiveReceipt(it)
 	case healthItem:
 		return t.receiveHealth(p, it)
 	case requestItem:
@@ -319,10 +331,15 @@ func (t *Table) Ready(time.Time) bool {
 	if t.ready || len(t.peers) == 0 {
 		return true
 	}
-	t.ready = len(t.touched) == 0 &&
+	t.ready = t.CaughtUp()
+	return t.ready
+}
+
+// CaughtUp reports whether that is so just now.
+func (t *Table) CaughtUp() bool {
+	return len(t.touched) == 0 &&
 		!slices.ContainsFunc(t.peers, func(p *peer) bool { return !p.synced || !p.node.reachable }) &&
 		!slices.ContainsFunc(t.nodes, func(n *node) bool { return n.links.want > n.links.seq }) && !t.CatchingUp()
-	return t.ready
 }
 
 // CatchingUp reports whether some relay in reach has sources, or none, that the table has yet to hear of.
@@ -356,6 +373,7 @@ func (t *Table) flush() {
 	t.queue = t.queue[:0]
 	for _, p := range t.peers {
 		if p.node != nil && !p.offered {
+			t.offerTakes(p)
 			t.offerRosters(p)
 			t.offerUnseen(p)
 			t.offerAll(p)
@@ -392,6 +410,9 @@ func (t *Table) put(p *peer, encoded []byte) {
 }
 
 func (t *Table) transmit(p *peer) {
+	for _, data := range p.takes { // first, so that a relay has them before it is ready
+		t.cfg.Send(p.name, wire.Advert{Data: data})
+	}
 	for _, data := range slices.Concat(p.rosters, p.out) {
 		t.stats.Sent.Bytes += uint64(len(data))
 		t.cfg.Send(p.name, wire.Advert{Data: data})
@@ -399,5 +420,5 @@ func (t *Table) transmit(p *peer) {
 	for _, data := range slices.Concat(p.stranded, p.health) { // no route updates, so not counted
 		t.cfg.Send(p.name, wire.Advert{Data: data})
 	}
-	p.rosters, p.out, p.stranded, p.health = nil, nil, nil, nil
+	p.takes, p.rosters, p.out, p.stranded, p.health = nil, nil, nil, nil, nil
 }

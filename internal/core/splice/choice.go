@@ -87,12 +87,13 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 		old.askedAt = now // neither has supplied a group yet, so both carry until one does
 	}
 	s.endSegment(old, cause)
-	if cause == causeFailback || cause == causeReroute {
+	if cause == causeFailback || cause == causeReroute || cause == causeTake {
 		s.failback.displaced = false
 	} else if s.output.Started {
 		s.sink.Failover()
 		s.failback.displaced = true
 		s.failback.blame(now, old)
+		s.take.failed = s.take.failed || old.route.Source == s.take.source && c.route.Source != s.take.source
 		if c.Source != old.Source {
 			s.verdict.open(now, old, s.output.Next, cause)
 		}

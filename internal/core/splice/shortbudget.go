@@ -28,7 +28,7 @@ func (s *Splicer) tooLate(c *candidate, within time.Duration) bool {
 // relieves reports whether c would serve viewers who get nothing from the active route. They can't wait for it to prove itself.
 func (s *Splicer) relieves(c *candidate) bool {
 	a := s.active
-	return s.output.Started && c.role == planned && c.Source != a.Source && c.healthy() && c.Report.Steady &&
+	return s.output.Started && !a.taken() && c.role == planned && c.Source != a.Source && c.healthy() && c.Report.Steady &&
 		s.tooLate(a, 0) && s.timeLeft(c) > 0 && s.edge.Trails(a.Feed)-s.edge.Trails(c.Feed) > lagStep
 }
 
@@ -71,7 +71,7 @@ func (s *Splicer) tightLeft(c *candidate) time.Duration {
 
 // meetsTight returns the best route to a source that is earlier than c's and meets that budget, if c misses it. A route that is not active needs a margin.
 func (s *Splicer) meetsTight(c *candidate) *candidate {
-	if s.tight.budget == 0 || s.tightLeft(c) >= 2*lagStep || c == s.active && s.tightLeft(c) >= 0 {
+	if s.tight.budget == 0 || c.taken() || s.tightLeft(c) >= 2*lagStep || c == s.active && s.tightLeft(c) >= 0 {
 		return nil
 	}
 	for _, other := range s.candidates {

@@ -31,6 +31,7 @@
 //	verdict.go    when one of them takes over
 //	ration.go     how many detours and trials a relay starts
 //	failback.go   planned moves
+//	take.go       an operator's move
 //	shortbudget.go  sources that trail too far for some viewers
 //	condition.go  ended, unavailable and the rest
 //	state.go      state tracks, which have no live edge
@@ -123,6 +124,7 @@ type Splicer struct {
 	failover       failover
 	verdict        verdict
 	failback       failback
+	take           take
 	behind         behind
 	condition      condition
 	pauses         pauses
@@ -205,6 +207,7 @@ func (s *Splicer) SetLeastBudget(budget time.Duration) {
 // is kept for as long as it is of use.
 func (s *Splicer) SetPlan(now time.Time, plan []route.Route) {
 	s.dropRenamed(now)
+	s.take.note(plan)
 	next := make([]*candidate, 0, len(plan)+len(s.candidates))
 	for _, r := range plan {
 		c := s.find(r)

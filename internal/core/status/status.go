@@ -1,7 +1,10 @@
 // Package status describes a running relay, for the admin port and the terminal.
 package status
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Route is one entry of /routes.
 type Route struct {
@@ -60,7 +63,7 @@ type Switch struct {
 	To      Route     `json:"to"`
 	Group   uint64    `json:"group"` // the first group from the new route
 	// Cause is "source_lost", "source_ended", "path_broken", "silent", "late",
-	// "incomplete", "misaligned", "failback" or "reroute".
+	// "incomplete", "misaligned", "failback", "reroute" or "take".
 	Cause   string        `json:"cause"`
 	Hit     time.Duration `json:"hit_ns"` // how much later than usual that group was whole
 	Viewers int           `json:"viewers"`
@@ -68,6 +71,11 @@ type Switch struct {
 	Since time.Time `json:"-"`
 	// Failed names the relay or link of the old route that went down at that time, if any did.
 	Failed string `json:"failed,omitempty"`
+}
+
+// BlamesSource reports whether the old source may have failed, as opposed to a planned move or a path known to be broken.
+func (s Switch) BlamesSource() bool {
+	return !slices.Contains([]string{"failback", "reroute", "take", "path_broken"}, s.Cause)
 }
 
 // Counters only rise.

@@ -48,6 +48,7 @@ func (p *parser) channels(f field) {
 func (p *parser) rule(item field) (r lineup.Rule) {
 	fields := p.fields(item)
 	var tracks []field
+	var prefer field
 	for _, f := range fields {
 		switch f.name {
 		case "match":
@@ -66,9 +67,18 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 			}
 		case "tracks":
 			tracks = p.named(f, "tracks", lineup.MaxTracks)
+		case "prefer":
+			if prefer = f; p.scalar(f) {
+				r.Prefer = f.Value
+			}
+		case "failback":
+			r.Manual = p.word(f, []string{"auto", "manual"}) == "manual"
 		default:
-			p.unknown(f, "match", "period", "timing", "sources", "tracks")
+			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback")
 		}
+	}
+	if len(r.Prefer) > media.MaxName || r.Prefer != "" && len(r.Sources) > 0 && r.RelaysOf(r.Prefer) == nil {
+		p.fail(prefer, "%.140q is not one of this entry's sources", r.Prefer)
 	}
 	for _, f := range tracks {
 		r.Tracks = append(r.Tracks, p.track(f, r.Period))

@@ -8,6 +8,9 @@ const (
 	NewestVersion = 5
 )
 
+// FirstItemOf5 is the first kind of routing item that version 5 added. Those travel in adverts of their own.
+const FirstItemOf5 = 16
+
 // ForVersion returns as much of m as a peer of that version understands, or nil if that is
 // nothing. Each version only adds to the last, so one reader serves all.
 func ForVersion(m Message, version uint64) Message {
@@ -26,6 +29,10 @@ func forVersion4(m Message) Message {
 			m.Basis = media.Guessed
 		}
 		return m
+	case Advert:
+		if len(m.Data) > 0 && m.Data[0] >= FirstItemOf5 {
+			return nil
+		}
 	case Subscribe:
 		m.Want.Spare, m.Want.Behind = false, ""
 		return m
