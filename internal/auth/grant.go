@@ -3,6 +3,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -59,6 +60,18 @@ func (g Grant) Identity() []any {
 	default:
 		return []any{"token", g.token.id, "subject", g.token.claims.Subject}
 	}
+}
+
+// Holder is Identity in a few words, of at most 256 bytes.
+func (g Grant) Holder() string {
+	switch {
+	case g.token == nil:
+		return "an operator"
+	case g.token.claims.Subject == "":
+		return fmt.Sprintf("token %.40s", g.token.id)
+	}
+	holder := fmt.Sprintf("%.64s (token %.40s)", g.token.claims.Subject, g.token.id)
+	return strings.ToValidUTF8(holder[:min(len(holder), 256)], "")
 }
 
 // Seats returns the token's id, and how many subscriptions its holders may have at this relay. 0 means any number.

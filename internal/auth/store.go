@@ -206,17 +206,7 @@ func (s *Store) verifyPeer(cs tls.ConnectionState) error {
 	if PeerName(cs) == "" {
 		return errors.New("the peer's certificate names no relay")
 	}
-	if s.dev {
-		return nil
-	}
-	c := s.current.Load()
-	if err := verifyRelay(cs.PeerCertificates[0], c.roots); err != nil {
-		return err
-	}
-	if len(c.relays) > 0 && !slices.Contains(c.relays, PeerName(cs)) {
-		return fmt.Errorf("relay %q is not in this relay's mesh file", PeerName(cs))
-	}
-	return nil
+	return s.trustRelay(cs.PeerCertificates[0])
 }
 
 func verifyRelay(cert *x509.Certificate, roots *x509.CertPool) error {

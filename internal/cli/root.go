@@ -24,7 +24,7 @@ func commands() []*cobra.Command {
 		newCheck(),
 		newDemo(),
 		newDrill(),
-		newEvents(),
+		newEvents(), newTake(),
 		newIngest(),
 		newInit(),
 		newMend(),

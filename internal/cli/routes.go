@@ -32,6 +32,9 @@ func newRoutes() *cobra.Command {
 		}
 		rows := [][]any{{"CHANNEL", "SOURCE", "STATE", "HEALTH", "TIMING", "COST", "HOPS"}}
 		for _, r := range routes {
+			if r.HeldHops != nil {
+				r.Hops, r.Cost = r.HeldHops, r.HeldCost
+			}
 			rows = append(rows, []any{r.Channel, r.Source, r.State, orDash(r.Health), orDash(r.Timing), r.Cost, hopList(r.Hops)})
 		}
 		return printTable(cmd.OutOrStdout(), rows)

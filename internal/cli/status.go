@@ -54,6 +54,9 @@ func printStatus(w io.Writer, r report.Report) error {
 		}
 	}
 	for _, c := range r.Channels {
+		if c.Choice != "" {
+			fmt.Fprintf(w, "* %s: %s\n", inert(c.Name), inert(c.Choice))
+		}
 		for _, reason := range c.Reasons {
 			fmt.Fprintf(w, "! %s: %s\n", inert(c.Name), inert(reason))
 		}

@@ -63,7 +63,7 @@ func TestADampedSourceThatIsAwayIsNeverShownAsActive(t *testing.T) {
 		edge, listed := m.at("edge"), false
 		for end := m.clock() + 2*time.Second; m.clock() < end; m.run(core.TickEvery) {
 			for _, r := range edge.Routes.Routes("news") {
-				state := edge.StateOf(status.Route{Channel: "news", Source: r.Source, Hops: r.Hops, State: "unstable"})
+				state := edge.Held(status.Route{Channel: "news", Source: r.Source, Hops: r.Hops, State: "unstable"}).State
 				if r.Source == "main" && state != "unstable" {
 					t.Fatalf("%v after it left, and %v after the backup did, main is %s", wait+2*time.Second-(end-m.clock()), 2*time.Second-(end-m.clock()), state)
 				}

@@ -38,13 +38,14 @@ func (s *Shard) Tracks() []status.Track { return s.Describe(s.watches) }
 // stateOrder says which of a source's states, over its tracks and paths, is shown.
 var stateOrder = []string{"idle", "failed", "standby", "misaligned", "unstable", "active"}
 
-// RoutesOf returns a channel's routes in rank order, each idle or unstable. See Shard.StateOf.
+// RoutesOf returns a channel's routes in rank order, each idle or unstable. See Shard.Held.
 func (r *Router) RoutesOf(path string) []status.Route {
 	routes := []status.Route{}
 	for _, found := range r.Routes.Routes(path) {
 		health := r.Routes.Health(found)
 		out := status.Route{
 			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made, RecordDue: health.Due,
+			Preferred: found.Taken != 0, Take: r.Routes.TakeOf(path),
 			Mismatches: r.mismatches(found), OwnNames: r.names(path).Own(found.SourceID()),
 		}
 		if found.Unstable {
@@ -55,19 +56,21 @@ func (r *Router) RoutesOf(path string) []status.Route {
 	return routes
 }
 
-// StateOf returns what a channel's tracks make of a route's source. An unstable one stays so unless it is active.
-func (s *Shard) StateOf(r status.Route) string {
+// Held adds to a route what the channel's tracks make of its source, and by which path. An unstable one stays so unless it is active.
+func (s *Shard) Held(r status.Route) status.Route {
 	ch := s.channels[r.Channel]
 	if ch == nil {
-		return r.State
+		return r
 	}
 	for _, t := range s.Describe(ch.watches) {
 		for _, f := range t.Feeds {
-			same := f.Source == r.Source && f.Hops[len(f.Hops)-1] == r.Hops[len(r.Hops)-1]
-			if same && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, r.State) {
-				r.State = f.State
+			if f.Source == r.Source && f.Ingress() == r.Ingress() && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, r.State) {
+				r.State, r.HeldHops, r.HeldCost = f.State, f.Hops, f.Cost
 			}
 		}
 	}
-	return r.State
+	if slices.Equal(r.HeldHops, r.Hops) {
+		r.HeldHops, r.HeldCost = nil, 0
+	}
+	return r
 }

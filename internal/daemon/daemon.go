@@ -83,7 +83,7 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 		Machine: machine, Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
 		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers,
 		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
-		Log: d.log, OnSwitch: switches.Record,
+		Log: d.log, OnSwitch: switches.Record, OnTake: history.Took,
 	})
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -91,7 +91,7 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	defer d.relay.Close()
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
 	server := &http.Server{
-		Handler:           admin.Handler(d.relay, d.describe, switches),
+		Handler:           admin.Handler(d.relay, d.describe, switches, admin.Controls{Taker: d.relay, Authorize: d.auth.AuthorizeRequest}),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(d.log.Handler(), slog.LevelWarn),

@@ -47,6 +47,8 @@ type Config struct {
 	Log         *slog.Logger
 	// OnSwitch, if set, is told of each switch, on one goroutine.
 	OnSwitch func(status.Switch)
+	// OnTake, if set, is told of each take that comes into force here. It must not block.
+	OnTake func(status.Take)
 
 	shards int // for tests; 0 means one for each core
 }
@@ -63,6 +65,7 @@ type Relay struct {
 	switches *switchLog
 
 	peers    atomic.Int64 // how many are listed
+	takes    sync.Map     // each channel's latest status.Take
 	caughtUp atomic.Bool
 	draining atomic.Bool
 	stop     context.CancelFunc
@@ -92,7 +95,7 @@ func Start(cfg Config) (*Relay, error) {
 	cfg.Viewers.Memory, cfg.Viewers.Held, cfg.Viewers.Collect = m.Memory, m.Held, m.Collect
 	r.engine.init(core.Config{
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks, Lineup: cfg.Lineup,
-		Memory: memory, Directory: directory, OnSwitch: r.switches.add,
+		Memory: memory, Directory: directory, OnSwitch: r.switches.add, OnTake: r.noteTakes(cfg.OnTake),
 	}, cmp.Or(cfg.shards, min(m.Cores, maxShards)), m.Memory, r.links)
 	cfg.Viewers.Cores, cfg.Viewers.Files = m.Cores, m.Files
 	cfg.Viewers.CPU, cfg.Viewers.Runnable, cfg.Viewers.Lull, cfg.Viewers.Arrived = m.CPU, m.Runnable, m.Lull, m.Arrived

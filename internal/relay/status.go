@@ -33,7 +33,7 @@ func (r *Relay) Routes(channel string) []status.Route {
 		})
 	}
 	for i, route := range routes {
-		routes[i].State = readShard(e.shardOf(route.Channel), func(s *core.Shard) string { return s.StateOf(route) })
+		routes[i] = readShard(e.shardOf(route.Channel), func(s *core.Shard) status.Route { return s.Held(route) })
 	}
 	return routes
 }

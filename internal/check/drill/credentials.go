@@ -19,16 +19,17 @@ import (
 const (
 	publishToken  = "publish.jwt"
 	watchToken    = "watch.jwt"
+	operateToken  = "operate.jwt"
 	tokenLifetime = 7 * 24 * time.Hour
 )
 
-// Credentials is a mesh's directory, with a token each for sources and viewers.
+// Credentials is a mesh's directory, with a token each for sources, viewers and takes.
 type Credentials string
 
 func (c Credentials) relayDir(name string) string { return auth.Mesh(c).RelayDir(name) }
 
 // Make creates a mesh of its own for a drill: an authority, each relay's
-// certificate, and the two tokens.
+// certificate, and the tokens.
 func (c Credentials) Make(p *plan.Plan, hosts []string) error {
 	mesh := auth.Mesh(c)
 	if err := os.MkdirAll(string(c), 0o700); err != nil {
@@ -44,7 +45,7 @@ func (c Credentials) Make(p *plan.Plan, hosts []string) error {
 		}
 	}
 	expiry := jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Now().Add(tokenLifetime))}
-	for file, scope := range map[string]auth.Scope{publishToken: {Publish: []string{""}}, watchToken: {Watch: []string{""}}} {
+	for file, scope := range map[string]auth.Scope{publishToken: {Publish: []string{""}}, watchToken: {Watch: []string{""}}, operateToken: {Operate: []string{""}}} {
 		token, err := auth.Sign(mesh.Path(auth.SigningKeyFile), auth.Claims{Scope: scope, RegisteredClaims: expiry})
 		if err != nil {
 			return err

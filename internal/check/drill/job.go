@@ -72,6 +72,7 @@ func (j *Job) fleet(o RelayOptions) fleet.Config {
 	c := fleet.Config{Plan: j.Plan, Shard: j.Shard, Binary: o.Binary, Dir: j.Dir, Hosts: j.Hosts, AdminPort: o.AdminPort, Args: o.Args}
 	if j.Credentials != "" {
 		c.Credentials = j.Credentials.relayDir
+		_, c.OperatorToken, _ = j.Credentials.client(operateToken, j.Hosts) // without it, a take is refused and says why
 	}
 	return c
 }

@@ -44,7 +44,9 @@ func (w *world) checkSettled() {
 		w.checkHoldings()
 	}
 	for _, c := range w.channels {
-		c.checkRoutes()
+		if c.checkRoutes(); len(c.spec.Takes) > 0 {
+			c.checkTakes()
+		}
 	}
 }
 

@@ -137,6 +137,7 @@ func newWorld(path, text string, trace io.Writer) (*world, error) {
 	w.addChannels()
 	w.scheduleViewers()
 	w.scheduleFaults()
+	w.scheduleTakes()
 	return w, nil
 }
 

@@ -27,6 +27,15 @@ func (c Client) Get(ctx context.Context, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return do(req)
+}
+
+// A Refusal is an answer whose status is not 200.
+type Refusal struct{ URL, Status, Reason string }
+
+func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s: %.200q", r.URL, r.Status, r.Reason) }
+
+func do(req *http.Request) ([]byte, error) {
 	resp, err := web.Do(req)
 	if err != nil {
 		return nil, err
@@ -34,7 +43,7 @@ func (c Client) Get(ctx context.Context, path string) ([]byte, error) {
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
 	if err == nil && resp.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s: %s: %.200q", req.URL, resp.Status, bytes.TrimSpace(body))
+		err = &Refusal{req.URL.String(), resp.Status, string(bytes.TrimSpace(body))}
 	}
 	return body, err
 }
@@ -58,6 +67,22 @@ func (c Client) Status(ctx context.Context, match string, limit int) (report.Rep
 // Events returns what has happened lately to a channel and to the relays, or to every channel for "".
 func (c Client) Events(ctx context.Context, channel string, since time.Duration) ([]report.Event, error) {
 	return getJSON[[]report.Event](ctx, c, "/events?"+url.Values{"channel": {channel}, "since": {since.String()}}.Encode())
+}
+
+// Take makes or ends a take, with an operator's token.
+func (c Client) Take(ctx context.Context, token string, take report.TakeRequest) (result report.TakeResult, err error) {
+	body, _ := json.Marshal(take) // it has only text and a flag
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+"/take", bytes.NewReader(body))
+	if err != nil {
+		return result, err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Authorization", "Bearer "+token)
+	if body, err = do(req); err != nil {
+		return result, err
+	}
+	err = json.Unmarshal(body, &result)
+	return result, err
 }
 
 func getJSON[T any](ctx context.Context, c Client, path string) (v T, err error) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -28,23 +29,15 @@ const (
 var ErrTooManyTakes = errors.New("the mesh remembers too many takes")
 
 // A Take says which source the whole mesh prefers for a channel.
-type Take struct {
-	Channel string `json:"channel"`
-	Source  string `json:"source"`           // empty ends the take before it
-	Holder  string `json:"holder,omitempty"` // of the operator's token; empty if a relay made it, to keep a failover
-	Relay   string `json:"relay"`            // at which it was made
-	Version uint64 `json:"version"`          // one more than that of the take which that relay knew of
-	// Series is the life of the relay that made version 1. Versions of two series say nothing of which came first.
-	Series uint64 `json:"series,string"`
-}
+type Take = status.Take
 
 // after orders a channel's takes, the same way at every relay. In a tie, an operator's wins over a relay's.
-func (k Take) after(other Take) bool {
+func after(k, other Take) bool {
 	return cmp.Or(cmp.Compare(k.Version, other.Version), cmp.Compare(k.Holder, other.Holder), cmp.Compare(k.Relay, other.Relay),
 		cmp.Compare(k.Source, other.Source), cmp.Compare(k.Series, other.Series)) > 0
 }
 
-func (k Take) size() int {
+func takeSize(k Take) int {
 	if k.Version == 0 {
 		return 0
 	}
@@ -112,10 +105,10 @@ func (t *Table) Unconfirmed(channel string) (relays []string) {
 // adoptTake reports whether a take is news for which there is room. The peer is nil if it came from none.
 func (t *Table) adoptTake(from *peer, it takeItem) bool {
 	last := t.takes[it.Channel].Take
-	if !it.after(last) {
+	if !after(it.Take, last) {
 		return false
 	}
-	if last.Version == 0 && t.takeBytes+it.size() > maxTakeBytes {
+	if last.Version == 0 && t.takeBytes+takeSize(it.Take) > maxTakeBytes {
 		t.stats.Refused++
 		return false
 	}
@@ -124,7 +117,7 @@ func (t *Table) adoptTake(from *peer, it takeItem) bool {
 		held.from = from.name
 		t.putTake(from, receiptItem{it.Channel, it.Version, t.cfg.Name})
 	}
-	t.takes[it.Channel], t.takeBytes = held, t.takeBytes+it.size()-last.size()
+	t.takes[it.Channel], t.takeBytes = held, t.takeBytes+takeSize(it.Take)-takeSize(last)
 	for _, p := range t.peers {
 		if p != from && p.offered {
 			t.putTake(p, it)

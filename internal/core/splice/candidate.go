@@ -207,7 +207,7 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 		want = wire.Want{Carry: want.Carry, Keep: want.Keep, Need: want.Need, From: want.From, Spare: want.Carry}
 	}
 	if want.Carry && !c.Want.Carry {
-		if c.CouldSend, c.heard, c.answered = now, now, false; !refetch {
+		if c.CouldSend, c.heard, c.answered = now, now.Add(s.headStart(c)), false; !refetch {
 			c.trying = now
 		}
 	}

@@ -234,13 +234,6 @@ func (s *Splicer) behindEdge(c *candidate, g *feed.Copy) time.Duration {
 	return g.Grew.Sub(s.edge.Born(c.Clock, g.Seq, c.Birth(g))) - s.edge.Period + s.edge.Cover
 }
 
-// ready reports whether c can supply the next group without a trial.
-func (s *Splicer) ready(now time.Time, c *candidate) bool {
-	// One that trails by about a group would seem silent until the old route had the next.
-	near := s.edge.Stride.Next(c.InProgress()) >= s.output.Next && s.edge.Trails(c.Feed) <= max(s.edge.Period-lateAllowance, lateAllowance)
-	return c.healthy() && near && s.delay(now, c) <= lateAllowance
-}
-
 // refuge returns the route to go on with, if the active one's ingress drains. That ends in the middle of a group, maybe before a
 // hold and a trial could, and a narrow link has no room for a trial. The same source at its next ingress goes first.
 func (s *Splicer) refuge(now time.Time) *candidate {
@@ -248,7 +241,11 @@ func (s *Splicer) refuge(now time.Time) *candidate {
 		return nil
 	}
 	f := &s.failback
-	ready := func(c *candidate) bool { return c.role == planned && !c.route.Draining && s.ready(now, c) }
+	ready := func(c *candidate) bool {
+		// One that trails by about a group would seem silent until the old route had the next. It needs a trial.
+		near := s.edge.Stride.Next(c.InProgress()) >= s.output.Next && s.edge.Trails(c.Feed) <= max(s.edge.Period-lateAllowance, lateAllowance)
+		return c.role == planned && !c.route.Draining && c.healthy() && near && s.delay(now, c) <= lateAllowance
+	}
 	for _, c := range s.candidates {
 		// One that has failed since the drain began waits out its hold, like any other.
 		if c.Source.Name == s.active.Source.Name && ready(c) && f.failures[c.key()].at.Before(f.drained) {

@@ -14,28 +14,41 @@ const causeTake = "take"
 type take struct {
 	source string
 	turn   uint64 // see route.Route.Taken
+	routed bool // it is in force, and the source is in the plan
 	failed bool
 }
 
 func (k *take) note(plan []route.Route) {
-	if len(plan) > 0 && plan[0].Taken != 0 && (plan[0].Taken != k.turn || plan[0].Source != k.source) {
-		*k = take{source: plan[0].Source, turn: plan[0].Taken}
+	if k.routed = len(plan) > 0 && plan[0].Taken != 0; k.routed && (plan[0].Taken != k.turn || plan[0].Source != k.source) {
+		*k = take{source: plan[0].Source, turn: plan[0].Taken, routed: true}
 	}
 }
 
-func (c *candidate) taken() bool { return c.route.Taken != 0 && c.role == planned }
+// taken holds for the path that the source had as a standby too. That can supply a group before its best path has answered.
+func (c *candidate) taken() bool {
+return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.role != detour
+}
 
 // toTake returns the route to go on with from the next group, if the track has yet to obey a take and can.
 func (s *Splicer) toTake(now time.Time) *candidate {
-	if s.take.failed || s.active.route.Source == s.take.source {
+	if !s.take.routed || s.take.failed || s.active.route.Source == s.take.source {
 		return nil
 	}
 	for _, c := range s.candidates {
-		if c.taken() && s.ready(now, c) && !now.Before(s.channel.unfit[c.Source].failing) {
+		if c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew && !now.Before(s.channel.unfit[c.Source].failing) {
 			return c
 		}
 	}
 	return nil
+}
+
+// headStart is how long a route that is asked to carry may be silent before that counts. A take asks for a group
+// as soon as the other source has finished the last, which is before one that trails has begun it.
+func (s *Splicer) headStart(c *candidate) time.Duration {
+	if c != s.active || s.switchFrom == nil || s.switchCause != causeTake {
+		return 0
+	}
+	return min(s.edge.Trails(c.Feed)+firstTransit, unknownSkew)
 }
 
 // toTakeAtRest is toTake between two events, of which the next may be hours away.

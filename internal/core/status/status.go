@@ -20,6 +20,13 @@ type Route struct {
 	Timing string `json:"timing,omitempty"`
 	// Health is what the source's ingress says of it: "working", "stalled" on some track, or "unknown".
 	Health string `json:"health,omitempty"`
+	// Preferred: a take or the line-up ranks the source first.
+	Preferred bool `json:"preferred,omitempty"`
+	// HeldHops and HeldCost are the path that State is about, if that is not the shortest. A standby's avoids the active route.
+	HeldHops []string `json:"held_hops,omitempty"`
+	HeldCost uint64   `json:"held_cost,omitempty"`
+	// Take is the channel's latest.
+	Take Take `json:"-"`
 
 	// The encoded health.Record that this is drawn from, and when it was made. A track's feeds lack them.
 	Record    string    `json:"-"`
@@ -88,4 +95,15 @@ type Counters struct {
 	Pulls     uint64 `json:"pulls"`     // subscriptions made to sources
 
 	Engine time.Duration `json:"-"` // spent under the lock of the busiest shard
+}
+
+// A Take says which source the whole mesh prefers for a channel.
+type Take struct {
+	Channel string `json:"channel"`
+	Source  string `json:"source"`           // empty ends the take before it
+	Holder  string `json:"holder,omitempty"` // of the operator's token; empty if a relay made it, to keep a failover
+	Relay   string `json:"relay"`            // at which it was made
+	Version uint64 `json:"version"`          // one more than that of the take which that relay knew of
+	// Series is the life of the relay that made version 1. Versions of two series say nothing of which came first.
+	Series uint64 `json:"series,string"`
 }

@@ -56,7 +56,7 @@ func (f fakeRelay) Routes(channel string) []status.Route {
 // get fetches a page, with headers given as name, value.
 func get(t *testing.T, relay Relay, path string, headers ...string) (int, string) {
 	process := Process{Name: "a", Sites: map[string]string{"a": "x", "b": "y"}, MeshExpiry: time.Now()}
-	server := httptest.NewServer(Handler(relay, func() Process { return process }, NewSwitches(slog.Default(), NewHistory(slog.Default()))))
+	server := httptest.NewServer(Handler(relay, func() Process { return process }, NewSwitches(slog.Default(), NewHistory(slog.Default())), Controls{}))
 	defer server.Close()
 	req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+path, nil)
 	for pair := range slices.Chunk(headers, 2) {
@@ -208,7 +208,7 @@ func TestAStormOfSwitchesIsSummarised(t *testing.T) {
 }
 
 func TestTheAdminPortTakesNoChange(t *testing.T) {
-	handler := Handler(fakeRelay{}, func() Process { return Process{} }, NewSwitches(slog.Default(), NewHistory(slog.Default())))
+	handler := Handler(fakeRelay{}, func() Process { return Process{} }, NewSwitches(slog.Default(), NewHistory(slog.Default())), Controls{})
 	for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
 		for _, path := range []string{"/", "/readyz", "/routes", "/status", "/metrics", "/debug/pprof/profile"} {
 			w := httptest.NewRecorder()

@@ -60,6 +60,11 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 	c, entry := report.Channel{Name: name, Sources: len(f.routes), Routes: f.routes, Up: map[string]bool{}}, entryOf(f.routes, own.Find(name))
 	if len(f.routes) > 0 {
 		diagnose(&c, f.routes, entry, now)
+		if take := f.routes[0].Take; take.Source != "" {
+			c.Take, c.Choice = take, report.DescribeTake(take)
+		} else if entry.Prefer != "" {
+			c.Choice = "The line-up prefers source " + entry.Prefer + "."
+		}
 	} else if f.lost {
 		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"It has no source left, and one was lost without finishing."}
 	}
@@ -126,7 +131,7 @@ func describeFeeds(feeds, routes []status.Route) []status.Route {
 		}
 		for _, r := range routes {
 			if r.Source == f.Source && r.Ingress() == f.Ingress() {
-				feeds[i].Health, feeds[i].Timing = r.Health, cmp.Or(r.Timing, f.Timing)
+				feeds[i].Health, feeds[i].Timing, feeds[i].Preferred = r.Health, cmp.Or(r.Timing, f.Timing), r.Preferred
 			}
 		}
 	}

@@ -180,6 +180,7 @@ var causeTexts = map[string]string{
 	"source_lost": "the source was lost", "source_ended": "the source finished", "path_broken": "the path broke",
 	"silent": "nothing came", "late": "groups came late", "incomplete": "a group was not whole",
 	"misaligned": "the group numbers disagreed", "failback": "the preferred route was back", "reroute": "a better path was found",
+	"take": "that source was taken",
 }
 
 func describeSwitch(sw status.Switch) report.Event {

@@ -49,7 +49,7 @@ func (h *History) add(e report.Event) {
 	}
 	switch {
 	case e.Kind == report.Switched:
-	case h.lines.Allow():
+	case e.Kind == report.Took || h.lines.Allow(): // who took what is never left out
 		h.log.Info(e.Text, "channel", e.Channel, "event", e.Kind)
 	default:
 		h.unlogged++

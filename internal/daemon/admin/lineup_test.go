@@ -51,7 +51,7 @@ func TestAChannelIsHeldToItsEntry(t *testing.T) {
 		"HLS lacks one that is listed": {fakeRelay{routes: well, tracks: kept("audio")}, "off_air", ""},
 	} {
 		w := httptest.NewRecorder()
-		Handler(c.relay, func() Process { return Process{Lineup: own} }, NewSwitches(slog.New(slog.DiscardHandler), NewHistory(slog.Default()))).
+		Handler(c.relay, func() Process { return Process{Lineup: own} }, NewSwitches(slog.New(slog.DiscardHandler), NewHistory(slog.Default())), Controls{}).
 			ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://127.0.0.1/status", nil))
 		var r report.Report
 		if err := json.Unmarshal(w.Body.Bytes(), &r); err != nil || len(r.Channels) != 1 {

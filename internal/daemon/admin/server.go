@@ -1,5 +1,5 @@
 // Package admin serves a relay's admin port: health, metrics, routes, profiles
-// and the live page. Nothing on it changes the relay.
+// and the live page. Only a take changes anything, and that needs an operator's token.
 package admin
 
 import (
@@ -69,13 +69,14 @@ var pageFiles embed.FS
 const defaultChannels = 50
 
 type server struct {
-	relay   Relay
-	process func() Process
+	relay    Relay
+	process  func() Process
+	controls Controls
 }
 
 // Handler returns the admin port's handler.
-func Handler(relay Relay, process func() Process, switches *Switches) http.Handler {
-	s := &server{relay, process}
+func Handler(relay Relay, process func() Process, switches *Switches, controls Controls) http.Handler {
+	s := &server{relay, process, controls}
 	page, _ := fs.Sub(pageFiles, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
@@ -84,6 +85,7 @@ func Handler(relay Relay, process func() Process, switches *Switches) http.Handl
 	mux.HandleFunc("GET /routes", s.serveRoutes)
 	mux.HandleFunc("GET /status", s.serveStatus)
 	mux.HandleFunc("GET /events", switches.history.serve)
+	mux.Handle("POST /take", http.NewCrossOriginProtection().Handler(http.HandlerFunc(s.serveTake)))
 	mux.Handle("GET /metrics", s.metrics(switches))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

@@ -21,6 +21,7 @@ const (
 	SourceResumed EventKind = "source_resumed"
 	WentOffAir    EventKind = "off_air"
 	CameOnAir     EventKind = "on_air"
+	Took          EventKind = "take"
 	TrackStopped  EventKind = "track_stopped"
 	TrackResumed  EventKind = "track_resumed"
 	Switched      EventKind = "switch"

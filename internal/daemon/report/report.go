@@ -72,6 +72,9 @@ type Channel struct {
 	Risks   []Risk `json:"risks"`
 	// Reasons are sentences about the risks that the sources' health records show, and about a standby that is too late.
 	Reasons []string `json:"reasons,omitempty"`
+	// Take is the one in force, if any. Choice is a sentence about that, or about the source that the line-up prefers.
+	Take   status.Take `json:"take,omitzero"`
+	Choice string      `json:"choice,omitempty"`
 	// Routes are the pinned ones if the channel is watched here. A second path
 	// to the active source has the state "spare_path".
 	Routes []status.Route `json:"routes"`

@@ -32,7 +32,8 @@ type Config struct {
 	// Via holds, for each link, an address to dial in place of the far relay's. It may be nil.
 	Via []string
 	// Credentials returns a relay's directory of certificates. Nil runs relays with --dev.
-	Credentials func(name string) string
+	Credentials   func(name string) string
+	OperatorToken string // for takes, with Credentials
 	// AdminPort is the admin port of the shard's first relay, counted up for the
 	// others. 0 picks free ones.
 	AdminPort int
@@ -128,6 +129,7 @@ func (f *Fleet) Run(ctx context.Context, clock plan.Clock, out *record.Record) {
 			return fault.Outside || !slices.Contains(fault.Relays, i)
 		})
 		running.Go(func() { r.follow(ctx, clock, faults) })
+		running.Go(func() { r.operate(ctx, clock) })
 		running.Go(func() { r.watch(ctx, clock, j) })
 	}
 	running.Wait()

@@ -179,7 +179,7 @@ func (t *trial) checkDelivery(e record.Event, last *record.Event) {
 		t.checkCount(e)
 	case e.Seq > last.Seq+1 && since(t.exact.served, t.startOf(last.Group+1), e.At):
 		t.breach(2, e.At, false, "%d groups were skipped before group %d, though a source counted", e.Seq-last.Seq-1, e.Seq)
-	case e.Source != last.Source && upTo(t.exact.struck, e.At) == 0 && t.joined(e.At) > hitWindow && t.allDeclare():
+	case e.Source != last.Source && upTo(t.exact.struck, e.At)+t.takesBy(e.At) == 0 && t.joined(e.At) > hitWindow && t.allDeclare():
 		t.breach(5, e.At, false, "the source changed before any fault")
 	}
 }
@@ -220,7 +220,7 @@ func (t *trial) checkReturns() {
 			faulted, left = true, nil // it may have joined on a standby, which a fault brings back
 		}
 		if left = append(left, last.Source); slices.Contains(left, e.Source) {
-			if returns++; returns > struck+upTo(t.exact.undone, e.At) {
+			if returns++; returns > struck+upTo(t.exact.undone, e.At)+t.takesBy(e.At) {
 				t.breach(5, e.At, false, "the source changed %d times for %d faults", len(left), struck)
 			}
 		}

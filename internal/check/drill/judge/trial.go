@@ -64,6 +64,7 @@ func newTrial(j *Judge, s *record.Subscription) *trial {
 		}
 	}
 	t.findWindows()
+	t.addTakeWindows()
 	t.findLateness()
 	return t
 }

@@ -165,12 +165,16 @@ func (w *world) born(c *plan.Channel, track string, group int) time.Duration {
 	return min(first, last) - c.Group/time.Duration(c.Frames)
 }
 
-// cost returns what a source costs at a relay, or unreachable if it doesn't work.
+// cost returns what a source costs at a relay, or unreachable if it doesn't work. One that is taken costs least.
 func (w *world) cost(s *plan.Source, track string, relay int, t time.Duration) int {
 	if !w.healthy(s, track, t, t) {
 		return unreachable
 	}
-	return min(s.Cost+w.working.at(t).tree(w.ingress(s, t)).cost[relay], unreachable)
+	cost := min(s.Cost+w.working.at(t).tree(w.ingress(s, t)).cost[relay], unreachable)
+	if cost < unreachable && w.isTaken(s, t) {
+		return -1
+	}
+	return cost
 }
 
 // best returns the cheapest working source at a relay, or nil.

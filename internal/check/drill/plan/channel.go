@@ -23,6 +23,7 @@ type Channel struct {
 	Path    string
 	Phase   time.Duration
 	Sources []*Source
+	Takes   []*Fault // in order of time
 }
 
 // FrameSize returns the length of a group's i-th frame.

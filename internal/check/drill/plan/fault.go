@@ -81,12 +81,35 @@ func (p *Plan) addFaults() error {
 		}
 	}
 	slices.SortStableFunc(p.Faults, func(a, b *Fault) int { return cmp.Compare(a.At, b.At) })
+	p.Faults = slices.DeleteFunc(p.Faults, p.fileTake)
 	for _, f := range p.Faults {
 		for _, s := range f.Sources {
 			s.Faults = append(s.Faults, f)
 		}
 		if f.Audience != nil {
 			f.Audience.Faults = append(f.Audience.Faults, f)
+		}
+	}
+	return nil
+}
+
+// fileTake reports whether f is a take, and lists it as one if so.
+func (p *Plan) fileTake(f *Fault) bool {
+	if f.Do != scenario.Take {
+		return false
+	}
+	p.Takes = append(p.Takes, f)
+	for _, s := range f.Sources {
+		s.Channel.Takes = append(s.Channel.Takes, f)
+	}
+	return true
+}
+
+// Taken returns the source of a channel that the start of a take names, or nil for its end.
+func (e Edge) Taken(c *Channel) *Source {
+	for _, s := range slices.Backward(c.Sources) {
+		if !e.Undo && slices.Contains(e.Fault.Sources, s) {
+			return s
 		}
 	}
 	return nil

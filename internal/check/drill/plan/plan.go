@@ -26,6 +26,7 @@ type Plan struct {
 	Sources   []*Source
 	Audiences []*Audience
 	Faults    []*Fault // in order of time
+	Takes     []*Fault // likewise. They harm nothing, and so excuse nothing, and are not among Faults.
 }
 
 // Relay is one relay process.

@@ -127,7 +127,7 @@ func (c *checker) fault(f *Fault) {
 		chosen  bool
 		actions []Action
 	}{
-		{f.Sources != nil, []Action{Kill, Pause, Exit, Stall, Slow, Lag, Truncate, Renumber, Omit, Drop, Move}},
+		{f.Sources != nil, []Action{Kill, Pause, Exit, Stall, Slow, Lag, Truncate, Renumber, Omit, Drop, Move, Take}},
 		{len(f.Relays) > 0, []Action{Kill, Pause, PowerOff, Drain, Starve, Twin, StepClock, Isolate}},
 		{len(f.Links) > 0, []Action{Cut, CutOneWay, Reset, Slow, Reprice}},
 		{f.Viewers != "", []Action{Pause, Slow}},
@@ -143,8 +143,8 @@ func (c *checker) fault(f *Fault) {
 	between(c, "by", f.By, 0, maxDuration)
 	between(c, "pick", f.Pick, 0, maxChannels)
 	between(c, "cost", f.Cost, 0, 1<<20)
-	c.require(f.Do != Move || f.To != "", "to", "is required for a move")
-	c.require(f.To == "" || f.Do == Move || f.Do == Twin, "to", "goes with move or twin")
+	c.require(f.Do != Move && f.Do != Take || f.To != "", "to", "is required for a %s", f.Do)
+	c.require(f.To == "" || f.Do == Move || f.Do == Twin || f.Do == Take, "to", "goes with move, twin or take")
 	c.require(f.For.Min >= 0, "for", "must not be negative")
 	c.require(f.Every == Span{} || f.Every.Min >= minInterval, "every", "must be at least %v", minInterval)
 	c.require(!f.InTurn || f.Every != Span{}, "in_turn", "needs every")

@@ -235,7 +235,7 @@ type Fault struct {
 	Offset int64 `yaml:"offset,omitempty"`
 	// Finish ends a truncated group as if it were whole.
 	Finish bool `yaml:"finish,omitempty"`
-	// To is the relay that a source moves to, or the only one that a twin links to.
+	// To is the relay that a source moves to, the only one that a twin links to, or the one that is given a take.
 	To string `yaml:"to,omitempty"`
 	// Cost is a link's new cost.
 	Cost int `yaml:"cost,omitempty"`
@@ -279,6 +279,7 @@ const (
 	Drop      Action = "drop"
 	Move      Action = "move"
 	Reprice   Action = "reprice"
+	Take      Action = "take"
 )
 
 // Aftermath is how long a scenario with no duration goes on after its last event. It outlasts

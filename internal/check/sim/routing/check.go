@@ -48,6 +48,9 @@ func Check(net *simnet.Net, h *simnet.Host, routes []route.Route, sources []Sour
 }
 
 func outranks(a, b route.Route) bool {
+	if a.Taken != b.Taken {
+		return b.Taken == 0
+	}
 	if a.Unstable != b.Unstable {
 		return b.Unstable
 	}

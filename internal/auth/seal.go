@@ -1,0 +1,67 @@
+package auth
+
+import (
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// sealed is a JWT that a relay signs with its mesh key. No token key verifies it, so it is no token.
+type sealed struct {
+	Content     json.RawMessage `json:"content"`
+	Certificate []byte          `json:"certificate"`
+	jwt.RegisteredClaims
+}
+
+// Seal returns text that a client can keep for the mesh. Any relay can Unseal it, and nobody else can make or change it.
+func (s *Store) Seal(content any) (string, error) {
+	mesh := s.current.Load().mesh
+	data, err := json.Marshal(content)
+	if err != nil {
+		return "", err
+	}
+	method := "PS256"
+	switch key := mesh.Leaf.PublicKey.(type) {
+	case *ecdsa.PublicKey:
+		method = fmt.Sprint("ES", min(max(key.Params().BitSize, 256), 512))
+	case ed25519.PublicKey:
+		method = "EdDSA"
+	}
+	return jwt.NewWithClaims(jwt.GetSigningMethod(method), sealed{Content: data, Certificate: mesh.Leaf.Raw}).SignedString(mesh.PrivateKey)
+}
+
+// Unseal reads what a relay has sealed, if that relay could link to this one.
+func (s *Store) Unseal(text string, content any) error {
+	var claims sealed
+	_, err := jwt.ParseWithClaims(text, &claims, func(*jwt.Token) (any, error) {
+		cert, err := x509.ParseCertificate(claims.Certificate)
+		if err != nil {
+			return nil, err
+		}
+		return cert.PublicKey, s.trustRelay(cert)
+	}, jwt.WithValidMethods([]string{"ES256", "ES384", "ES512", "PS256", "EdDSA"}))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(claims.Content, content)
+}
+
+// trustRelay returns an error unless a certificate is that of a relay of this mesh.
+func (s *Store) trustRelay(cert *x509.Certificate) error {
+	if s.dev {
+		return nil
+	}
+	c := s.current.Load()
+	if err := verifyRelay(cert, c.roots); err != nil {
+		return err
+	}
+	if name := cert.Subject.CommonName; len(c.relays) > 0 && !slices.Contains(c.relays, name) {
+		return fmt.Errorf("relay %q is not in this relay's mesh file", name)
+	}
+	return nil
+}
