@@ -43,8 +43,9 @@ type Publisher struct {
 
 	furthest atomic.Pointer[Count]
 	timeline atomic.Pointer[heardTimeline]
-	paired   atomic.Bool // a relay has told of another source
-	recounts atomic.Bool // see AbortCount
+	take     atomic.Pointer[string] // the last lite.NoticeTake's text
+	paired   atomic.Bool            // a relay has told of another source
+	recounts atomic.Bool            // see AbortCount
 
 	flushed bool // a relay knows of the clean finish; read only after done
 }

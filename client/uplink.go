@@ -82,6 +82,9 @@ func (u *uplink) run() {
 	if u.p.paired.Load() {
 		params.Set("paired", "1")
 	}
+	if take := u.p.take.Load(); take != nil {
+		params.Set("take", *take)
+	}
 	sess, err := cfg.connect(u.ctx, u.relay, dialling{purpose: transport.Publish, repeat: duration(move.LeastRepeat)}, params)
 	if err != nil {
 		u.fail(err)
@@ -155,6 +158,8 @@ func (u *uplink) notice(n lite.Notice) {
 		}
 	case lite.NoticePaired:
 		u.p.paired.Store(true)
+	case lite.NoticeTake:
+		u.p.take.Store(&n.Text)
 	case lite.NoticePartner:
 		u.hearOfPartner(n)
 	case lite.NoticeTimeline:

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,9 +19,10 @@ func newWatch() *cobra.Command {
 		cfg      client.WatcherConfig
 		inOrder  bool
 		delivery string
+		source   string
 	)
 	cmd := &cobra.Command{
-		Use:   "watch --relay URL... CHANNEL",
+		Use:   "watch --relay URL... [--source NAME] CHANNEL",
 		Short: "Watch a channel: fragmented MP4 on standard output, or a line a group",
 		Long: `Watch a channel, moving to another of the relays when one fails.
 
@@ -40,6 +42,7 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 	flags.StringArrayVar(&player.Tracks, "track", nil, "watch the track with this `name`; may be repeated (default: from the catalog, or \"video\")")
 	flags.DurationVar(&player.Budget, "budget", media.DefaultBudget, "drop groups that are older than this")
 	flags.StringVar(&delivery, "delivery", "ahead", "how the relay sends groups: ahead, whole or stream")
+	flags.StringVar(&source, "source", "", "watch only the source with this `name`, with no failover; it needs an operator's token")
 	flags.BoolVar(&player.Lines, "lines", false, "print a line a group even on a pipe")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		log, flush := clientLog(cmd)
@@ -48,6 +51,14 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 			return err
 		}
 		cfg.InOrder = inOrder
+		for i, relay := range cfg.Relays {
+			if u, err := url.Parse(relay); err == nil && source != "" { // NewWatcher explains a bad one
+				query := u.Query()
+				query.Set("preview", source)
+				u.RawQuery = query.Encode()
+				cfg.Relays[i] = u.String()
+			}
+		}
 		switch {
 		case player.Budget < time.Millisecond || player.Budget > media.MaxBudget:
 			return usagef("--budget must be between 1ms and %v", media.MaxBudget)

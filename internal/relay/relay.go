@@ -102,6 +102,7 @@ func Start(cfg Config) (*Relay, error) {
 	cfg.Viewers.Forwarded, cfg.Viewers.Refer = r.forwarded, near.Refer
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
+	r.sessions.Takes = sealedTakes{r, cfg.Auth}
 
 	meshTLS := cfg.Auth.PeerServerTLS()
 	meshTLS.NextProtos = []string{transport.MeshALPN}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/status"
 )
@@ -39,6 +40,12 @@ func (r *Relay) TakeOf(channel string) status.Take {
 	found, _ := r.takes.Load(channel)
 	take, _ := found.(status.Take)
 	return take
+}
+
+// sealedTakes implements session.Takes.
+type sealedTakes struct {
+	*Relay
+	*auth.Store
 }
 
 // RestoreTake implements session.Takes.

@@ -33,8 +33,8 @@ func (s *session) tellCounts(origin port.Origin) {
 }
 
 // tellNeed lets a publisher that can serve only one side of a cut know whether this side needs it.
-// It also tells it of a partner, which it remembers for relays that start later.
-func (s *session) tellNeed(origin port.Origin) {
+// It also tells it of a partner, and of its channel's take, which it remembers for relays that start later.
+func (s *session) tellNeed(origin port.Origin, take *keptTake) {
 	told := map[lite.NoticeKind]bool{lite.NoticePreceded: false, lite.NoticePaired: false}
 	tell := func(kind lite.NoticeKind, path string, yes bool) {
 		if was, ok := told[kind]; !ok || was != yes {
@@ -49,6 +49,7 @@ func (s *session) tellNeed(origin port.Origin) {
 		case <-time.After(newcomerEvery):
 		case <-s.viewer.Publisher.SideChanged():
 		}
+		take.exchange()
 		// Just after a cut, a publisher must soon know whether this side has kept any viewers.
 		if min(time.Since(s.began), s.viewer.Publisher.SideAge()) > countEvery && time.Since(looked) < countEvery {
 			continue

@@ -19,6 +19,8 @@ type request struct {
 	path     string
 	token    string
 	source   string
+	preview  string
+	take     string // sealed, as a relay told it to the publisher
 	yields   bool
 	paired   bool
 	cost     uint32
@@ -44,9 +46,11 @@ func parseRequest(target string) (request, error) {
 	if err != nil {
 		return request{}, errors.New("the URL's query is malformed")
 	}
-	r := request{path: path, token: query.Get("jwt"), source: query.Get("source"), purpose: query.Get("purpose")}
-	if len(r.source) > media.MaxName || !utf8.ValidString(r.source) || strings.ContainsFunc(r.source, unicode.IsControl) {
-		return request{}, fmt.Errorf("source= must be text of at most %d bytes", media.MaxName)
+	r := request{path: path, token: query.Get("jwt"), source: query.Get("source"), take: query.Get("take"), preview: query.Get("preview"), purpose: query.Get("purpose")}
+	for _, key := range []string{"source", "preview"} {
+		if name := query.Get(key); len(name) > media.MaxName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+			return request{}, fmt.Errorf("%s= must be text of at most %d bytes", key, media.MaxName)
+		}
 	}
 	r.yields, r.paired = query.Get("yield") == "1", query.Get("paired") == "1"
 	if query.Has("cost") {

@@ -39,6 +39,9 @@ type Stats struct {
 
 // Server serves sources and viewers.
 type Server struct {
+	// Takes, if set before the first session, has our publishers keep their channels' takes.
+	Takes Takes
+
 	handshakes *transport.HandshakeQueue
 
 	origin port.Origin

@@ -140,7 +140,7 @@ func (s *session) authorize(target string) bool {
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
 		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Ahead: req.ahead, Fail: s.fail,
-		Mover: mover, Rejoins: req.purpose == "rejoin", Waited: req.waited,
+		Mover: mover, Rejoins: req.purpose == "rejoin", Waited: req.waited, Preview: req.preview,
 		Spare: spare, Standby: req.standby, Near: req.near, Parks: req.parks,
 	})
 	if grant.Publishes() {
@@ -159,7 +159,7 @@ func (s *session) authorize(target string) bool {
 	close(s.ready)
 	if s.source != nil && req.source != "" {
 		go s.tellCounts(srv.origin)
-		go s.tellNeed(srv.origin)
+		go s.tellNeed(srv.origin, s.keepTake(req.take))
 		go s.tellPartner(srv.origin)
 		go s.viewer.Publisher.TellCuts(s.conn.Context())
 	}

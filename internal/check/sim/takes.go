@@ -52,7 +52,7 @@ func (w *world) scheduleTakes() {
 // checkTakes checks that relays which reach each other have settled on one take.
 func (c *channel) checkTakes() {
 	for _, a := range c.working() {
-		apart := c.Shortest(a.Host, (*simnet.Link).Working)
+		apart := c.Shortest(a.Host, func(l *simnet.Link) bool { return l.Working() && l.Version != 4 })
 		for _, b := range c.working() {
 			if x, y := a.node.Routes.TakeOf(c.spec.Path), b.node.Routes.TakeOf(c.spec.Path); x != y && apart[b.Index].Hops >= 0 {
 				c.breach("takes", "%s has %+v, and %s has %+v", a.Name, x, b.Name, y)

@@ -93,7 +93,6 @@ func (s *Splicer) promote(now time.Time, c *candidate, cause string) {
 		s.sink.Failover()
 		s.failback.displaced = true
 		s.failback.blame(now, old)
-		s.take.failed = s.take.failed || old.route.Source == s.take.source && c.route.Source != s.take.source
 		if c.Source != old.Source {
 			s.verdict.open(now, old, s.output.Next, cause)
 		}

@@ -14,8 +14,8 @@ const causeTake = "take"
 type take struct {
 	source string
 	turn   uint64 // see route.Route.Taken
-	routed bool // it is in force, and the source is in the plan
-	failed bool
+	routed bool   // it is in force, and the source is in the plan
+	obeyed bool
 }
 
 func (k *take) note(plan []route.Route) {
@@ -26,16 +26,17 @@ func (k *take) note(plan []route.Route) {
 
 // taken holds for the path that the source had as a standby too. That can supply a group before its best path has answered.
 func (c *candidate) taken() bool {
-return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.role != detour
+	return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.role != detour
 }
 
 // toTake returns the route to go on with from the next group, if the track has yet to obey a take and can.
 func (s *Splicer) toTake(now time.Time) *candidate {
-	if !s.take.routed || s.take.failed || s.active.route.Source == s.take.source {
+	if s.take.obeyed = s.take.obeyed || s.active.route.Source == s.take.source; s.take.obeyed || !s.take.routed {
 		return nil
 	}
 	for _, c := range s.candidates {
-		if c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew && !now.Before(s.channel.unfit[c.Source].failing) {
+		if c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew {
+			s.take.obeyed = true
 			return c
 		}
 	}

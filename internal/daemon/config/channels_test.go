@@ -78,11 +78,13 @@ func TestOnlyASecuredMeshNeedsClocksByDefault(t *testing.T) {
 
 func TestMistakesInALineupAreNamed(t *testing.T) {
 	for entry, want := range map[string]string{
-		"{period: 2s}":                                        "channels[0]: an entry needs match",
-		"news/one":                                            "channels[0]: want keys with values",
-		"{match: /}":                                          `"**" matches every channel`,
-		"{match: a*b*}":                                       "match: a pattern may have one *",
-		"{match: x, failback: manual}":                        "failback: unknown key",
+		"{period: 2s}":                 "channels[0]: an entry needs match",
+		"news/one":                     "channels[0]: want keys with values",
+		"{match: /}":                   `"**" matches every channel`,
+		"{match: a*b*}":                "match: a pattern may have one *",
+		"{match: x, fallback: manual}": "fallback: unknown key",
+		"{match: x, failback: never}":  "is not one of auto, manual",
+		"{match: x, sources: {main: a}, prefer: mian}":        "is not one of this entry's sources",
 		"{match: x, period: 2}":                               `"2" is not a period`,
 		"{match: x, period: 8s}":                              "8s is over the limit of 7s",
 		"{match: x, timing: auto}":                            "not declared or guess",

@@ -62,6 +62,8 @@ const (
 	NoticeBehind
 	// NoticeTimeline tells a publisher where its channel's timestamps stand; see TimelineNotice.
 	NoticeTimeline
+	// NoticeTake gives a publisher its channel's take, which it puts in its URL from then on: Text, which a relay has signed.
+	NoticeTake
 )
 
 // The flags of NoticePartner.

@@ -45,6 +45,7 @@ type Config struct {
 	Standby string // the name of that relay, if it wants to be told when it falls silent
 	Near    bool   // it wants to be told of the relays near this one
 	Parks   bool   // it parks a spare connection where this relay tells it to
+	Preview string // the only source that it wants of each channel, if it names one
 	// Waited is how long it had wanted a track, without a group of it, when it dialled.
 	Waited time.Duration
 	// Fail closes the session for something that the peer sent.
@@ -118,7 +119,10 @@ func (v *Viewer) acquire(path, name string, budget time.Duration) (fanout.Hold, 
 	if !v.Grant.CanWatch(channel) {
 		return fanout.Hold{}, lite.CodeUnauthorized, errors.New("the token does not allow watching this channel")
 	}
-	if channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
+	if v.Preview != "" && !v.Grant.CanOperate(channel) {
+		return fanout.Hold{}, lite.CodeUnauthorized, errors.New("watching one source needs a token from 'hitless token --operate'")
+	}
+	if channel = media.Preview(channel, v.Preview); channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return fanout.Hold{}, lite.CodeLimit, errors.New("the channel's path is empty, or it or the track's name is too long")
 	}
 	held, err := v.hub.Tracks.Acquire(&v.peer.Guesser, channel, name, budget)

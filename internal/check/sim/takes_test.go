@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/plan"
+)
+
+func TestSeedsWithTakes(t *testing.T) {
+	seeds := uint64(100)
+	if testing.Short() {
+		seeds = 5
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			pass(t, Declaring(WithTakes(Random(seed), seed)).String())
+		})
+	}
+}
+
+const takeSpare = "do: take, sources: {name: spare}, to: left, at: %dms"
+
+func TestATakeIsObeyedWhereverItFallsInAGroup(t *testing.T) {
+	for name, d := range map[string]diamond{
+		"an ordinary pair":                {},
+		"a standby that trails a group":   {spare: "cost: 1, skew: 480ms", shape: "group: 500ms, frames: 10"},
+		"one that sends groups at a time": {spare: "cost: 1, skew: 300ms, batch: 20", shape: "frames: 20"},
+		"one whose best path is not held": {links: "{between: [left, b], free: true}", spare: "cost: 5", shape: "group: 500ms, frames: 10, tracks: [video, audio]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d.declared, d.viewers = true, "{at: [edge], join: 1s, expect: main spare}"
+			for at := 12000; at < 14000; at += 230 {
+				pass(t, d.with(fmt.Sprintf(takeSpare, at)))
+			}
+		})
+	}
+}
+
+func TestTheJudgeSeesATakeThatIsObeyedLate(t *testing.T) {
+	w, err := newWorld("", diamond{declared: true}.with(fmt.Sprintf(takeSpare, 16500)), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	take := w.plan.Takes[0]
+	take.At, take.Undo = take.At-2*w.plan.Channels[0].Group, plan.Never // it has been scheduled already
+	if w.play(); w.result.Breach == nil || !strings.Contains(w.result.Breach.Detail, "was taken") {
+		t.Errorf("the breach is %v", w.result.Breach)
+	}
+}
+
+func TestATakeGoesRoundARelayOfTheLastVersionAndNamesIt(t *testing.T) {
+	d := diamond{declared: true, viewers: "{at: [edge], join: 1s, expect: main spare}"}
+	w, err := newWorld("", d.with(fmt.Sprintf(takeSpare, 12500)), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range w.Host("right").Links {
+		l.Version = 4
+	}
+	if w.play(); w.result.Breach != nil {
+		t.Error(w.result.Breach)
+	}
+	if got := w.relays[w.Host("left").Index].node.Routes.Unconfirmed("news/one"); fmt.Sprint(got) != "[right]" {
+		t.Errorf("%v have not confirmed it", got)
+	}
+}

@@ -1,0 +1,187 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/pattern"
+)
+
+// listNews gives some relays a line-up with one entry.
+func (m *mesh) listNews(entry lineup.Entry, relays ...string) {
+	for _, name := range relays {
+		m.at(name).SetLineup(lineup.New(lineup.Unstated, lineup.Rule{Match: pattern.Subtree("news"), Entry: entry}))
+	}
+}
+
+func (m *mesh) unlink(a, b string) {
+	m.at(a).LinkDown(m.now, b)
+	m.at(b).LinkDown(m.now, a)
+	m.flight = slices.DeleteFunc(m.flight, func(p parcel) bool { return p.from == a && p.to == b || p.from == b && p.to == a })
+}
+
+func (m *mesh) take(relay, source string) status.Take {
+	take, err := m.at(relay).Routes.Take(m.now, "news", source, "alice")
+	if err != nil {
+		m.t.Fatal(err)
+	}
+	return take
+}
+
+// onAir returns a pair that a viewer is watching at edge. Only the ingresses have the entry. The relay "late" is not linked yet.
+func onAir(t *testing.T, entry lineup.Entry) (m *mesh, main, backup *encoder, viewer *screen) {
+	m = newMesh(t, "edge", "in1", "in2", "late")
+	m.link("edge", "in1")
+	m.link("edge", "in2")
+	m.listNews(entry, "in1", "in2")
+	m.run(22 * time.Second)
+	main, backup = m.encodeNews("in1", "main", 0), m.encodeNews("in2", "backup", 5)
+	m.run(5 * time.Second)
+	viewer = m.watch("edge", "news", "video")
+	m.run(10 * time.Second)
+	return m, main, backup, viewer
+}
+
+// joinLate starts a relay that knows nothing, and a viewer there.
+func (m *mesh) joinLate() *screen {
+	m.link("late", "edge")
+	m.run(200 * time.Millisecond)
+	return m.watch("late", "news", "video")
+}
+
+func (s *screen) mustSee(after time.Duration, want string) {
+	s.m.t.Helper()
+	if s.m.run(after); s.sources() != want {
+		s.m.t.Fatalf("at %v the viewer has seen %q, want %q", s.m.clock(), s.sources(), want)
+	}
+}
+
+func TestATakenSourceComesAtOnceAndStillFailsOver(t *testing.T) {
+	m, _, backup, viewer := onAir(t, lineup.Entry{})
+	m.take("in1", "backup")
+	viewer.mustSee(4*time.Second, "main backup")
+	if left := m.at("in1").Routes.Unconfirmed("news"); left != nil {
+		t.Errorf("%v sent no receipt", left)
+	}
+	m.joinLate().mustSee(10*time.Second, "backup")
+	backup.leave(false)
+	viewer.mustSee(4*time.Second, "main backup main")
+	m.encodeNews("in2", "backup", 5)
+	viewer.mustSee(20*time.Second, "main backup main backup")
+	m.take("late", "")
+	viewer.mustSee(20*time.Second, "main backup main backup main")
+}
+
+func TestARelayThatWasCutOffLearnsOfATakeAndRevivesNone(t *testing.T) {
+	m, _, _, _ := onAir(t, lineup.Entry{})
+	m.link("late", "edge")
+	m.take("edge", "backup")
+	m.run(time.Second)
+	m.unlink("late", "edge")
+	ended := m.take("edge", "")
+	m.run(2 * time.Minute)
+	m.link("late", "edge")
+	m.run(time.Second)
+	for _, n := range m.relays {
+		if got := n.Routes.TakeOf("news"); got != ended {
+			t.Errorf("%s has %+v, want %+v", n.name, got, ended)
+		}
+	}
+}
+
+func TestAKeptTakeIsRestoredUnlessTheMeshHasALaterOne(t *testing.T) {
+	kept := status.Take{Channel: "news", Source: "backup", Holder: "bob", Relay: "in1", Version: 7, Series: 1}
+	older := status.Take{Channel: "news", Source: "main", Holder: "bob", Relay: "in1", Version: 6, Series: 1}
+	m, _, _, viewer := onAir(t, lineup.Entry{})
+	for _, take := range []status.Take{older, kept, older} {
+		m.at("in1").Routes.RestoreTake(m.now, take)
+	}
+	viewer.mustSee(20*time.Second, "main backup")
+
+	m, _, _, viewer = onAir(t, lineup.Entry{})
+	m.take("in1", "main") // version 1, since every relay has restarted
+	m.at("in1").Routes.RestoreTake(m.now, kept)
+	viewer.mustSee(20*time.Second, "main")
+}
+
+func TestPreferIsALastingTakeThatAnotherOutranks(t *testing.T) {
+	m, _, _, viewer := onAir(t, lineup.Entry{Prefer: "backup"})
+	m.take("edge", "main")
+	viewer.mustSee(4*time.Second, "backup main")
+	m.take("edge", "")
+	viewer.mustSee(4*time.Second, "backup main backup")
+	m.listNews(lineup.Entry{}, "in1", "in2")
+	viewer.mustSee(20*time.Second, "backup main backup main")
+}
+
+func TestManualFailbackWaitsForTheOperator(t *testing.T) {
+	for name, fail := range map[string]func(*mesh, *encoder){
+		"the source crashes": func(m *mesh, main *encoder) {
+			main.leave(false)
+			m.run(3 * time.Second)
+			m.encodeNews("in1", "main", 0)
+		},
+		"it finishes": func(m *mesh, main *encoder) {
+			main.leave(true)
+			m.run(3 * time.Second)
+			m.encodeNews("in1", "main", 0)
+		},
+		"its ingress is cut off": func(m *mesh, _ *encoder) {
+			m.unlink("edge", "in1")
+			m.run(10 * time.Second)
+			m.link("edge", "in1")
+		},
+		"it is late with one group": func(m *mesh, _ *encoder) { m.heldUp[[2]string{"in1", "edge"}] = m.now.Add(2 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, main, _, viewer := onAir(t, lineup.Entry{Manual: true})
+			fail(m, main)
+			viewer.mustSee(time.Minute, "main backup")
+			m.joinLate().mustSee(30*time.Second, "backup")
+			m.take("late", "")
+			viewer.mustSee(20*time.Second, "main backup main")
+		})
+	}
+}
+
+func TestManualFailbackNeedsNoViewerAndHoldsForATakenSourceToo(t *testing.T) {
+	m, main, backup, viewer := onAir(t, lineup.Entry{Manual: true})
+	viewer.watch.Close(m.now)
+	main.leave(false)
+	m.run(3 * time.Second)
+	m.encodeNews("in1", "main", 0)
+	m.run(20 * time.Second)
+	viewer = m.joinLate()
+	viewer.mustSee(20*time.Second, "backup")
+
+	m.take("edge", "backup")
+	m.run(time.Second)
+	backup.leave(false)
+	m.run(3 * time.Second)
+	m.encodeNews("in2", "backup", 5)
+	viewer.mustSee(time.Minute, "backup main")
+}
+
+func TestOneRelaysTroubleMovesNobodyElseUnderManualFailback(t *testing.T) {
+	m, _, backup, viewer := onAir(t, lineup.Entry{Manual: true})
+	m.unlink("edge", "in2") // to which the main source seems lost
+	m.run(10 * time.Second)
+	m.link("edge", "in2")
+	m.run(20 * time.Second)
+	backup.leave(false)
+	m.run(5 * time.Second)
+	m.encodeNews("in2", "backup", 5)
+	if viewer.mustSee(20*time.Second, "main"); m.at("edge").Routes.TakeOf("news").Version > 0 {
+		t.Errorf("the standby's faults made a take: %+v", m.at("edge").Routes.TakeOf("news"))
+	}
+
+	taken := m.take("edge", "backup")
+	m.run(10 * time.Second)
+	m.heldUp[[2]string{"in2", "edge"}] = m.now.Add(3 * time.Second)
+	if viewer.mustSee(30*time.Second, "main backup main backup"); m.at("in1").Routes.TakeOf("news") != taken {
+		t.Error("an edge's slow link replaced the operator's take")
+	}
+}
