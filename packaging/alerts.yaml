@@ -94,6 +94,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has little room for a neighbour's viewers"
+      - alert: HitlessEgressTooHigh
+        expr: hitless_port_below_egress == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} finds its port much slower than its egress setting"
       - alert: HitlessViewersRefused
         expr: increase(hitless_viewers_refused_total[5m]) > 0
         labels: {severity: critical}

@@ -40,7 +40,7 @@ The exit code is 1 for a mistake.`,
 		} else if err != nil {
 			return err
 		}
-		warnings := mesh.Warnings()
+		warnings := append(mesh.Warnings(), mesh.WithoutEgress()...)
 		for _, w := range warnings {
 			w.Text = "warning: " + w.Text
 			fmt.Fprintln(out, w)

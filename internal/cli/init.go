@@ -27,8 +27,9 @@ relays/NAME with each relay's credentials. HOST is where others reach the relay.
 		Args:    cobra.MinimumNArgs(1),
 	}
 	path := meshFileFlag(cmd)
+	egress := cmd.Flags().String("egress", "1Gbit/s", "the `RATE` of each relay's network towards viewers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		text, err := meshFileText(args)
+		text, err := meshFileText(args, *egress)
 		if err != nil {
 			return usageError{err}
 		}
@@ -52,6 +53,7 @@ relays/NAME with each relay's credentials. HOST is where others reach the relay.
 		}
 		dir := mesh.Dir()
 		fmt.Fprintf(cmd.OutOrStdout(), `Created %[1]s, and credentials for: %[2]s
+Its egress limits each relay to %[8]s. Correct that if their ports differ.
 
 Keep %[3]s and %[4]s here. No relay needs them.
 Give each relay %[1]s and its own %[5]s, then start it:
@@ -60,7 +62,7 @@ Sources and viewers need %[7]s and a token:
     hitless token --config %[1]s --publish news/one
     hitless token --config %[1]s --watch news
 `, *path, strings.Join(mesh.Names(), " "), dir.Path(auth.CAKeyFile), dir.Path(auth.SigningKeyFile),
-			dir.RelayDir("NAME"), mesh.Relays[0].Name, dir.Path(auth.CAFile))
+			dir.RelayDir("NAME"), mesh.Relays[0].Name, dir.Path(auth.CAFile), *egress)
 		return nil
 	}
 	return cmd
@@ -79,13 +81,15 @@ func envOr(flag, fallback string) string {
 	return fallback
 }
 
-func meshFileText(relays []string) (string, error) {
+func meshFileText(relays []string, egress string) (string, error) {
 	var b strings.Builder
-	b.WriteString(`# Give this file to every relay. They reread it when it changes.
+	fmt.Fprintf(&b, `# Give this file to every relay. They reread it when it changes.
 # After an edit, run 'hitless check'; after adding a relay, 'hitless certs'.
 
 # Any of these keys may also be set under one relay.
 defaults:
+  # The rate of the network towards viewers. A relay fills about three quarters of it.
+  egress: %s
   # Prefixes of the channels that anyone may watch without a token.
   public: []
   # A certificate that browsers trust, for sources and viewers.
@@ -93,7 +97,7 @@ defaults:
   # public-key: /etc/hitless/public/privkey.pem
 
 relays:
-`)
+`, egress)
 	var names []string
 	sharing := map[string]int{} // relays so far on each host
 	for _, arg := range relays {

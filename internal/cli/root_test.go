@@ -47,7 +47,7 @@ func TestFromAnEmptyDirectory(t *testing.T) {
 		{"init a=a.example b=192.0.2.1:5000", 0, "credentials for: a b"},
 		{"init c=c.example", 1, "already exists"},
 		{"check --name a", 0, "2 relays, 1 link, 1 warning"},
-		{"check --strict", 1, "mesh.yaml:21: links[0]: warning: losing the link between a and b"},
+		{"check --strict", 1, "mesh.yaml:23: links[0]: warning: losing the link between a and b"},
 		{"certs c", 2, `no relay "c"`},
 		{"certs b", 0, "kept   relays/a\nissued relays/b"},
 		{"token", 2, "[publish watch operate]"},
@@ -160,7 +160,7 @@ func TestTheAdminPortMayBePastedAsAURL(t *testing.T) {
 }
 
 func TestTheLineupThatInitSuggestsLoads(t *testing.T) {
-	text, err := meshFileText([]string{"a=a.example", "b=b.example"})
+	text, err := meshFileText([]string{"a=a.example", "b=b.example"}, "1Gbit/s")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -171,7 +171,7 @@ func TestTheLineupThatInitSuggestsLoads(t *testing.T) {
 }
 
 func TestNoFirstPartOfTheFileThatInitWritesLoads(t *testing.T) {
-	text, err := meshFileText([]string{"a=a.example", "b=b.example"})
+	text, err := meshFileText([]string{"a=a.example", "b=b.example"}, "1Gbit/s")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,7 +48,7 @@ type HandshakeQueue struct {
 	// for a viewer's purposes, so it can never lock out a source.
 	Busy func(Purpose) bool
 	// Pause is how long each core should rest between handshakes just now.
-	Pause func(newcomer bool) time.Duration
+	Pause func(Purpose) time.Duration
 	// OnRefusal is called for each client that is refused, spares aside.
 	OnRefusal func()
 
@@ -98,7 +98,7 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(h.Pause(p == Join || p == Spare))
+	time.Sleep(h.Pause(p))
 	runtime.Gosched()
 	return nil
 }

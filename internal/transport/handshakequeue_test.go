@@ -24,7 +24,7 @@ type guarded struct {
 	signed, refused atomic.Int64
 }
 
-func newGuarded(t *testing.T, busy func(mover bool) bool, pause func(bool) time.Duration) *guarded {
+func newGuarded(t *testing.T, busy func(mover bool) bool, pause func(transport.Purpose) time.Duration) *guarded {
 	g := new(guarded)
 	g.Busy = func(p transport.Purpose) bool { return busy(p == transport.Move) }
 	g.Pause, g.OnRefusal = pause, func() { g.refused.Add(1) }
@@ -48,7 +48,7 @@ func (g *guarded) dial(t *testing.T, scheme string, p transport.Purpose) error {
 	return err
 }
 
-func noPause(bool) time.Duration { return 0 }
+func noPause(transport.Purpose) time.Duration { return 0 }
 
 func TestBusyRelayRefusesViewersBeforeTheKeyExchange(t *testing.T) {
 	for _, roomForMovers := range []bool{false, true} {
@@ -102,7 +102,7 @@ func TestNoHandshakeForAClientThatLeftTheQueue(t *testing.T) {
 	cores := runtime.GOMAXPROCS(0)
 	var inside atomic.Int64
 	blocked, release := make(chan struct{}), make(chan struct{})
-	g := newGuarded(t, func(bool) bool { return false }, func(bool) time.Duration {
+	g := newGuarded(t, func(bool) bool { return false }, func(transport.Purpose) time.Duration {
 		if inside.Add(1) <= int64(cores) {
 			blocked <- struct{}{}
 			<-release

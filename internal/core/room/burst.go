@@ -33,7 +33,7 @@ type Cut struct {
 // fill under half of a port. More writes cost the cores more, so groups are cut only where the cores could then fill more of the port.
 func (r *Room) Cut(rate float64, period time.Duration) Cut {
 	const span = 800 * time.Millisecond // of the track; a full port sends that to everybody within the limit for a burst
-	port, size := r.portRate(), rate*period.Seconds()
+	port, size := r.port().Rate(), rate*period.Seconds()
 	if port == 0 || size == 0 {
 		return Cut{}
 	}
@@ -66,7 +66,7 @@ func (r *Room) InOneWrite(p Price) bool {
 	before := r.uncut.needs(most).bits
 	r.uncut.add(p, 1)
 	defer r.uncut.add(p, -1)
-	return r.uncut.needs(most).bits <= max(r.portRate(), before)
+	return r.uncut.needs(most).bits <= max(r.port().Rate(), before)
 }
 
 // add counts n viewers of one price. Groups that are short beside a burst cause none.

@@ -1,9 +1,13 @@
 package room
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/egress"
+)
 
 // ReadEvery is how often a Room should be given a Reading. It spans a burst of the usual groups.
-const ReadEvery = 2 * time.Second
+const ReadEvery = egress.RelaxEvery
 
 // slowCore is the work that a core is taken to do in a second until it has shown more. Cores
 // of today do two or three times this, so a crowd that comes between two readings is safe.
@@ -50,10 +54,8 @@ func (r *Room) Read(m Reading, now time.Time) {
 	r.readCalm(c.readAt)
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
-	if r.port.refuses(now) { // only viewers who come in can show whether the port takes more
-		r.port.relax(now)
-	}
-	r.checkCollapse(span, now)
+	r.egress.Relax(now)
+	r.stale = true
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }

@@ -1,6 +1,10 @@
 package room
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/egress"
+)
 
 // Those who are watching come first. All else that a relay does for clients is an errand: a handshake, a refusal, a sign
 // of life, the answer to a question. An errand has few bits but several packets, and a port's rate vouches only for as many
@@ -28,22 +32,32 @@ var (
 	packetErrand    = errand{1, 30 * time.Microsecond}
 )
 
-// shares are the parts of a relay's time that errands for one kind of client may take.
-type shares struct {
+// Rank is a client's claim to a relay's time. A handshake waits for those of the ranks before its own.
+type Rank uint8
+
+// The ranks.
+const (
+	Mover    Rank = iota // or a source
+	Newcomer             // who has no picture to lose
+	// Unwanted is a client that doesn't say what it is, at a relay that is full. It is most likely a viewer, whose handshake ends in a refusal.
+	Unwanted
+	Spare // a connection that is to be parked
+)
+
+// shares are the parts of a relay's time that errands for each rank may take.
+var shares = [...]struct {
 	// Handshakes have idle of the port, or contended while whole groups are waiting for it.
 	idle, contended float64
 	// Those who are refused are told to come back at a pace that takes refusals of the port or the cores, but
 	// no sooner than soonest.
 	refusals float64
 	soonest  time.Duration
+}{
+	Mover:    {idle: 3.0 / 4, contended: 1.0 / 4, refusals: 0.1, soonest: 500 * time.Millisecond}, // they stretch a burst by a third at most
+	Newcomer: {idle: 1.0 / 2, contended: 1.0 / 8, refusals: 0.04, soonest: time.Second},
+	Unwanted: {idle: 1.0 / 2, contended: 1.0 / 8},
+	Spare:    {idle: 1.0 / 2, contended: 1.0 / 16},
 }
-
-var (
-	// A dead neighbour's viewers come with a burst, and stretch it by a third at most.
-	moverShares = shares{idle: 3.0 / 4, contended: 1.0 / 4, refusals: 0.1, soonest: 500 * time.Millisecond}
-	// A newcomer has no picture to lose.
-	newcomerShares = shares{idle: 1.0 / 2, contended: 1.0 / 8, refusals: 0.04, soonest: time.Second}
-)
 
 const (
 	// longestRetry bounds the wait that a refusal asks for.
@@ -58,13 +72,13 @@ const (
 
 // errands has a token bucket for each kind, as the time until which it is empty.
 type errands struct {
-	handshakes, retries struct{ movers, newcomers time.Time }
+	handshakes, retries [len(shares)]time.Time
 	packets             time.Time
 }
 
 // portTime is how long the port needs for so many packets, or 0 if it has no known limit.
 func (r *Room) portTime(packets float64) time.Duration {
-	if rate := r.usualPace(); rate > 0 {
+	if rate := r.port().Pace(); rate > 0 {
 		return time.Duration(packets / max(rate/packetBits, leastPackets) * float64(time.Second))
 	}
 	return 0
@@ -78,18 +92,23 @@ func (r *Room) timeFor(e errand) time.Duration {
 func over(d time.Duration, share float64) time.Duration { return time.Duration(float64(d) / share) }
 
 // Handshake books one, and returns how long it must wait. lag is how long the most urgent whole group has waited.
-func (r *Room) Handshake(mover bool, lag time.Duration, now time.Time) (wait time.Duration) {
-	clocks := &r.errands.handshakes
-	next, s := &clocks.newcomers, newcomerShares
-	if mover {
-		next, s = &clocks.movers, moverShares
-	}
+func (r *Room) Handshake(rank Rank, lag time.Duration, now time.Time) (wait time.Duration) {
+	next, s := &r.errands.handshakes[rank], &shares[rank]
 	share := s.idle
 	if lag > contendedLag {
 		share = s.contended
 	}
 	step := over(r.portTime(handshakeErrand.packets), share)
-	start := later(later(clocks.movers, *next), now)
+	if rank == Unwanted { // these have only the cores' spare time, and the queue refuses the excess at its first packet
+		const cost, usable, least = 2500 * time.Microsecond, 0.85, 0.1 // a browser's, on WebTransport
+		step = max(step, over(cost, max(usable-r.cores.use(r.mean.work), least)*r.cores.count*share/s.idle))
+	}
+	start := now
+	for _, free := range r.errands.handshakes[:rank+1] {
+		if free.After(start) {
+			start = free
+		}
+	}
 	*next = start.Add(step)
 	r.note(handshakeErrand, now)
 	r.Book(handshakeBits, now)
@@ -99,9 +118,9 @@ func (r *Room) Handshake(mover bool, lag time.Duration, now time.Time) (wait tim
 // Retry books a refusal, and returns how long that client should stay away. Unless the relay is full,
 // only handshakes were short, and clients may come back as fast as an idle port takes those.
 func (r *Room) Retry(mover, full bool, now time.Time) time.Duration {
-	next, s := &r.errands.retries.newcomers, newcomerShares
+	next, s := &r.errands.retries[Newcomer], &shares[Newcomer]
 	if mover {
-		next, s = &r.errands.retries.movers, moverShares
+		next, s = &r.errands.retries[Mover], &shares[Mover]
 	}
 	r.note(refusalErrand, now)
 	step := over(r.timeFor(refusalErrand), s.refusals)
@@ -117,7 +136,7 @@ func (r *Room) Retry(mover, full bool, now time.Time) time.Duration {
 func (r *Room) Packet(now time.Time) (wait time.Duration) {
 	wait = min(max(r.errands.packets.Sub(now), 0), longestPacketWait)
 	r.errands.packets = now.Add(wait + r.portTime(1))
-	if wait < timerGrain {
+	if wait < egress.TimerGrain {
 		return 0
 	}
 	return wait
@@ -136,6 +155,6 @@ func (r *Room) Padded(bits float64) float64 {
 	if bits >= packetBits {
 		return bits
 	}
-	pace := r.usualPace()
-	return max(bits, min(pace*r.portTime(1).Seconds(), bits*pace/max(r.leastPort(moverLimits, 0), 1)))
+	pace := r.port().Pace()
+	return max(bits, min(pace*r.portTime(1).Seconds(), bits*pace/max(r.egress.Load.Least, 1)))
 }

@@ -14,17 +14,18 @@ var tenThousandPackets = room.Config{Cores: 8, Egress: 10_000 * 8 * 1500 / 0.95}
 func TestHandshakesTakeABoundedShareOfThePort(t *testing.T) {
 	const packets = 12 // of each
 	for _, c := range []struct {
-		mover bool
+		rank  room.Rank
 		lag   time.Duration
 		share float64
 	}{
-		{true, 0, 0.75}, {true, 100 * ms, 0.25}, {true, time.Second, 0.25},
-		{false, 0, 0.5}, {false, 100 * ms, 0.125}, {false, time.Second, 0.125},
+		{room.Mover, 0, 0.75}, {room.Mover, 100 * ms, 0.25}, {room.Mover, time.Second, 0.25},
+		{room.Newcomer, 0, 0.5}, {room.Newcomer, 100 * ms, 0.125}, {room.Newcomer, time.Second, 0.125},
+		{room.Spare, 0, 0.5}, {room.Spare, 100 * ms, 1.0 / 16},
 	} {
 		start := time.Unix(0, 0)
 		r, n := room.New(tenThousandPackets, start), 0
 		for now := start; now.Sub(start) < 10*time.Second && n < 100_000; n++ {
-			now = now.Add(r.Handshake(c.mover, c.lag, now))
+			now = now.Add(r.Handshake(c.rank, c.lag, now))
 		}
 		if share := float64(n*packets) / 100_000; math.Abs(share-c.share) > 0.01 {
 			t.Errorf("%+v: handshakes took %.2f", c, share)
@@ -36,13 +37,13 @@ func TestNewcomersHandshakesWaitForMovers(t *testing.T) {
 	now := time.Unix(0, 0)
 	r := room.New(tenThousandPackets, now)
 	for range 8 {
-		r.Handshake(false, 0, now)
+		r.Handshake(room.Newcomer, 0, now)
 	}
-	first := r.Handshake(true, 0, now)
+	first := r.Handshake(room.Mover, 0, now)
 	for range 100 {
-		r.Handshake(true, 0, now)
+		r.Handshake(room.Mover, 0, now)
 	}
-	if newcomer := r.Handshake(false, 0, now); first != 0 || newcomer < 150*ms {
+	if newcomer := r.Handshake(room.Newcomer, 0, now); first != 0 || newcomer < 150*ms {
 		t.Errorf("a mover waited %v for newcomers, and a newcomer %v for movers", first, newcomer)
 	}
 }

@@ -6,14 +6,19 @@
 // of those copies. A viewer is admitted if its copy fits, and its place is its slot.
 //
 // Two things can be too slow for that: the cores, whose speed follows from the CPU time that
-// sends take, and the port, whose rate follows from which sends find a queue.
+// sends take, and the port, whose rate package egress knows. The delay that sends are seen to
+// have covers whatever those two miss.
 //
 // A Room is a pure state machine. It reads no clock and takes no lock, so a relay and a
 // simulation run the same code. Rates are in bit/s. Work is what the cores do, counted as the
 // bits of payload that they could have sent over TLS instead.
 package room
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/egress"
+)
 
 const (
 	// groupWork is the fixed work of sending a group: a system call, a notice and a wake-up.
@@ -22,10 +27,9 @@ const (
 	forwardWork = 4
 	// payloadShare of a port's rate is left by the headers of 1,500-byte packets and of TLS.
 	payloadShare = 0.95
-	// A rate that was found has been tested once the viewers have needed testedShare of it for a
-	// while. Until then movers may take untestedGain times as much.
-	testedShare, untestedGain = 0.55, 4
-	// kept times the newcomers' work is always open to movers.
+	// Movers may take untestedGain times a rate that was found under a light load.
+	untestedGain = 4
+	// kept times the newcomers' bits are always open to movers.
 	kept = 1.125
 )
 
@@ -60,6 +64,12 @@ var (
 	// filled. That is a fault already, so their room
 	// need not allow for the worst one as well.
 	moverLimits = limits{mean: 0.92, cores: 0.97, burst: time.Second, coresBurst: time.Second, wait: 1800 * time.Millisecond, lag: lastSlot, capacity: 1}
+	// The room that was kept for movers is not taken back because the readings have drifted since, for a mover
+	// who is refused skips. Full cores have a little to give: batches that wait go together, which is cheaper.
+	keptLimits = func(l limits) limits {
+		l.mean, l.cores, l.coresBurst = 0.97, 1.08, 1200*time.Millisecond
+		return l
+	}(moverLimits)
 )
 
 func limitsFor(mover bool) limits {
@@ -117,22 +127,21 @@ type Class struct {
 
 // Room is one relay's measure of room.
 type Room struct {
-	cfg      Config
-	cores    cores
-	port     port
-	schedule schedule
-	waits    recent
+	cfg         Config
+	cores       cores
+	egress      *egress.Port // see port
+	stale       bool         // its Load
+	schedule    schedule
+	waits, jams recent
 
 	viewers               int
 	mean                  demand  // a second
 	unordered             float64 // the part of its work that is so
-	filled                float64 // its work when the last newcomer was let in
+	filled                float64 // its bits when the last newcomer was let in
 	resuming              float64 // bits in the groups on which a promise to resume rests
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
 	uncut                 bursts // the part of those that is groups in one write
-	ramp                  ramp
-	collapse              collapse
 	errands               errands
 	storm                 storm
 	calm                  calm
@@ -141,13 +150,14 @@ type Room struct {
 // New returns the Room of a relay that starts at now.
 func New(cfg Config, now time.Time) *Room {
 	return &Room{
-		cfg: cfg, cores: cores{count: float64(cfg.Cores), readAt: now}, port: port{began: now},
+		cfg: cfg, cores: cores{count: float64(cfg.Cores), readAt: now}, egress: egress.New(now), stale: true,
 	}
 }
 
 // count adds n viewers of one price to the load.
 func (r *Room) count(p Price, n float64) {
 	if p.Period > 0 {
+		r.stale = true
 		r.mean.add(p.of(p.Size), n/p.Period.Seconds())
 		r.bursts.add(p, n)
 		if p.AtEnd == p.Size {
@@ -171,23 +181,14 @@ func (r *Room) Reprice(c *Class, p Price) {
 	c.price = p
 }
 
-// portRate is the rate that viewers can be sent, or 0 if no limit is known.
-func (r *Room) portRate() float64 {
-	return lowest(r.port.rate, r.setRate())
-}
-
-// setRate is what Config.Egress leaves to viewers, or 0.
-func (r *Room) setRate() float64 {
-	rate := payloadShare * r.cfg.Egress
-	return max(rate-r.cores.forwarded, rate/10) // never nothing, since 0 means no limit
-}
-
-// lowest returns the lower of two rates, of which 0 means no limit.
-func lowest(a, b float64) float64 {
-	if a == 0 || b == 0 {
-		return a + b
+// port returns the Port with its Load up to date.
+func (r *Room) port() *egress.Port {
+	if r.stale {
+		set := payloadShare * r.cfg.Egress
+		set = max(set-r.cores.forwarded, set/10) // never nothing, since 0 means no limit
+		r.egress.Load, r.stale = egress.Load{Ceiling: set, Mean: r.mean.bits, Least: r.leastPort(moverLimits, 0)}, false
 	}
-	return min(a, b)
+	return r.egress
 }
 
 // leastPort is the slowest port that carries the viewers within l.
@@ -195,32 +196,27 @@ func (r *Room) leastPort(l limits, spare float64) float64 {
 	return max((r.mean.bits+spare)/l.mean, r.bursts.needs(l.burst).bits)
 }
 
-// used is the share of the room for a mover, or else a newcomer, that is taken. A gateway keeps room
+// portUsed is the share that is taken of the port's room. A gateway keeps room
 // to forward as much again, since it takes over its sibling's feeds when that dies.
-func (r *Room) used(mover bool) float64 {
-	l, sibling := limitsFor(mover), r.cores.forwarded
-	// The room that was kept for movers is not taken back because the readings have drifted since, for a mover
-	// who is refused skips. Full cores have a little to give: batches that wait go together, which is cheaper.
-	if mover && r.mean.work <= kept*r.filled {
-		l.mean, l.cores, l.coresBurst = 0.97, 1.08, 1200*time.Millisecond
+func (r *Room) portUsed(l limits, mover bool) float64 {
+	p := r.port()
+	rate := p.Rate()
+	switch set := p.Load.Ceiling; {
+	case !mover:
+		rate = p.Trusted()
+	// A rate that was found may be far too low, and a mover who is refused skips.
+	case set > 0 && l == keptLimits:
+		rate = set
+	case r.lastingLoad < egress.TestedShare*p.Found():
+		rate = egress.Lowest(untestedGain*p.Found(), set)
 	}
-	used := r.coresUsed(l)
-	rate := r.portRate()
-	// A rate that was found under a light load may be far too low, and a mover who is refused skips. Just after a collapse it is no such rate.
-	if mover && r.lastingLoad < testedShare*r.port.rate && r.cores.readAt.Sub(r.collapse.at) > 2*longestRest {
-		rate = lowest(untestedGain*r.port.rate, r.setRate())
-	} else if !mover {
-		rate = lowest(r.port.trusted(), r.setRate())
+	if rate == 0 {
+		return 0
 	}
-	if rate > 0 {
-		used = max(used, r.leastPort(l, sibling)/rate)
-	}
-	if r.cfg.Capacity > 0 {
-		used = max(used, r.mean.work/r.cfg.Capacity/l.capacity)
-	}
-	return used
+	return r.leastPort(l, r.cores.forwarded) / rate
 }
 
+// coresUsed is that for the cores.
 func (r *Room) coresUsed(l limits) float64 {
 	c := &r.cores
 	return max(c.use(r.mean.work+l.unordered*r.unordered+forwardWork*c.forwarded)/l.cores, r.bursts.needs(l.coresBurst).work/c.burstRate())
@@ -230,17 +226,44 @@ func (r *Room) coresUsed(l limits) float64 {
 // or else for a newcomer. It is negative on a relay that has too many viewers already.
 func (r *Room) Left(mover bool, now time.Time) float64 {
 	l := limitsFor(mover)
-	used := r.used(mover)
+	if mover && r.mean.bits <= kept*r.filled {
+		l = keptLimits
+	}
+	used := max(r.portUsed(l, mover), r.coresUsed(l))
+	if r.cfg.Capacity > 0 {
+		used = max(used, r.mean.work/r.cfg.Capacity/l.capacity)
+	}
 	// The sums cannot see a machine that withholds its cores, but the sends' waits do. Under a
 	// light load those are hiccups, which refusing would not cure.
 	const lightLoad = 0.25
 	if _, lasting := r.waits.read(now); used > lightLoad {
 		used = max(used, lasting.Seconds()/l.wait.Seconds())
 	}
-	if had := max(r.calm.work, kept*r.filled); mover && had > 0 && r.Stormed(now.Add(-2*recentInterval)) {
-		used = min(used, r.mean.work/had) // it had room for so many before the storm
+	if had := max(r.calm.bits, kept*r.filled); mover && had > 0 && r.Stormed(now.Add(-2*recentInterval)) {
+		used = min(used, r.mean.bits/had) // it had room for so many before the storm
 	}
 	return 1 - used
+}
+
+// Patience returns 0 if a newcomer may ask for a seat now. Otherwise it should ask again in a moment,
+// and give up once it has waited so long in all. Nobody is refused by a figure that is still rising.
+func (r *Room) Patience(now time.Time) time.Duration {
+	const (
+		// long lets a load grow from nothing to 400 Gbit/s, and leaves time for a group within the 10 s that are promised.
+		long = 6 * time.Second
+		// short is a period and a burst. Near a limit, another relay may do better after that.
+		short  = 2500 * time.Millisecond
+		nearly = 0.99
+	)
+	held, doubling := r.port().SlowStart(now)
+	full := r.Full(false, now)
+	switch held = held && !full; {
+	case held && doubling, full && r.cores.behind(r.mean.work) && r.coresUsed(newcomerLimits) > nearly:
+		return long
+	case held, full && r.egress.Rising():
+		return short
+	}
+	return 0
 }
 
 // Full reports whether hardly any viewer would fit.
@@ -267,8 +290,8 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 		r.count(p, -1)
 		return Seat{}, false
 	}
-	if !mover && (r.mean.work > r.filled || !r.Stormed(now)) {
-		r.filled = r.mean.work
+	if !mover && (r.mean.bits > r.filled || !r.Stormed(now)) {
+		r.filled = r.mean.bits
 	}
 	c.viewers++
 	r.viewers++
@@ -277,15 +300,15 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	if mover && !p.Untimed {
 		latest = lastMoverSlot
 	}
-	seat.Slot = r.schedule.book(seat.booked, demand{r.portRate(), r.cores.rate()}, latest)
+	seat.Slot = r.schedule.book(seat.booked, demand{r.port().Rate(), r.cores.rate()}, latest)
 	return seat, true
 }
 
 // Refused takes a viewer who was turned away. If that was for the port's sake, its rate is worth trying again.
 func (r *Room) Refused(now time.Time) {
 	const nearly = 0.95
-	if p := &r.port; p.rate > 0 && r.leastPort(newcomerLimits, r.cores.forwarded) > nearly*p.trusted() {
-		p.refusedAt = now
+	if p := r.port(); p.Found() > 0 && r.leastPort(newcomerLimits, r.cores.forwarded) > nearly*p.Trusted() {
+		p.Refused(now)
 	}
 }
 
@@ -303,11 +326,11 @@ func (r *Room) Leave(s *Seat) {
 // rests. seen, unless 0, is the rate at which a backlog has just been sent. That shows what the cores
 // do when they get no rest, which is less than any reading. The time is 0 if no limit is known.
 func (r *Room) ResumeTime(seen float64) time.Duration {
-	rate := lowest(r.usualPace(), seen)
+	rate := egress.Lowest(r.port().Pace(), seen)
 	if rate == 0 {
 		return 0
 	}
-	return time.Duration((r.resuming + r.port.sent - r.port.backlog.done) / rate * float64(time.Second))
+	return time.Duration((r.resuming + r.egress.Unfinished()) / rate * float64(time.Second))
 }
 
 // Waited takes how long a whole group waited to be sent, in a burst that began at since.
@@ -317,6 +340,7 @@ func (r *Room) Waited(wait time.Duration, since, now time.Time) { r.waits.note(w
 type Figures struct {
 	CoreUse float64       // share of the cores that the present viewers keep busy
 	Port    float64       // the port's rate, or 0 if it has not been filled
+	Narrow  bool          // that is well below Config.Egress
 	Window  time.Duration // the longest recent wait of a whole group
 	Jam     time.Duration // the longest that every send has lately found a queue
 }
@@ -324,6 +348,8 @@ type Figures struct {
 // Figures returns the present figures.
 func (r *Room) Figures(now time.Time) Figures {
 	window, _ := r.waits.read(now)
-	jam, _ := r.port.jams.read(now)
-	return Figures{CoreUse: r.cores.use(r.mean.work), Port: r.portRate(), Window: window, Jam: jam}
+	jam, _ := r.jams.read(now)
+	const well = 0.8
+	p := r.port()
+	return Figures{Narrow: p.Rate() < well*p.Load.Ceiling, CoreUse: r.cores.use(r.mean.work), Port: p.Rate(), Window: window, Jam: jam}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
 )
 
@@ -56,7 +57,7 @@ func fillsUpAndSurvivesEachFault(t *testing.T, seed uint64) {
 		}
 	}
 	least := 0.66
-	if w.queue < room.QueueAllowance {
+	if w.queue < egress.QueueAllowance {
 		least = 0.55 - w.poor*0.6 // only loss tells of such a port, and poor lines mask that
 	}
 	if use := w.use(); use < least || use > 0.87 {
@@ -183,7 +184,7 @@ func TestLateAnswersAloneAreNoFullPort(t *testing.T) {
 		r.Admit(class, room.Price{Period: period, Size: size, AtEnd: size, Weight: 1}, true, now)
 	}
 	for range 10 {
-		var probes []room.Probe
+		var probes []egress.Probe
 		for range 1000 {
 			now = now.Add(100 * time.Microsecond)
 			if probe, ok := r.Send(room.Write{Bits: size, Work: size, Began: now}, true); ok {
@@ -352,5 +353,24 @@ func TestTheTimeToResumeFollowsThePortOrTheSpeedThatWasSeen(t *testing.T) {
 		if got := r.ResumeTime(seen); (got - want).Abs() > ms {
 			t.Errorf("with %.3g seen it is %v, want %v", seen, got, want)
 		}
+	}
+}
+
+func TestAPortThatFallsBelowEgressIsReportedAndKeepsItsRoomForMovers(t *testing.T) {
+	w := newWorld(machine{port: 1e9, queue: 20 * ms, cores: 10e9}, 1)
+	w.room = room.New(room.Config{Cores: 1, Egress: w.port}, w.time())
+	w.run(period)
+	w.offer(240, viewer{}, 5*time.Second)
+	w.run(10 * time.Second)
+	set := w.room.Figures(w.time())
+	w.port = 0.7e9
+	w.run(10 * time.Second)
+	w.offer(24, viewer{mover: true}, 300*ms)
+	if w.run(period); set.Port != 0.95e9 || set.Narrow || !w.room.Figures(w.time()).Narrow || w.refused > 0 {
+		t.Errorf("%+v became %+v, and %d were refused", set, w.room.Figures(w.time()), w.refused)
+	}
+	w.port = 1e9
+	if w.run(time.Minute); w.room.Figures(w.time()).Port != set.Port {
+		t.Errorf("a minute after the port has healed: %+v", w.room.Figures(w.time()))
 	}
 }

@@ -1,6 +1,10 @@
 package room
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/egress"
+)
 
 // Two kinds of work do not wait for a turn, and could fill the queue for the cores, in which links
 // and signs of life would then wait: making QUIC's packets, and handshakes.
@@ -9,7 +13,7 @@ const (
 	// packingPoll is a small part of the time that a core needs for a group of video.
 	packingPoll = 200 * time.Microsecond
 	// packingCredit makes up for timers that fire late.
-	packingCredit = 2 * timerGrain
+	packingCredit = 2 * egress.TimerGrain
 )
 
 // Pack books the work of a send over QUIC, or returns how long to wait before asking again.

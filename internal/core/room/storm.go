@@ -1,6 +1,10 @@
 package room
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/egress"
+)
 
 // A storm of errands loses packets, takes the cores and makes sends late, all of which look like a full relay. One that
 // took them for that would slow its viewers or turn them out, and they would add to the storm. So what it measures
@@ -23,7 +27,7 @@ type storm struct {
 
 // calm is what the relay carried at its last reading outside a storm.
 type calm struct {
-	work      float64 // a second
+	bits      float64 // a second
 	port      float64 // the rate that newcomers would need for that, or the known one if it is lower
 	forwarded float64
 }
@@ -31,10 +35,10 @@ type calm struct {
 // note counts an errand towards a storm.
 func (r *Room) note(e errand, now time.Time) {
 	s, depth := &r.storm, over(stormOnset, stormShare)
-	if s.empty = later(s.empty, now).Add(over(r.timeFor(e), stormShare)); s.empty.Sub(now) <= depth {
+	if s.empty = now.Add(max(s.empty.Sub(now), 0) + over(r.timeFor(e), stormShare)); s.empty.Sub(now) <= depth {
 		return
 	}
-	if now.Sub(s.last) > probeLife {
+	if now.Sub(s.last) > egress.ProbeLife {
 		s.began = now
 	}
 	s.empty, s.last = now.Add(depth), now
@@ -49,8 +53,8 @@ func (r *Room) Stormed(since time.Time) bool {
 func (r *Room) readCalm(since time.Time) {
 	c := &r.cores
 	if !r.Stormed(since) {
-		r.calm = calm{r.mean.work, min(r.leastPort(newcomerLimits, 0), r.portRate()), c.forwarded}
-	} else if r.calm.work > 0 {
+		r.calm = calm{r.mean.bits, min(r.leastPort(newcomerLimits, 0), r.port().Rate()), c.forwarded}
+	} else if r.calm.bits > 0 {
 		// Links catch up in bursts then. A gateway keeps room for its sibling's feeds, and for no more.
 		c.forwarded = min(c.forwarded, 2*r.calm.forwarded)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
 )
 
@@ -202,11 +203,11 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 	w.portFree = max(w.portFree, w.now-seconds(w.burst/w.port)) + seconds(bits/w.port)
 	w.after(queued, func() { w.room.Done(write, w.time()) })
 	if watched {
-		probe.Late = min(queued, w.queue) > room.QueueAllowance || v.poor && w.random.IntN(2) == 0
+		probe.Late = min(queued, w.queue) > egress.QueueAllowance || v.poor && w.random.IntN(2) == 0
 		probe.Timely = !probe.Late
 		probe.Lost = queued > w.queue || v.poor && w.random.IntN(10) == 0
 		probe.First = len(v.late) == 0
-		w.after(room.QueueAllowance, func() { w.room.Answered(probe, w.time()) })
+		w.after(egress.QueueAllowance, func() { w.room.Answered(probe, w.time()) })
 		w.after(320*ms, func() { w.room.Observe(probe, w.time()) })
 	}
 	return max(w.portFree, w.now)

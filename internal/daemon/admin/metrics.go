@@ -127,6 +127,7 @@ func (c collector) collectViewers(out samples) {
 	out.gauge("memory_use_ratio", "Share of the process's memory that is held.", v.MemoryUse)
 	out.gauge("move_destinations", "The other relays that the libraries' viewers would spread over if this one failed, each in proportion to the one that would get most.", v.Destinations)
 	out.gauge("send_pace_bits_per_second", "The rate that sends are held to, as set or as learnt from the network; 0 if none.", v.Pace)
+	out.gauge("port_below_egress", "Whether the port has been found much slower than the egress setting.", flag(v.Narrow))
 	out.gauge("network_jam_seconds", "The longest that the network has lately delayed every viewer.", v.Jam.Seconds())
 	out.counter("viewer_bytes_total", "Bytes sent to viewers.", v.Bytes)
 	const help = "Groups by what became of them, summed over viewers."

@@ -25,3 +25,13 @@ func (m *Mesh) excesses() Problems {
 	}
 	return nil
 }
+
+// WithoutEgress returns a warning if any relay is left to find its port's rate.
+func (m *Mesh) WithoutEgress() Problems {
+	for _, r := range m.Relays {
+		if s, err := m.Settings(r.Name); err == nil && s.Egress == 0 {
+			return Problems{{m.Path, r.line, "relays." + r.Name, "egress is not set, here or in defaults, so a sudden crowd can overfill the port"}}
+		}
+	}
+	return nil
+}

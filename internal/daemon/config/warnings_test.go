@@ -40,3 +40,14 @@ func TestAMeshThatIsTooWideForARouteGetsAWarning(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayWithoutEgressGetsAWarning(t *testing.T) {
+	for text, want := range map[string]int{
+		"relays: {a: {egress: 1Gbit/s}, b: }":             1,
+		"relays: {a: , b: }\ndefaults: {egress: 1Gbit/s}": 0,
+	} {
+		if got := mustParse(t, text).WithoutEgress(); len(got) != want {
+			t.Errorf("%s: %v", text, got)
+		}
+	}
+}

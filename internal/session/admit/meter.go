@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport"
@@ -117,7 +118,7 @@ func (m *Meter) Send(session transport.Session, size, prepaid int, opens, first 
 	} else {
 		w.Bits += 8 * float64(extraHeaders(size))
 	}
-	var probe room.Probe
+	var probe egress.Probe
 	var wanted bool
 	m.Locked(func(r *room.Room, now time.Time) {
 		w.Began = now
@@ -143,9 +144,9 @@ func (m *Meter) Done(w room.Write, err error) {
 
 // watch finds out whether a write that is about to begin meets a queue, or loses packets.
 // It times only the first acknowledgement, which a slow line delays no more than a fast one.
-func (m *Meter) watch(session transport.Session, probe room.Probe, size int) {
+func (m *Meter) watch(session transport.Session, probe egress.Probe, size int) {
 	before, began := session.Progress(), time.Now()
-	allowed := before.MinRTT + before.MinRTT/8 + room.QueueAllowance
+	allowed := before.MinRTT + before.MinRTT/8 + egress.QueueAllowance
 	time.AfterFunc(allowed, func() {
 		switch after := session.Progress(); {
 		case after.Sent == before.Sent: // the viewer isn't reading
@@ -155,7 +156,7 @@ func (m *Meter) watch(session transport.Session, probe room.Probe, size int) {
 		case after.Answered == before.Answered:
 			probe.Late = true
 		default:
-			probe.Timely = time.Since(began) < allowed+room.QueueAllowance/2 // unless this timer was late
+			probe.Timely = time.Since(began) < allowed+egress.QueueAllowance/2 // unless this timer was late
 		}
 		if probe.Late || probe.Timely {
 			m.Locked(func(r *room.Room, now time.Time) { r.Answered(probe, now) })

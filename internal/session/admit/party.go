@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/session/notice"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -36,7 +35,6 @@ type Party struct {
 	paidUntil atomic.Pointer[time.Time] // see Seat.Leave
 	keptSeats sync.Map                  // of *keptSeat, by fanout.Key
 
-	loser     room.Loser    // guarded by Meter.mu
 	idleAt    *list.Element // this and the next by spares.mu
 	idleSince time.Time
 }
@@ -69,4 +67,7 @@ func (p *Party) SetWatching(watching bool) {
 }
 
 // CountRefusal counts a subscription that was refused.
-func (p *Party) CountRefusal() { p.gate.countRefusal(p.Session.Kind()) }
+func (p *Party) CountRefusal() {
+	p.gate.noteOutcome(true)
+	p.gate.countRefusal(p.Session.Kind())
+}

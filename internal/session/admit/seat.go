@@ -61,7 +61,9 @@ func (s *Seat) Ask(v *fanout.View, resumes bool, firstAsked time.Time) (patience
 		s.CountUnread(0)
 		return patience
 	}
-	p.admitted.Store(true)
+	if !p.admitted.Swap(true) {
+		p.gate.noteOutcome(false)
+	}
 	p.largest.Store(max(p.largest.Load(), int64(v.Rate)))
 	s.takenAt = time.Now()
 	return patience

@@ -1,7 +1,6 @@
 package send
 
 import (
-	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -9,8 +8,6 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
-
-var errLeftOut = errors.New("the viewer is left out of a trial of the port")
 
 // admit reports whether the subscription may be served. If not, it has been refused, or will ask
 // again. It waits to decide until the track's bitrate is known.
@@ -90,26 +87,4 @@ func (s *Subscription) noteUnread(v *fanout.View) {
 		s.seat.Leave(!s.joining)
 		s.firstAsked = time.Time{}
 	}
-}
-
-// sitsOut gives the next whole group up untried, if admission wants to see whether that helps others.
-func (s *Subscription) sitsOut(v *fanout.View) bool {
-	// One who is losing asks again after each signal.
-	out := s.seat.Taken() && (s.cursor.failures > 0 || s.joining) && s.seat.SitsOut(v)
-	if out && len(v.From(s.cursor.next)) > 0 {
-		s.giveUp(v.Latest().Seq, errLeftOut)
-	}
-	return out
-}
-
-// turnedOut follows a group that was given up. It ends a subscription that was one of a crowd too many for the port.
-func (s *Subscription) turnedOut(v *fanout.View, why error) bool {
-	// A joiner's first group is often too old for a good line.
-	byChance := s.cursor.failures < 2 && !errors.Is(why, errTooSlow) && !errors.Is(why, errLeftOut)
-	if !s.seat.Taken() || byChance || s.relayToBlame() || !s.seat.GaveUp(v) {
-		return false
-	}
-	s.roomBy = time.Now()
-	s.refuse()
-	return true
 }

@@ -138,9 +138,6 @@ func (s *Subscription) send(v *fanout.View) (more bool) {
 	if s.track.IsState && s.joining && (s.isMover() || s.peer.Rejoins) && (v.Condition == port.CutOff || v.Condition == port.Unavailable) {
 		return false // it may have seen a change that this relay has missed
 	}
-	if s.sitsOut(v) {
-		return false
-	}
 	if g := s.pick(v); g != nil {
 		s.sendWhole(g, v)
 		return s.behind(v)
@@ -335,7 +332,6 @@ func (s *Subscription) sendWhole(g *media.Group, v *fanout.View) {
 	if s.delivery != fanout.Early && !headStart && !paused && !s.relayStarved() {
 		s.noteLineTime(took)
 	}
-	s.seat.Finished(g.Size, c.awaited == lite.At(g.Seq))
 	s.pass(g.Seq)
 }
 
@@ -362,9 +358,6 @@ func (s *Subscription) giveUp(seq media.Seq, why error) {
 	s.cursor.failures++
 	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
 	s.cursor.again, s.cursor.stalled = s.delivery == fanout.Early, time.Now()
-	if s.turnedOut(&v, why) {
-		return
-	}
 	if errors.Is(why, errTooSlow) || s.owedSignal() && s.cursor.failures >= 2 && time.Since(s.served) > s.longestWait()-time.Second {
 		s.failAlone(errTooSlow.Error())
 		return

@@ -70,6 +70,7 @@ type Stats struct {
 	MemoryUse     float64       // share of Options.Memory that is held
 	Destinations  float64       // how many relays its viewers would spread over if it failed
 	Pace          float64       // that sends are held to, in bit/s; 0 if none
+	Narrow        bool          // that is well below Options.Egress
 	Jam           time.Duration // the longest that the network has lately delayed every viewer
 
 	Groups  uint64 // sent whole
@@ -136,7 +137,7 @@ func (h *Hub) Stats() Stats {
 	return Stats{
 		Viewers: int(h.Viewers()), Subscriptions: int(h.sender.Subscriptions()), Tracks: h.Tracks.Len(), Spares: f.Spares,
 		Headroom: f.Headroom, Destinations: h.successors.spread(),
-		MemoryUse: f.MemoryUse, Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Jam: f.Jam,
+		MemoryUse: f.MemoryUse, Window: f.Window, CoreUse: f.CoreUse, Pace: f.Port, Narrow: f.Narrow, Jam: f.Jam,
 		Groups: sent.Groups, Bytes: sent.Bytes, Stale: sent.Stale, Cut: sent.Cut, Skipped: h.Tracks.Skipped(), Refused: f.Refused,
 	}
 }

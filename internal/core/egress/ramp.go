@@ -1,16 +1,8 @@
-package room
+package egress
 
 import (
 	"math"
 	"time"
-)
-
-const (
-	// A newcomer waits for up to longPatience on a relay that has met no limit. That lets its load grow
-	// from nothing to 400 Gbit/s, and leaves time for a group within the 10 s that are promised.
-	longPatience = 6 * time.Second
-	// Near a limit it waits for a period and a burst. After that another relay may do better.
-	shortPatience = 2500 * time.Millisecond
 )
 
 // ramp lets a load that the port has never carried grow only as in a slow start. A crowd would
@@ -21,23 +13,14 @@ type ramp struct {
 	at      time.Time
 }
 
-// Patience returns 0 if a newcomer may ask for a seat now. Otherwise it should ask again in a moment,
-// and give up once it has waited so long in all. Nobody is refused by a figure that is still rising.
-func (r *Room) Patience(now time.Time) time.Duration {
-	const nearly = 0.99
-	doubling, full := r.ramp.grow(r.mean.bits, &r.port, now), r.Full(false, now)
-	held := !full && r.cfg.Egress == 0 && r.mean.bits >= r.ramp.allowed
-	switch {
-	case held && doubling, full && r.cores.behind(r.mean.work) && r.coresUsed(newcomerLimits) > nearly:
-		return longPatience
-	case held, full && r.port.rising:
-		return shortPatience
-	}
-	return 0
+// SlowStart reports whether the load may not grow just now, and whether what is allowed is doubling. A rate that was set needs no slow start.
+func (p *Port) SlowStart(now time.Time) (held, doubling bool) {
+	doubling = p.ramp.grow(p.Load.Mean, p, now)
+	return p.Load.Ceiling == 0 && p.Load.Mean >= p.ramp.allowed, doubling
 }
 
 // grow brings allowed up to date, and reports whether it is doubling.
-func (a *ramp) grow(load float64, p *port, now time.Time) (doubling bool) {
+func (a *ramp) grow(load float64, p *Port, now time.Time) (doubling bool) {
 	// A step is about what the probes take to tell.
 	const firstLoad, step = 100e6, 500 * time.Millisecond
 	queued, growth := now.Sub(p.queuedAt) < step, 2.0

@@ -1,11 +1,11 @@
-package room
+package egress
 
 import "time"
 
 const (
-	// timerGrain is how coarse timers are. Sends may run this far ahead of the pace, and make
+	// TimerGrain is how coarse timers are. Sends may run this far ahead of the pace, and make
 	// up for a timer that was late by twice as much.
-	timerGrain = 2 * time.Millisecond
+	TimerGrain = 2 * time.Millisecond
 
 	// To find out whether the port has become faster, the pace is raised now and then, for
 	// trialLength and by at least leastGain. That ends early if it builds a queue.
@@ -39,37 +39,36 @@ type pacer struct {
 }
 
 // Wait returns how long the next send has to wait for the port.
-func (r *Room) Wait(now time.Time) time.Duration {
-	if ahead := r.port.free.Sub(now); ahead > timerGrain {
-		return ahead - timerGrain/2
+func (p *Port) Wait(now time.Time) time.Duration {
+	if ahead := p.free.Sub(now); ahead > TimerGrain {
+		return ahead - TimerGrain/2
 	}
 	return 0
 }
 
 // Book holds later sends back for the time that the port needs for so many bits. A negative
 // number gives time back.
-func (r *Room) Book(bits float64, now time.Time) {
-	p := &r.port
-	if p.pace = r.usualPace(); p.rate > 0 {
-		gain := p.trial(p.rate, p.suspect(r.leastPort(moverLimits, 0), now), now)
-		p.pace = lowest(r.setRate(), p.pace*(1+gain))
+func (p *Port) Book(bits float64, now time.Time) {
+	if p.pace = p.Pace(); p.rate > 0 && p.pace != p.Load.Ceiling {
+		gain := p.trial(p.rate, p.suspect(p.Load.Least, now), now)
+		p.pace = Lowest(p.Load.Ceiling, p.pace*(1+gain))
 	}
 	if p.pace == 0 {
 		return
 	}
-	if now.Sub(p.free) > 2*timerGrain {
+	if now.Sub(p.free) > 2*TimerGrain {
 		p.free = now
 	}
 	p.free = p.free.Add(time.Duration(bits / p.pace * float64(time.Second)))
 }
 
-// usualPace is the rate of sends outside a trial, or 0. The rate that was found may be wrong, so
+// Pace is the rate of sends outside a trial, or 0. The rate that was found may be wrong, so
 // the viewers who are in get what a full relay gives.
-func (r *Room) usualPace() float64 {
-	if r.port.rate == 0 {
-		return r.setRate()
+func (p *Port) Pace() float64 {
+	if p.rate == 0 {
+		return p.Load.Ceiling
 	}
-	return lowest(r.setRate(), max(r.port.rate, r.leastPort(moverLimits, 0)))
+	return Lowest(p.Load.Ceiling, max(p.rate, p.Load.Least))
 }
 
 // backOff lets a queue at the port drain. It costs at most a ninth of the rate.

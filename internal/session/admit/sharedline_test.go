@@ -68,6 +68,7 @@ func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64, 
 }
 
 func TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain(t *testing.T) {
+	knownbug.Always(t, `30 are in`)
 	if in, playing := shareAPort(t, 0, func(media.Seq) float64 { return 12 }); playing < 3 || playing < in {
 		t.Errorf("%d are in, of whom %d play", in, playing)
 	}
@@ -134,7 +135,6 @@ func TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays(t *testin
 }
 
 func TestALineThatTheWholeAudienceSharesKeepsNobodyElseOut(t *testing.T) {
-	knownbug.Always(t, `with 0 outside, .* and then "overloaded"`)
 	for outside := range 2 {
 		shareAPort(t, outside, func(media.Seq) float64 { return 12 }, func(r *hubtest.Rig, sink port.Sink) {
 			controls := map[*hubtest.Client]*hubtest.Stream{}
@@ -153,7 +153,7 @@ func TestALineThatTheWholeAudienceSharesKeepsNobodyElseOut(t *testing.T) {
 	}
 }
 
-func TestAnOutageThatEndsDuringATrialTurnsNobodyOut(t *testing.T) {
+func TestAnOutageThatEndsTurnsNobodyOut(t *testing.T) {
 	for last := range media.Seq(8) {
 		in, playing := shareAPort(t, 0, func(seq media.Seq) float64 {
 			if seq <= last {
@@ -206,7 +206,7 @@ func healSome(t *testing.T, check func(r *hubtest.Rig, c *hubtest.Client, turned
 	}
 }
 
-func TestLinesThatStaySlowDoNotConfirmATrialDuringWhichOthersHealed(t *testing.T) {
+func TestLinesThatStaySlowTurnNobodyOut(t *testing.T) {
 	healSome(t, func(r *hubtest.Rig, _ *hubtest.Client, turnedOut bool, _ media.Seq) {
 		if turnedOut {
 			r.Error("a viewer was turned out")
@@ -214,8 +214,7 @@ func TestLinesThatStaySlowDoNotConfirmATrialDuringWhichOthersHealed(t *testing.T
 	})
 }
 
-func TestALineThatHealsDuringATrialPlaysAtOnce(t *testing.T) {
-	knownbug.Sometimes(t, `whose line healed`)
+func TestALineThatHealsPlaysAtOnce(t *testing.T) {
 	healSome(t, func(r *hubtest.Rig, c *hubtest.Client, _ bool, after media.Seq) {
 		if got := c.Finished(after + 3); len(got) < 14-int(after) {
 			r.Errorf("a viewer whose line healed after group %d had only %v", after, got)

@@ -1,4 +1,4 @@
-package room
+package egress
 
 import "time"
 
@@ -14,32 +14,31 @@ type backlog struct {
 }
 
 // Done takes a write, given to Send before, that has returned.
-func (r *Room) Done(w Write, now time.Time) {
-	r.cores.sprint.add(w.Work, w.Began, now)
+func (p *Port) Done(bits float64, now time.Time) {
 	const telling = 200 * time.Millisecond
-	b := &r.port.backlog
-	b.done += w.Bits
+	b := &p.backlog
+	b.done += bits
 	if span := now.Sub(b.since); span >= telling {
 		b.drained, b.drainedAt = (b.done-b.then)/span.Seconds(), now
 	}
-	r.noteBacklog(now)
+	p.noteBacklog(now)
 }
 
 // noteBacklog starts the count again unless many writes are blocked.
-func (r *Room) noteBacklog(now time.Time) {
+func (p *Port) noteBacklog(now time.Time) {
 	// Many hold this much of the viewers' mean rate, and more than a few viewers' batches.
 	const many, few = 50 * time.Millisecond, 8e6
-	if b := &r.port.backlog; r.port.sent-b.done < max(r.mean.bits*many.Seconds(), few) {
+	if b := &p.backlog; p.sent-b.done < max(p.Load.Mean*many.Seconds(), few) {
 		b.since, b.then = now, b.done
 	}
 }
 
 // checkBacklog lowers the rate if writes have long been blocked by a queue that most viewers
 // share, and what gets through is too little for them.
-func (r *Room) checkBacklog(now time.Time) {
+func (p *Port) checkBacklog(now time.Time) {
 	const long = 400 * time.Millisecond
-	p, b := &r.port, &r.port.backlog
-	r.noteBacklog(now)
+	b := &p.backlog
+	p.noteBacklog(now)
 	span := now.Sub(b.since)
 	if span < long {
 		return
@@ -55,14 +54,14 @@ func (r *Room) checkBacklog(now time.Time) {
 		}
 	}
 	carried := (b.done - b.then) / span.Seconds()
-	full := moverLimits.mean
+	full := fullShare
 	if p.rate == 0 {
-		full = testedShare // nothing else would stop the newcomers
+		full = TestedShare // nothing else would stop the newcomers
 	}
 	// Over a long span the process was paused, and the port idle.
-	if span < 4*long && late > max(timely, 4*witnesses) && carried > 0 && carried < r.mean.bits/full {
+	if span < 4*long && late > max(timely, 4*witnesses) && carried > 0 && carried < p.Load.Mean/full {
 		// A write that is half through counts for nothing, so carried may be too low.
-		p.cut(lowest(p.rate, max(carried, deepestCut*p.rate)), now)
+		p.cut(Lowest(p.rate, max(carried, deepestCut*p.rate)), now)
 	}
 	b.since, b.then = now, b.done
 }

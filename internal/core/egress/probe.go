@@ -1,4 +1,4 @@
-package room
+package egress
 
 import (
 	"math"
@@ -17,8 +17,14 @@ const unseenQueue = 2 * QueueAllowance
 const (
 	// About one send in each probeInterval is a probe, and up to probeBurst after a rest.
 	probeInterval, probeBurst = 2 * time.Millisecond, 32
-	// The rate is worked out from at most maxProbes of the last probeLife, every fitInterval.
-	maxProbes, probeLife, fitInterval = 1024, 6 * time.Second, 100 * time.Millisecond
+	// ProbeLife is how long a probe counts.
+	ProbeLife = 6 * time.Second
+	// The rate is worked out from at most maxProbes, every fitInterval.
+	maxProbes, fitInterval = 1024, 100 * time.Millisecond
+	// fullShare is the most of a port that viewers can use.
+	fullShare = 0.92
+	// TestedShare is the share of a rate that the viewers must need, for a while, to test it.
+	TestedShare = 0.55
 	// witnesses is how many probes must have passed at a rate to show that the port takes it.
 	witnesses = 8
 	// slowestPort is the least that is believed of a port. Below it a few poor lines are likelier.
@@ -48,13 +54,8 @@ type Probe struct {
 	First bool
 }
 
-// port finds the rate of the narrowest place that all viewers share.
-//
-// What a relay has sent says, for each send, how fast the port must be for that send to find no
-// queue. Viewers' own lines delay and lose packets too, but whatever that figure is. So the
-// port's rate is the figure above which probes fare clearly worse than below.
-type port struct {
-	pacer
+// finder finds the rate from probes.
+type finder struct {
 	rate float64 // 0 until the port has been filled
 
 	began  time.Time
@@ -71,31 +72,19 @@ type port struct {
 	foundAt   time.Time // when it was first filled
 	refusedAt time.Time // and when it last kept a viewer out
 
-	backlog backlog
-
 	lateRun, lostRun    int
 	lateSince, jammedAt time.Time
-	jams                recent
 }
 
 // start is a moment at which a queue may have begun: so many seconds in, after so many bits.
 type start struct{ at, sent float64 }
 
-// Write is one write to a viewer.
-type Write struct {
-	Bits  float64
-	Work  float64 // only a group's first write has the fixed part of it
-	Began time.Time
-}
-
 // Send takes a write that is about to begin. If it returns true, the caller should watch
 // that write, and give the Probe to Observe. Writes that cannot be watched are not offered.
-func (r *Room) Send(w Write, offered bool) (Probe, bool) {
-	p, now := &r.port, w.Began
-	r.cores.done += w.Work
-	r.noteBacklog(now)
+func (p *Port) Send(bits float64, offered bool, now time.Time) (Probe, bool) {
+	p.noteBacklog(now)
 	p.noteStart(start{now.Sub(p.began).Seconds(), p.sent})
-	defer func() { p.sent += w.Bits }()
+	defer func() { p.sent += bits }()
 	if !offered || !p.sampler.pick(now) {
 		return Probe{}, false
 	}
@@ -132,7 +121,7 @@ func (s *sampler) pick(now time.Time) bool {
 
 // noteStart keeps the lower convex hull of the starts. No other can be the one from which
 // the bits since have come fastest.
-func (p *port) noteStart(s start) {
+func (p *Port) noteStart(s start) {
 	const most = 64
 	for n := len(p.starts); n >= 2; n-- {
 		a, b := p.starts[n-2], p.starts[n-1]
@@ -147,9 +136,8 @@ func (p *port) noteStart(s start) {
 	p.starts = append(p.starts, s)
 }
 
-// Observe takes a probe whose fate is known.
-func (r *Room) Observe(probe Probe, now time.Time) {
-	p := &r.port
+// Observe takes a probe whose fate is known. It leaves the rate no lower than floor.
+func (p *Port) Observe(probe Probe, floor float64, now time.Time) {
 	if p.lostRun++; !probe.Lost {
 		p.lostRun = 0
 	} else if p.lostRun >= witnesses/2 {
@@ -162,41 +150,45 @@ func (r *Room) Observe(probe Probe, now time.Time) {
 		return
 	}
 	p.fitAt = now
-	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > probeLife })
-	p.fit(r.mean.bits, now)
-	r.checkBacklog(now)
-	if p.rate > 0 && r.Stormed(now.Add(-probeLife)) {
-		p.rate = max(p.rate, r.calm.port)
+	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > ProbeLife })
+	p.fit(now)
+	if p.checkBacklog(now); p.rate > 0 {
+		p.rate = max(p.rate, floor)
+	}
+	// Trials stop at the ceiling, and are too short to prove the last of the way there.
+	if p.Load.Ceiling > 0 && p.rate >= deepestCut*p.Load.Ceiling && !p.failed && now.Sub(p.cutAt) > longestRest {
+		p.rate, p.rising = 0, false // the rate that was set is right again
 	}
 }
 
 // Answered takes a probe as soon as it is known to be Late or Timely. Observe follows.
-func (r *Room) Answered(probe Probe, now time.Time) {
-	p := &r.port
+// It returns for how long every send has found a queue, or 0.
+func (p *Port) Answered(probe Probe, now time.Time) (jam time.Duration) {
 	p.noteAnswer(probe, now)
 	if probe.Timely || p.lateRun == 0 {
 		p.lateRun, p.lateSince = 0, probe.at
 	}
 	if !probe.Late {
-		return
+		return 0
 	}
 	if p.lateRun++; p.lateRun < witnesses {
-		return
+		return 0
 	}
 	if p.queuedAt = now; p.rate > 0 {
-		if p.rate*8/9 > r.mean.bits/moverLimits.mean { // or resting would leave the viewers too little
+		if p.rate*8/9 > p.Load.Mean/fullShare { // or resting would leave the viewers too little
 			p.backOff(now)
 		}
 		if p.lateRun >= 4*witnesses { // longer than a trial lets a queue stand
 			p.jammedAt = now
 		}
-		p.jams.note(min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval)+QueueAllowance, now, now)
+		jam = min(probe.at.Sub(p.lateSince), time.Duration(p.lateRun)*probeInterval) + QueueAllowance
 	}
+	return jam
 }
 
 // fit lowers the rate if sends at the usual pace meet a limit, and otherwise raises it as far
 // as sends have fared well.
-func (p *port) fit(load float64, now time.Time) {
+func (p *Port) fit(now time.Time) {
 	s := &p.sorted
 	s.sort(p.probes, p.trialAt)
 	p.judgeTrial(s.tried, s.losses)
@@ -206,21 +198,21 @@ func (p *port) fit(load float64, now time.Time) {
 	}
 	queues, drops := s.delays.beyond(proof, mostFail).least(), s.losses.beyond(proof, moreFail).least()
 	// Under a light load a few poor lines, which are served at the end of each burst, look the same.
-	if queues == 0 && p.rate > 0 && load > p.rate/2 {
+	if queues == 0 && p.rate > 0 && p.Load.Mean > p.rate/2 {
 		queues = s.delays.beyond(proof, someFail).medianFailure()
 	}
-	switch limit := lowest(headroom*queues, lossHeadroom*drops); {
+	switch limit := Lowest(headroom*queues, lossHeadroom*drops); {
 	case limit > 0 && p.rate == 0:
 		// Unpaced bursts are short, which makes this figure rough. Trials soon follow.
 		// Behind one whole group a probe already needs 300 Mbit/s, so a smaller port lies in a gap. Blocked writes say where.
-		if b := &p.backlog; now.Sub(b.drainedAt) < probeLife {
+		if b := &p.backlog; now.Sub(b.drainedAt) < ProbeLife {
 			limit = min(limit, max(headroom*b.drained, s.needsBelow(limit)))
 		}
 		p.cut(limit, now)
 		p.drops = queues == 0
 		p.rising, p.trialAt = true, now.Add(-trialLength*3/2) // the first waits for the queue to drain
 	case limit > 0 && limit < p.rate:
-		p.cut(lowest(headroom*queues, max(limit, deepestCut*p.rate)), now)
+		p.cut(Lowest(headroom*queues, max(limit, deepestCut*p.rate)), now)
 		if p.rising, p.rest = false, 0; queues == 0 {
 			p.rest, p.failed, p.gain = longestRest, true, leastGain
 		}
@@ -234,7 +226,7 @@ func (p *port) fit(load float64, now time.Time) {
 }
 
 // judgeTrial fails the latest trial if it lost more than sends at the usual pace do.
-func (p *port) judgeTrial(tried, usual outcomes) {
+func (p *Port) judgeTrial(tried, usual outcomes) {
 	lost := tried.failures()
 	share, usualShare := lost/float64(max(len(tried), 1)), usual.failures()/float64(max(len(usual), 1))
 	// Where the port is known to drop, a hint is enough.
@@ -248,36 +240,25 @@ func (p *port) judgeTrial(tried, usual outcomes) {
 // suspect reports whether the rate is well below a recent one, or hardly carries the viewers who are
 // in, for whom least would do. A storm of handshakes leaves little of a port, but is soon over.
 // The first figures are rough, so those are suspect too while they keep viewers out.
-func (p *port) suspect(least float64, now time.Time) bool {
+func (p *Port) suspect(least float64, now time.Time) bool {
 	rough := now.Sub(p.foundAt) < longestRest && p.refuses(now)
 	return rough || p.rate < 1.05*least || p.rate < deepestCut*p.before && now.Sub(p.cutAt) < longestRest
 }
 
-// trusted is the part of the rate that newcomers may count on. A small port is overrated by up to half, since the
-// burst that it lets through is so large a part of what probes see.
-func (p *port) trusted() float64 {
-	const small, least = 40e6, 0.6
-	return p.rate * min(max(p.rate/small, least), 1)
-}
+func (p *Port) refuses(now time.Time) bool { return now.Sub(p.refusedAt) < RelaxEvery }
 
-func (p *port) refuses(now time.Time) bool { return now.Sub(p.refusedAt) < ReadEvery }
+// RelaxEvery is how often Relax should be called.
+const RelaxEvery = 2 * time.Second
 
-// relax raises a low rate that has long met no queue. So few viewers fit in it that their probes could not.
-func (p *port) relax(now time.Time) {
+// Relax raises a low rate that keeps viewers out, and has long met no queue. So few viewers fit in it that their probes could not.
+func (p *Port) Relax(now time.Time) {
 	const low, gain = 150e6, 1.05
-	if p.rate < low && now.Sub(later(p.queuedAt, p.cutAt)) > longestRest {
+	if p.rate < low && p.refuses(now) && min(now.Sub(p.queuedAt), now.Sub(p.cutAt)) > longestRest {
 		p.rate *= gain
 	}
 }
 
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
-
-func (p *port) cut(rate float64, now time.Time) {
+func (p *Port) cut(rate float64, now time.Time) {
 	if now.Sub(p.cutAt) > longestRest {
 		p.before = 0
 	}

@@ -1,0 +1,48 @@
+package room
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/egress"
+)
+
+// Write is one write to a viewer.
+type Write struct {
+	Bits  float64
+	Work  float64 // only a group's first write has the fixed part of it
+	Began time.Time
+}
+
+// Wait returns how long the next send has to wait for the port.
+func (r *Room) Wait(now time.Time) time.Duration { return r.egress.Wait(now) }
+
+// Book is egress.Port.Book.
+func (r *Room) Book(bits float64, now time.Time) { r.port().Book(bits, now) }
+
+// Send is egress.Port.Send, for the cores too.
+func (r *Room) Send(w Write, offered bool) (egress.Probe, bool) {
+	r.cores.done += w.Work
+	return r.port().Send(w.Bits, offered, w.Began)
+}
+
+// Done takes a write, given to Send before, that has returned.
+func (r *Room) Done(w Write, now time.Time) {
+	r.cores.sprint.add(w.Work, w.Began, now)
+	r.port().Done(w.Bits, now)
+}
+
+// Answered takes a probe as soon as it is known to be late or timely. Observe follows.
+func (r *Room) Answered(probe egress.Probe, now time.Time) {
+	if jam := r.port().Answered(probe, now); jam > 0 {
+		r.jams.note(jam, now, now)
+	}
+}
+
+// Observe takes a probe whose fate is known.
+func (r *Room) Observe(probe egress.Probe, now time.Time) {
+	var floor float64
+	if r.Stormed(now.Add(-egress.ProbeLife)) {
+		floor = r.calm.port
+	}
+	r.port().Observe(probe, floor, now)
+}
