@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 func TestAStandbysOwnNameForALanguageIsNeverListed(t *testing.T) {
-	knownbug.Always(t, "lists English twice")
 	m := pair(t)
 	m.speak("in1", "main", 0, "eng", "audio-deu=deu")
 	listing := m.view(catalog.Track, 0)

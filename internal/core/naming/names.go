@@ -54,13 +54,17 @@ func (n *Names) Own(source route.SourceID) map[string]string {
 	return n.own[source]
 }
 
-// Listed is Own for a source's catalog, in which each sound is to be offered once.
-func (n *Names) Listed(source route.SourceID) map[string]string {
-	if n == nil || len(n.twins) == 0 {
-		return n.Own(source)
+// Listed is Own for a source's catalog, in which each sound is to be offered once. It goes by the catalog's
+// own labels, since the source's record may come later.
+func (n *Names) Listed(labels map[string]catalog.Label) map[string]string {
+	own := sounds(labels)
+	names := differences(n.bound, own)
+	for _, b := range n.bound {
+		name := own.only(b.Label)
+		if _, bound := n.bound[name]; name != "" && !bound && b.identifies() {
+			names[name] = "" // it will be a twin
+		}
 	}
-	names := map[string]string{}
-	maps.Copy(names, n.own[source])
 	for _, twin := range n.twins {
 		names[twin] = ""
 	}

@@ -43,6 +43,9 @@ type binding struct {
 	ambiguous bool
 }
 
+// identifies reports whether the label alone tells which track this is.
+func (b binding) identifies() bool { return !b.ambiguous && b.Language != "" }
+
 // Channel is what a relay remembers of one channel's sound tracks. The zero value is ready.
 type Channel struct {
 	bound   map[string]binding
@@ -160,7 +163,7 @@ func (ch *Channel) bind(name string, b binding) {
 
 // nameTheRest gives a new name to each of a source's tracks that no name leads to, so that new viewers can choose it.
 func (ch *Channel) nameTheRest(own sounds, since time.Time) {
-	reached := slices.Collect(maps.Values(ch.differences(own)))
+	reached := slices.Collect(maps.Values(differences(ch.bound, own)))
 	for name, l := range own {
 		if _, taken := ch.bound[l.TrackName()]; !taken && !l.Fits(ch.bound[name].Label) && !slices.Contains(reached, name) {
 			ch.bind(l.TrackName(), binding{Label: l, since: since})
@@ -169,9 +172,9 @@ func (ch *Channel) nameTheRest(own sounds, since time.Time) {
 }
 
 // differences returns one source's part of Names.own.
-func (ch *Channel) differences(own sounds) map[string]string {
+func differences(bound map[string]binding, own sounds) map[string]string {
 	names := map[string]string{}
-	for name, b := range ch.bound {
+	for name, b := range bound {
 		l, has := own[name]
 		switch other := own.only(b.Label); {
 		case has && l.Fits(b.Label):
@@ -196,7 +199,7 @@ func (ch *Channel) twins(entry lineup.Entry) (twins []string) {
 	slices.SortStableFunc(names, func(a, b string) int { return rank(a).Compare(rank(b)) })
 	seen := map[catalog.Label]bool{}
 	for _, name := range names {
-		if b := ch.bound[name]; !b.ambiguous && b.Language != "" {
+		if b := ch.bound[name]; b.identifies() {
 			if seen[b.Label] && !rank(name).IsZero() {
 				twins = append(twins, name)
 			}
@@ -210,7 +213,7 @@ func (ch *Channel) publish(entry lineup.Entry) {
 	next := &Names{bound: maps.Clone(ch.bound), own: map[route.SourceID]map[string]string{}, twins: ch.twins(entry), turned: maps.Clone(ch.turned)}
 	same := func(a, b binding) bool { return a.Label == b.Label && a.since.Sub(b.since).Abs() < time.Second }
 	for id, own := range ch.sources {
-		if names := ch.differences(own); len(names) > 0 {
+		if names := differences(ch.bound, own); len(names) > 0 {
 			next.own[id] = names
 		}
 	}

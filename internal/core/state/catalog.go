@@ -102,14 +102,18 @@ func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford fu
 		_, frames[i], _ = g.Frames[0].Split()
 	}
 	cost, plain := catalog.MergeCost(frames), frames[0]
-	for i, source := range sources {
-		cost += catalog.RenameCost(frames[i], names.Listed(source))
+	var labelled [][]byte
+	if names != nil {
+		labelled = frames
+	}
+	for _, frame := range labelled {
+		cost += catalog.RenameCost(frame)
 	}
 	if !afford(cost) {
 		return base // until a later step
 	}
-	for i, source := range sources {
-		frames[i] = catalog.RenameSound(frames[i], names.Listed(source))
+	for i, frame := range labelled {
+		frames[i] = catalog.RenameSound(frame, names.Listed)
 	}
 	t.merger = merger{inputs, supply.changes, names, base, newest}
 	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })

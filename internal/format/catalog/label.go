@@ -42,16 +42,27 @@ func (l Label) TrackName() string {
 
 func (l Label) String() string { return cmp.Or(strings.TrimSpace(l.Language+" "+l.Role), "unlabelled") }
 
-// RenameSound returns a catalog that lists each key of names with the rendition that its value had, or
-// not at all if the catalog has none. Anything but a catalog is returned as it is.
-func RenameSound(frame []byte, names map[string]string) []byte {
-	if len(names) == 0 || len(frame) > maxMerged {
+// RenameSound gives rename the labels of a catalog's sound tracks. It returns a catalog that lists each key of the answer with the
+// rendition that its value had, or not at all if there is none. Anything but a catalog is returned as it is.
+func RenameSound(frame []byte, rename func(map[string]Label) map[string]string) []byte {
+	if len(frame) > maxMerged {
 		return frame
 	}
 	document := parseObject(frame)
 	section := parseObject(document["audio"])
 	own := parseObject(section["renditions"])
 	if own == nil {
+		return frame
+	}
+	labels := map[string]Label{}
+	for name, text := range own {
+		var l Label
+		if json.Unmarshal(text, &l) == nil {
+			labels[name] = NewLabel(l.Language, l.Role)
+		}
+	}
+	names := rename(labels)
+	if len(names) == 0 {
 		return frame
 	}
 	renamed := maps.Clone(own)
@@ -63,6 +74,4 @@ func RenameSound(frame []byte, names map[string]string) []byte {
 }
 
 // RenameCost is MergeCost for RenameSound.
-func RenameCost(frame []byte, names map[string]string) int {
-	return min(len(names), 1) * parseCost(frame)
-}
+func RenameCost(frame []byte) int { return parseCost(frame) }
