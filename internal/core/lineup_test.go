@@ -138,6 +138,15 @@ func TestARelayThatSeesAllOfAChannelsRelaysSpeaksOfNoCut(t *testing.T) {
 
 // The far edge's request reaches the ingress eight ticks after the source has left.
 func TestAFarViewerGetsTheOnlyGroupOfAListedTrackWhoseSourceLeavesAtOnce(t *testing.T) {
+	wantTheOnlyGroupFromAfar(t, "main")
+}
+
+func TestAFarViewerGetsTheOnlyGroupOfAListedPairThatLeavesAtOnce(t *testing.T) {
+	wantTheOnlyGroupFromAfar(t, "main", "backup")
+}
+
+func wantTheOnlyGroupFromAfar(t *testing.T, sources ...string) {
+	t.Helper()
 	names := []string{"in", "t1", "t2", "t3", "t4", "edge"}
 	m := newMesh(t, names...)
 	for i, name := range names[1:] {
@@ -147,19 +156,24 @@ func TestAFarViewerGetsTheOnlyGroupOfAListedTrackWhoseSourceLeavesAtOnce(t *test
 	m.giveEntry(lineup.Entry{Tracks: []lineup.Track{{Name: "captions", Kind: lineup.Events}}})
 	s := m.watch("edge", "news", "captions")
 	m.run(time.Second)
-	captions := &encoded{}
-	e := m.encode("in", "news", "main", 0, nil)
-	e.tracks = map[string]*encoded{"captions": captions}
-	if m.at("in").Settle(m.now); !captions.pulled {
-		t.Fatal("the source was not asked as it connected")
+	var encoders []*encoder
+	for _, name := range sources {
+		e := m.encode("in", "news", name, 0, nil)
+		e.tracks = map[string]*encoded{"captions": {}}
+		if m.at("in").Settle(m.now); !e.tracks["captions"].pulled {
+			t.Fatal("the source was not asked as it connected")
+		}
+		e.Info("captions", media.Info{Timescale: 1000})
+		e.Begin(m.now, "captions", 1)
+		e.Frame(m.now, "captions", 1, media.AppendFrame(nil, 0, []byte("a")))
+		e.End(m.now, "captions", 1)
+		encoders = append(encoders, e)
 	}
-	e.Info("captions", media.Info{Timescale: 1000})
-	e.Begin(m.now, "captions", 1)
-	e.Frame(m.now, "captions", 1, media.AppendFrame(nil, 0, []byte("a")))
-	e.End(m.now, "captions", 1)
 	m.run(core.TickEvery)
-	e.TrackOver(m.now, "captions", true)
-	e.leave(true)
+	for _, e := range encoders {
+		e.TrackOver(m.now, "captions", true)
+		e.leave(true)
+	}
 	if m.run(3 * time.Second); len(s.groups) != 1 || s.now != port.Ended {
 		t.Errorf("the viewer had %d groups and %v", len(s.groups), s.signals)
 	}

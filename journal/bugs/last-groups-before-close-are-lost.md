@@ -35,6 +35,6 @@ Until a round trip after the source's announcement, the ingress has had the same
 Edges would have to tell every relay in advance what their viewers wait for, which is a new message and has not been built. An ingress asks by itself for the tracks that a catalog lists.
 This is the shorter case of `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce`, which is marked as expected to fail.
 
-**Not reached.** Two sources of a channel that both come and finish within that round trip. The fix is kept to a lone source, so that a finished one can't set the count for a viewer who joins its partner.
+**A pair** that comes and finishes within that round trip is served too, once both have finished (`TestAFarViewerGetsTheOnlyGroupOfAListedPairThatLeavesAtOnce`). A finished source still can't set the count for a viewer who joins its live partner.
 
 **With a [line-up](../line-up.md).** Fixed for listed tracks, which the ingress asks for as the source connects (`TestAFarViewerGetsTheOnlyGroupOfAListedTrackWhoseSourceLeavesAtOnce`).

@@ -163,9 +163,10 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			if firstWord {
 				s.detourAnswered(c)
 			}
-		} else if s.cameTooLate(now, c) {
-			s.edge.Hear(now, c.Feed)
 		}
+	}
+	if s.cameTooLate(now, c) {
+		s.edge.Hear(now, c.Feed)
 	}
 	if !s.working(now, c) {
 		c.healthySince = time.Time{}
@@ -179,7 +180,9 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 // Those that are over the budget get none, since a new count would be judged by it.
 func (s *Splicer) cameTooLate(now time.Time, c *candidate) bool {
 	return c.Report.State == wire.Ended && c.Report.Life != 0 && c.Clock == nil && !s.isState && !s.output.Started &&
-		now.Sub(c.Report.Born) < s.budget && !slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.Source != c.Source })
+		now.Sub(c.Report.Born) < s.budget && !slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other.Source != c.Source && other.Report.State != wire.Ended
+	})
 }
 
 // working reports whether a route keeps up with the live edge.
