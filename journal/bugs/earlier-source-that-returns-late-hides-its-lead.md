@@ -14,3 +14,6 @@
 
 **Still open.** A source that returns within the allowed skew of its partner looks as if it had always been there, to an edge that did not watch it before. The judge sets that aside up to 500 ms, and the edge allows 50 ms more for its dates.
 One crowded seed in 20,000 fell in between, and ae1f77f5 fails it too. `TestAnEarlierSourceThatReturnsJustBehindItsPartnerKeepsItsLead` is marked as expected to fail. A cure would keep each source's lead in the mesh while nobody watches.
+
+**A line-up does not help.** It names the pair, and not its skew. A pair that was always so sends the same, and the relays that saw the lead may have restarted.
+The only safe rule holds 0.5 s against every first group of every pair, which makes a quarter of first viewers wait for the next.

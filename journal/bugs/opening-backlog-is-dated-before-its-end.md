@@ -27,3 +27,16 @@ Such a backlog can be served old, or leave the source dark afterwards. `TestASou
 **Tried.** Without timestamps, counting the burst as open while a group's frames come under 2 ms apart. That dated such backlogs rightly up to 1 ms a frame, but the simulator's `leader-stops-in-its-first-group` then served a group 4.34 s old.
 
 **Since each track has [one clock](../one-clock.md).** With media time the marked test passes in `TestWithMediaTime`, and any opening backlog is waited for for 10 s: `TestABacklogThatIsTheFirstThatASourceSendsIsOld`. With only a period, so is one that follows a stall. One that is the first thing sent looks like a period that is too long, and stays open. So does one that takes over 10 s or comes at under 1.33 times its pace, which is a source that is late when it connects.
+
+**With a line-up's period,** `TestABacklogThatOpensAListedTrackIsOld` has a source that connects 11 s behind. Its first group was served 9 to 13 s old in all but the fast cases with media time.
+
+| Clock | Fixed | How |
+|---|---|---|
+| Media time | Any length, from 1.25 times its pace | A group that ends while the source is still gaining time is dropped, until one has ended at its own pace (`catchingUp`). |
+| Only the period, in the URL too | From 6 times its pace | Frames under 8 ms apart in the opening burst no longer contradict the period. |
+
+The cost: a stock source that connects in mid-group, on an uplink of under 1.33 times its bitrate, loses its groups until it has caught up, though some were fresh.
+
+**What no line-up can close.** Without media time, a backlog at three times its pace is the same bytes at the same times as a live source whose stated period is three times too long, and that must play.
+Believing the line-up for 20 s dated every backlog from twice its pace, and kept such a source dark (`TestOnlyPicturesAndSoundWithNoClockAreRefused`).
+With media time, a slower backlog shades into a source that was late from its first frame, which no relay can see. Those cases are marked.

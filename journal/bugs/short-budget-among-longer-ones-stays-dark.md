@@ -28,3 +28,6 @@ The splicer is now told those budgets apart, and has none of the three (`haven` 
 | Main crashes six times, 15 s apart | | At most 4 switches, and no skip |
 
 **Still open.** The marked test asks for 2.5 s after each of three crashes, which takes the rule that harmed the others.
+
+**One splice can't do better, with a line-up or without.** While only the standby runs, its groups are 2.6 s old when whole, so P3 forbids them. The marked test then needs six switches for three crashes,
+and `TestAShortBudgetAmongLongerOnesFollowsAFlappingSourceOnlyOnce` allows the other viewers four for six.

@@ -31,3 +31,5 @@ An edge also waits up to 20 s if it is behind a relay of an earlier release, whi
 **Tried.** Calling a source sound after 20 s alone. A tester who read that fix started the main source 2.5 s late and a punctual standby 32 s later, and viewers got stale groups for good.
 
 **Closed since, for two receivers of one feed.** Their reports give the feed's own time, and the edge [compares those](../copies.md). A receiver that is 1 to 10 numbers ahead then disturbs nobody (`TestAReceiverWithHigherNumbersDoesNotDisturbTheMainSource`). Two encoders with their own times stay as above.
+
+**A line-up does not help.** Both worlds above have the same one.

@@ -32,3 +32,5 @@ With no fault, 50 viewers on lossy lines raised no more false alarms in 100 s th
 Dropping the doubt for a lone source would serve stale groups where [its partner is unknown](late-group-of-a-source-whose-partner-no-relay-knew.md).
 
 **Since then** a lone source carries no doubt unless a partner is named. One drill of `lossy-move` skipped nothing, which is too few to show a rate of one move in 100, so the mark stays.
+
+Six more drills on a busy machine, with about 96 moves, skipped none of 8,059 groups and held the promises. The longest gaps were 3.0 to 3.5 s, and 4, 3, 1, 3, 3, 4 of the 8 viewers froze.

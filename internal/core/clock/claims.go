@@ -143,7 +143,8 @@ func (t *Track) heldUp(now time.Time, g *Group, turn time.Duration, again, arriv
 		return slow || !again && (stall > lateAt || turn-stall < c.Period)
 	}
 	late := now.Sub(born) - c.Period
-	backlog := late > lateAt || late > 0 && c.period > 0 || t.opening.holdsBacklog(now, g)
+	backlog := late > lateAt || late > 0 && c.period > 0 || t.opening.holdsBacklog(now, g) ||
+		now.Before(t.opening.until) && turn < time.Duration(g.Frames)*rushedFrame
 	return backlog || !again && (turn < c.Period/2 || g.Begun.Sub(born) > (c.Period-turn)/2)
 }
 

@@ -186,10 +186,11 @@ type Verdict struct {
 
 // Finish judges a group that has ended. lag is how far edges have seen the source behind another.
 func (t *Track) Finish(now time.Time, g *Group, lag time.Duration) Verdict {
-	if g.unproven && t.opening.silent() && !now.Before(t.opening.due) {
+	if g.unproven && t.opening.silent() && !now.Before(t.opening.due) || g.kind == Stamps && t.catchingUp(now) {
 		t.rhythm.note(g)
 		return Verdict{Drop: true}
 	}
+	t.opening.paced = t.opening.paced || g.Grew.After(t.opening.until)
 	v, timed := Verdict{Born: g.born}, g.Frames > 0
 	if v.Short = t.short(g); timed && g.kind != Stamps {
 		t.endByNumbers(g)

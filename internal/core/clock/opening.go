@@ -18,6 +18,8 @@ const (
 	longestBacklog = 10 * time.Second
 	// leastGain is more than a live frame comes sooner than the one before it leads one to expect.
 	leastGain = 10 * time.Millisecond
+	// leastCatchUp is more than jitter lets a live source gain in a run of such steps.
+	leastCatchUp = 100 * time.Millisecond
 	// minSilence is more than lies between the frames of a source that runs, and briefGroup is less than makes a group worth doubting.
 	minSilence, briefGroup = 500 * time.Millisecond, 500 * time.Millisecond
 	// wakeWindow is how long a relay may take to read what waited while it was paused.
@@ -34,6 +36,10 @@ type opening struct {
 	until         time.Time     // of the burst, as far as it has gone on,
 	latest        time.Time     // and the latest that it is waited for
 	ahead, gained time.Duration // by how much the burst has outrun real time, and the most that it had
+
+	gainedAt time.Time     // when that last rose
+	caughtUp time.Duration // by how much, in a run of gains that no group waits out
+	paced    bool          // a group has ended after the burst, at the source's own pace
 
 	stalled bool // straight after its first burst
 	awaited bool // the source had no group when it was asked, so the burst is as new as it seems
@@ -56,16 +62,38 @@ func (o *opening) frame(now time.Time, g *Group, rise time.Duration) {
 	case o.silent() && (!o.due.IsZero() && !now.Before(o.due) || g.Frames > 1 && waited > minSilence):
 		o.stalled = true
 		o.open(now)
-	case now.Before(o.until) && now.Before(o.latest):
+	default:
 		// The frames of a live batch gain only what the wait for it lost.
 		if o.ahead += rise - waited; o.ahead > o.gained+leastGain {
-			o.gained, o.until = o.ahead, now.Add(min(max(o.ahead/40, burstGap), longestHiccup))
+			o.gain(now)
 		}
 	}
 	if o.heard = now; g.Frames == 1 {
 		g.opening = now.Before(o.settles)
 	}
 	g.undated = g.undated || g.opening && now.Before(o.settles) && g.Frames > 2 && g.Reach < time.Duration(g.Frames)*media.LeastFrame
+}
+
+// gain takes a frame that came sooner than all before it.
+func (o *opening) gain(now time.Time) {
+	switch {
+	case now.Before(o.until) && now.Before(o.latest):
+		o.caughtUp, o.until = 0, now.Add(min(max(o.ahead/40, burstGap), longestHiccup))
+	case now.Before(o.until):
+		o.caughtUp = o.ahead
+	case now.Sub(o.gainedAt) < longestHiccup:
+		o.caughtUp += o.ahead - o.gained
+	default:
+		o.caughtUp = 0
+	}
+	o.gained, o.gainedAt = o.ahead, now
+}
+
+// catchingUp reports whether the source is in an opening backlog that is too slow or too long to wait for. Nothing then says how old its
+// groups are. Without the operator's period, it may only be a source whose timestamps run fast.
+func (t *Track) catchingUp(now time.Time) bool {
+	o := &t.opening
+	return t.word.Firm && t.claims.believed() && !o.counted && !o.paced && o.caughtUp > leastCatchUp && now.Sub(o.gainedAt) < longestHiccup
 }
 
 func (o *opening) open(now time.Time) {
