@@ -2,6 +2,8 @@
 
 **Found by** a tester of crowded relays.
 
+**Partly open.** [Successors](../successors.md) have replaced the fix below, and its tests. A crowd that has not parked still moves late, and is no longer refused for that.
+
 **How it showed.** Three relays of one core had 3,000 thin viewers each. When one paused just after a delivery, 750 to 1,700 resumed late; when one crashed under QUIC, about 2,000.
 
 **Cause.** A viewer then has 280 to 660 ms to move, in which a core takes 350 to 800 handshakes. Admission kept room for the movers' sends, and none for their handshakes.

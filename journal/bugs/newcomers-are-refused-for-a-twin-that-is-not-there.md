@@ -2,7 +2,7 @@
 
 **Found by** a tester of upgrades, and a second reader who gave `TestCrowds` its two cores back.
 
-**Partly open.**
+**Closed.** [Successors](../successors.md) replaced the room to move, so nobody is refused for another relay's sake. The tests named below went with that room.
 
 **How it showed.** Both relays crashed under 1,200 viewers, and one returned. It kept [room to move](crowded-relays-pause-breaks-the-three-seconds.md) at the dead one, and refused some who had been watching until the run ended: 400 breaches of P2.
 Likewise a relay of one core that started while its twin was down let in 218 of 240 viewers on QUIC, at 5% of that core.
@@ -23,7 +23,7 @@ the standing in `web/test/driver.test.ts`, and `TestCrowds/all-crash-one-returns
 **Cost.** Those viewers go on dialling the dead twin, each about every 14 s. A silent one takes them some seconds to find dead, in which a rush is refused.
 A live twin that takes over 3 s to answer a newcomer is kept no room for that viewer, unless the relay hears it in its site.
 
-**Open: tried, and fixed only in part.** Viewers with `NoSpare` still count. Past 500 of them a core on TLS, or 217 on QUIC, beside a dead twin that it has not heard fail, a relay's headroom reads 0, and it refuses each newcomer until that has tried the twin.
+**What that left.** Viewers with `NoSpare` still count. Past 500 of them a core on TLS, or 217 on QUIC, beside a dead twin that it has not heard fail, a relay's headroom reads 0, and it refuses each newcomer until that has tried the twin.
 That takes one dial if the twin's port is closed, and up to 9 s if it is silent, as on QUIC: 102 of those 700 were first told that the relay was full. The first release's Go library stays out.
 `TestViewersWithoutSparesAskForNoRoomAtADeadTwinThatNobodyHasTried`, in `client`, is expected to fail. With nobody dialling it, a dead twin looks the same as a live one, for which that room is needed.
 To free the room takes a dial by those viewers, which `NoSpare` is there to save, or by the relay, of an address that is only a viewer's word. Neither was built.

@@ -157,8 +157,8 @@ func (w *world) awaitSpares(relay string) {
 	}
 }
 
-// In these an edge of two cores needs spares for its room to move, and one of four needs few or none. So they run on both.
-var nearTheRoomToMove = []string{
+// These come near the limits of an edge's cores, so they run on two and on four.
+var nearTheLimits = []string{
 	"survivor-streams-over-quic", "second-crowd-at-once", "survivor-is-too-small",
 	"spares-stand-ready", "spares-relay-goes-silent-first", "spares-relay-is-cut-off-first", "spares-relay-restarts-first",
 }
@@ -181,7 +181,7 @@ func TestCrowds(t *testing.T) {
 			report(t, "crowd-"+name, r, Judge(r))
 		}
 		t.Run(s.name, func(t *testing.T) { run(t, s.name, "2") })
-		if name := s.name + "-on-four-cores"; slices.Contains(nearTheRoomToMove, s.name) {
+		if name := s.name + "-on-four-cores"; slices.Contains(nearTheLimits, s.name) {
 			t.Run(name, func(t *testing.T) { run(t, name, "4") })
 		}
 	}
