@@ -68,6 +68,12 @@ func TestNoSingleFaultOnANarrowUplinkBreaksAPromise(t *testing.T) {
 			time.Sleep(500 * time.Millisecond)
 			w.relays[1].hub.SetDoubtfulSide("2-east")
 		},
+		"short cut": func(w *world) {
+			time.Sleep(400 * time.Millisecond)
+			w.relays[0].hub.SetSide("1-west", true)
+			time.Sleep(500 * time.Millisecond)
+			w.relays[0].hub.SetSide("3-all", false)
+		},
 	}
 	sources := map[string]func(*world){
 		"frames at 1.5": func(w *world) { w.declareOverLine(1500, groupLength) },
@@ -83,16 +89,17 @@ func TestNoSingleFaultOnANarrowUplinkBreaksAPromise(t *testing.T) {
 				if fault == "cut" && source == "groups at 2" {
 					knownbug.Always(t, "after a fault at")
 				}
+				lossless := fault == "drain" || fault == "short cut" // the first relay passes on all that it gets
 				var slowest, oldest time.Duration
 				skips := 0
 				for at := 11 * time.Second; at < 13*time.Second; at += stride {
 					inWorld(t, 2, func(w *world) {
-						if fault == "isolation" {
+						if fault == "isolation" || fault == "short cut" {
 							w.all(func(r *relay) { r.hub.SetSide("3-all", false) })
 						}
 						publish(w)
 						w.relays[1].attend()
-						result := w.arrivals(func(r *relay) bool { return r.name == "b" || fault == "drain" || time.Since(w.start) <= at })
+						result := w.arrivals(func(r *relay) bool { return r.name == "b" || lossless || time.Since(w.start) <= at })
 						w.until(at)
 						strike(w)
 						whole, resumed := <-result, time.Minute
@@ -102,7 +109,7 @@ func TestNoSingleFaultOnANarrowUplinkBreaksAPromise(t *testing.T) {
 							}
 						}
 						skipped := 6 - len(whole)
-						if slowest, skips = max(slowest, resumed), skips+skipped; resumed > 3*time.Second || skipped > 1 || skipped > 0 && fault == "drain" {
+						if slowest, skips = max(slowest, resumed), skips+skipped; resumed > 3*time.Second || skipped > 1 || skipped > 0 && lossless {
 							t.Errorf("after a fault at %v, groups came at %v", at, whole)
 						}
 					})

@@ -135,8 +135,8 @@ func (u *uplink) notice(n lite.Notice) {
 		u.tell(func(now time.Time) { u.conn.Answered(now, answer) })
 	case lite.NoticeHeard:
 		u.tell(func(now time.Time) {
-			if u.conn.Heard(now); n.Code == lite.CodeCutOff {
-				u.conn.CutOff(now, n.Text)
+			if u.conn.Heard(now); n.Text != "" {
+				u.conn.ChangedSide(now, n.Text, n.Code == lite.CodeCutOff)
 			}
 		})
 	case lite.NoticePreceded:

@@ -172,6 +172,13 @@ func TestNarrowUplinks(t *testing.T) {
 			"crash": func(w *world) { w.crash("i1") },
 			"pause": func(w *world) { w.pause("i1") },
 			"cut":   func(w *world) { w.cut("t1-i1", true, true); w.cut("i1-i2", true, true) },
+			"blip": func(w *world) {
+				w.cut("t1-i1", true, true)
+				w.cut("i1-i2", true, true)
+				sleep(w.ctx, 6*sec/10)
+				w.heal("t1-i1")
+				w.heal("i1-i2")
+			},
 		} {
 			c := cast{channels: channels, viewers: watchers, spare: "i2"}
 			if fault == "cut" {

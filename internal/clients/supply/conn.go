@@ -130,12 +130,16 @@ func (c *Conn) Answered(now time.Time, a Answer) {
 	}
 }
 
-// CutOff says that the relay has been cut off on that side, as the answer to the next probe will.
-func (c *Conn) CutOff(now time.Time, side string) {
-	if !c.over && c.works() {
-		c.answer.CutOff, c.answer.Side = true, side
-		c.p.changed(c, cutOff, side, now)
+// ChangedSide says what the answer to the next probe will.
+func (c *Conn) ChangedSide(now time.Time, side string, isCutOff bool) {
+	if c.over || !c.works() {
+		return
 	}
+	next := up
+	if c.answer.Side, c.answer.CutOff = side, isCutOff; isCutOff {
+		next = cutOff
+	}
+	c.p.changed(c, next, side, now)
 }
 
 // Draining says that the relay is shutting down.

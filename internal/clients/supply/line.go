@@ -45,7 +45,7 @@ type copyState struct {
 	transfers []*Transfer
 	delivered time.Time // earlier connections have delivered the groups that were finished by then
 	troubled  time.Time // when the fault that it was dialled for was first known, here or at its relay
-	handover  time.Time // if its relay drains, the groups that begin before then stay primary here
+	handover  time.Time // if it is left while it works, the groups that begin before then stay primary here
 	behind    bool      // it has yet to catch up with the source
 	alone     time.Time // when it last had a primary group that the current connection could not keep up with
 
@@ -185,12 +185,13 @@ func (t *Transfer) deadline(primary bool, following []Group) (deadline time.Time
 // misses reports whether to give the group up. The longer it is sent, the better the line is known. So a primary
 // one goes on for as long as the next, if it is of the same size and length, could still be whole as soon as it ends.
 func (t *Transfer) misses(now, deadline time.Time, primary bool, following []Group) bool {
-	c := t.c
+	if len(following) == 0 { // it holds up nothing yet, and may become primary
+		return now.After(deadline)
+	}
+	c, next := t.c, following[0].Born
 	size, unsent := c.backlog()
-	if primary && now.Before(deadline) {
-		if next := following[0].Born; now.Add(c.gauge.takes(size)).Before(next.Add(next.Sub(t.group.Born))) {
-			return false
-		}
+	if primary && now.Before(deadline) && now.Add(c.gauge.takes(size)).Before(next.Add(next.Sub(t.group.Born))) {
+		return false
 	}
 	return now.Add(c.gauge.takes(unsent)).After(deadline)
 }
@@ -211,7 +212,9 @@ func (c *Conn) servesSide() bool { return c.state == cutOff && !c.resting && !c.
 
 // isPrimary reports whether the mesh depends on this connection for g.
 func (c *Conn) isPrimary(g Group) bool {
-	owner := find(c.p.conns, func(last *Conn) bool { return last.state == draining && !last.overdue && g.Begun.Before(last.handover) })
+	owner := find(c.p.conns, func(last *Conn) bool {
+		return (last.state == draining || last.state == up && last != c.p.current) && !last.overdue && g.Begun.Before(last.handover)
+	})
 	if owner == nil {
 		owner = c.p.lead()
 	}

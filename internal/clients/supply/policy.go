@@ -173,7 +173,7 @@ func (p *Policy) limit(c *Conn, now time.Time) time.Time {
 		return time.Time{}
 	case c.resting && c.works() && p.current != nil && p.current.state == cutOff:
 		return time.Time{}
-	case c.state == draining && now.Sub(c.alone) < 2*passedOn:
+	case now.Sub(c.alone) < 2*passedOn:
 		return c.since.Add(linger + longestGroup)
 	}
 	return c.since.Add(linger)
@@ -200,8 +200,11 @@ func (p *Policy) turnTo(c *Conn, now time.Time) {
 	p.log(slog.LevelInfo, c, "publishing")
 	if last := p.current; last != nil {
 		last.since, last.handover = now, now.Add(handoverAfter)
+		if last.state == up && c.unsent() <= last.unsent() { // after a short cut, the one that lacks less finishes the group
+			last.handover = time.Time{}
+		}
 	}
-	p.current, c.resting, c.bypasses = c, false, false
+	p.current, c.resting, c.bypasses, c.handover = c, false, false, time.Time{}
 	p.bypass.told = time.Time{} // that was the last relay's word
 }
 

@@ -44,7 +44,7 @@ const (
 	// NoticeCount tells a publisher that its channel's sources number their groups far apart: Seq, of the highest count.
 	NoticeCount
 	// NoticeHeard tells a publisher whose probes have stopped coming that its media still does.
-	// With CodeCutOff it tells of a cut ahead of the next answer: Text (the side).
+	// With CodeCutOff or CodeWhole it tells of a cut or its end, ahead of the next answer: Text (the side).
 	NoticeHeard
 	// NoticePreceded tells a publisher whether the relay reaches a source of its channel that was there before it: Frames, 1 or 0.
 	NoticePreceded

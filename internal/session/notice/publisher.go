@@ -132,7 +132,8 @@ func (p *Publisher) Advise(answer *lite.Notice, standing lite.Standing) {
 	answer.Text, answer.Age = s.name, p.SideAge()
 }
 
-// TellCuts tells a source of each cut that is not doubtful, until ctx ends. Its next probe may be waiting behind its media.
+// TellCuts tells a source of each cut that is not doubtful, and of its end, until ctx ends.
+// Its next probe may be waiting behind its media.
 func (p *Publisher) TellCuts(ctx context.Context) {
 	for s := p.sides.ownSide(); ; {
 		select {
@@ -140,12 +141,14 @@ func (p *Publisher) TellCuts(ctx context.Context) {
 			return
 		case <-s.over:
 		}
-		if !strings.HasPrefix(p.sides.ownSide().name, "1-") {
+		if s = p.sides.ownSide(); s.cutOff && !strings.HasPrefix(s.name, "1-") {
 			time.Sleep(SideEvery) // or the source could take a neighbour for the other side
 		}
 		if s = p.sides.ownSide(); s.cutOff && !s.doubtful && s.joined() && !p.confined() {
 			p.toldOfCut.Store(s)
 			p.notices.Tell(&lite.Notice{Kind: lite.NoticeHeard, Code: lite.CodeCutOff, Text: s.name})
+		} else if s.whole() && p.toldOfCut.Swap(nil) != nil {
+			p.notices.Tell(&lite.Notice{Kind: lite.NoticeHeard, Code: lite.CodeWhole, Text: s.name})
 		}
 	}
 }
