@@ -25,12 +25,11 @@ type channel struct {
 	lineup  lineup.Entry
 	tracks  []*track
 	cues    cues
-	runs    []uint32  // of publishers whose groups the present edition has, the latest last
-	origin  time.Time // the date of timestamp 0 by this relay's clock, for a source that states none
-	closed  bool      // a playlist has said that the programme is over
-	ended   *edition  // the playlists before these, if any,
-	after   media.Seq // and the number after their last group, which names the present edition
-	size    int       // bytes counted in memory
+	identity
+	origin time.Time  // the date of timestamp 0 by this relay's clock, for a source that states none
+	closed bool       // a playlist has said that the programme is over
+	past   []*edition // the oldest first
+	size   int        // bytes counted in memory
 
 	sourceless bool      // the mesh had no source,
 	looked     time.Time // when an overdue group last raised that question
@@ -41,7 +40,7 @@ const unixSlack = time.Minute
 
 // originOf returns the date of a group's timestamp 0. It is the same at every relay unless it comes from this one's clock.
 func (c *channel) originOf(s *segment) time.Time {
-	measured, unix := s.born.Round(0).Add(-s.start), time.Unix(0, 0)
+	measured, unix := s.zero().Round(0), time.Unix(0, 0)
 	switch {
 	case measured.Sub(unix).Abs() < unixSlack, s.run.ID != 0 && s.run.Origin.Sub(unix).Abs() < unixSlack:
 		return unix
@@ -120,6 +119,9 @@ func (c *channel) deliver(t *track, g *media.Group) {
 		for at, section := range s.run.Cues.All {
 			c.cues.add(at, section)
 		}
+		for _, e := range c.past {
+			e.carryOn(t)
+		}
 		for c.account(); c.memory.held.Load() > c.memory.limit && t.evict(); {
 			c.account()
 		}
@@ -138,8 +140,13 @@ func (c *channel) update(change func()) {
 }
 
 func (c *channel) account() {
-	c.forgetEnded()
-	size := c.ended.size()
+	c.forgetPast()
+	size := 0
+	for _, e := range c.past {
+		for _, q := range e.sequels {
+			size += q.size
+		}
+	}
 	for _, t := range c.tracks {
 		size += t.size
 	}

@@ -7,66 +7,98 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// A channel's playlists end for good when they cannot go on by the rules: they have said EXT-X-ENDLIST, or the source's
-// numbers have fallen, or its codec or its period has changed. What comes after is a new edition, which the index names.
-// Other relays need not have seen that, so the name matters only for as long as a player may be reloading the old one.
+// A channel starts a new edition of its playlists when they cannot list the next group as it is: they have said EXT-X-ENDLIST, or
+// the source's numbers have fallen, or its codec or its period has changed. New players get that edition, which is what a relay
+// that missed the change lists too. Earlier players keep theirs, which carries on with the new groups if it can, and else ends.
 
-// edition is playlists that have ended.
+// maxPast bounds a channel's past editions, each of which may hold a copy of the media.
+const maxPast = 8
+
+// edition is the playlists of players who joined before such a change.
 type edition struct {
-	windows map[string]*window // by track
+	identity
+	sequels map[string]*sequel // by track
 	cues    cues
-	runs    []uint32
 	closed  bool // the programme was over
-	until   time.Time
+	ended   bool // for that reason, or since no player could go on
+	asked   time.Time
+
+	origin time.Time     // when its timestamps were 0
+	grid   time.Duration // of which shift is a multiple, so that relays agree on it
+	shift  time.Duration // from the present timestamps to its own,
+	fitted bool          // if that is known
 }
 
-// startEdition empties the playlists. If players have had them, they are kept for a while, ended.
+// identity is how a URL names an edition.
+type identity struct {
+	after media.Seq // the number after the last group of the one before
+	runs  []uint64  // whose groups it has, the latest last
+}
+
+const (
+	// nameSlack is how far two relays' names for an edition can be apart, if one has had a group more.
+	nameSlack = 2
+	// unstated plus its origin in seconds stands for the run of a source that states none. Relays differ on it by runSlack.
+	unstated = 1 << 32
+	runSlack = uint64(maxSlip/time.Second) + 1
+)
+
+func (id identity) named(after media.Seq) bool {
+	return min(after, id.after) > 0 && max(after, id.after)-min(after, id.after) <= nameSlack
+}
+
+func (id identity) has(run uint64) bool {
+	return slices.ContainsFunc(id.runs, func(own uint64) bool { return own == run || own >= unstated && max(run, own)-min(run, own) <= runSlack })
+}
+
+func (id *identity) noteRun(s *segment) {
+	const most = 16
+	run := uint64(s.run.ID)
+	if run == 0 {
+		run = unstated + uint64(uint32(s.origin.Unix()))
+	}
+	id.runs = slices.DeleteFunc(id.runs, func(other uint64) bool { return other == run })
+	id.runs = append(id.runs[max(0, len(id.runs)+1-most):], run)
+}
+
+// startEdition empties the playlists. If players have had them, they become a past edition.
 func (c *channel) startEdition(now time.Time) {
-	ended := &edition{windows: map[string]*window{}, cues: c.cues, runs: c.runs, closed: c.closed, until: now.Add(idleAfter)}
+	e := &edition{identity: c.identity, sequels: map[string]*sequel{}, cues: c.cues, closed: c.closed, ended: c.closed, asked: now}
 	served, next := false, media.Seq(0)
 	for _, t := range c.tracks {
 		served = served || t.served
 		if !t.empty() {
-			ended.windows[t.name], next = new(t.window), max(next, t.reached+1)
+			e.sequels[t.name], next = &sequel{window: t.window}, max(next, t.reached+1)
+			e.origin, e.grid = t.newest().zero(), t.target
 		}
 		t.listing, t.since = listing{}, now
 	}
 	if served {
-		if c.names(next) {
-			next = c.after + 2*nameSlack + 1
+		for c.named(next) || slices.ContainsFunc(c.past, func(e *edition) bool { return e.named(next) }) {
+			next += 2*nameSlack + 1
 		}
-		c.ended, c.after = ended, next
+		c.past, c.after = append(c.past[max(0, len(c.past)+1-maxPast):], e), next
+	}
+	for _, e := range c.past {
+		e.refit()
 	}
 	c.cues, c.runs, c.closed, c.origin = nil, nil, false, time.Time{}
 }
 
-// nameSlack is how far two relays' names for an edition can be apart, if one has had a group more.
-const nameSlack = 2
-
-// names reports whether a number names the present edition.
-func (c *channel) names(after media.Seq) bool {
-	return min(after, c.after) > 0 && max(after, c.after)-min(after, c.after) <= nameSlack
-}
-
-// endedFor returns the ended edition, if that is what a URL asks for.
-func (c *channel) endedFor(v variant) *edition {
-	if c.forgetEnded(); c.ended == nil || c.names(v.after) {
+// pastFor returns the past edition that a URL asks for, or nil for the present one.
+func (c *channel) pastFor(v variant) *edition {
+	if c.forgetPast(); len(c.past) == 0 || c.named(v.after) {
 		return nil
+	}
+	i := slices.IndexFunc(c.past, func(e *edition) bool { return e.named(v.after) })
+	if i < 0 {
+		i = slices.IndexFunc(c.past, func(e *edition) bool { return v.run == 0 || e.has(v.run) })
 	}
 	// A player from an unknown run may be old or new. If the programme has only returned, either can go on.
-	if v.run != 0 && !slices.Contains(c.ended.runs, v.run) && (c.ended.closed || slices.Contains(c.runs, v.run)) {
+	if i < 0 && (c.past[0].closed || c.has(v.run)) {
 		return nil
 	}
-	return c.ended
-}
-
-// noteRun takes the run of a group, or 0.
-func (c *channel) noteRun(id uint32) {
-	const most = 16
-	if len(c.runs) == 0 || c.runs[len(c.runs)-1] != id {
-		c.runs = slices.DeleteFunc(c.runs, func(other uint32) bool { return other == id })
-		c.runs = append(c.runs[max(0, len(c.runs)+1-most):], id)
-	}
+	return c.past[max(i, 0)]
 }
 
 // present returns what names the present edition.
@@ -74,31 +106,20 @@ func (c *channel) present() (v variant) {
 	if len(c.runs) > 0 {
 		v.run = c.runs[len(c.runs)-1]
 	}
-	if c.forgetEnded(); c.ended != nil {
+	if c.forgetPast(); len(c.past) > 0 {
 		v.after = c.after
 	}
 	return v
 }
 
-func (c *channel) forgetEnded() {
-	if c.ended != nil && time.Now().After(c.ended.until) {
-		c.ended = nil
-	}
+func (c *channel) forgetPast() {
+	c.past = slices.DeleteFunc(c.past, func(e *edition) bool { return time.Since(e.asked) > idleAfter })
 }
 
-// window returns a track's, or nil.
+// window returns a track's, or nil. It may be called on nil.
 func (e *edition) window(track string) *window {
-	if e == nil {
+	if e == nil || e.sequels[track] == nil {
 		return nil
 	}
-	return e.windows[track]
-}
-
-func (e *edition) size() (size int) {
-	if e != nil {
-		for _, w := range e.windows {
-			size += w.size
-		}
-	}
-	return size
+	return &e.sequels[track].window
 }

@@ -22,9 +22,6 @@ func TestAPlaylistThatCannotGoOnEndsForGoodAndTheIndexNamesAnother(t *testing.T)
 		start  time.Duration
 		length time.Duration
 	}{
-		"numbers that fall":    {func(r *relay) { r.restart(fmp4.Run{}) }, 101, 0, period},
-		"timestamps that fall": {func(r *relay) { r.stated = fmp4.Run{} }, 104, 0, period},
-		"longer groups":        {func(r *relay) { r.stated.Period = 2 * period }, 104, 104 * period, 2 * period},
 		"a return after the end": {func(r *relay) {
 			r.signal(port.Ended)
 			equal(t, r.outline(t), "100 101 102 103 end")
@@ -103,7 +100,7 @@ func TestASourceThatResumesFarBehindTheGapsGetsANewPlaylist(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		equal(t, r.outline(t), "gap gap gap gap gap gap")
 		r.run(103, 105, "video")
-		equal(t, r.outline(t), "gap gap gap gap gap gap end")
+		equal(t, r.outline(t), "gap gap gap 118_c 119_c 120_c")
 		equal(t, r.outlineAt(t, "video.list.m3u8?from=e103"), "103_e103 104_e103 105_e103")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"net/http"
 	"slices"
 	"time"
@@ -198,6 +199,9 @@ func (t *track) rendition() rendition {
 	} else {
 		r.timescale = h.mp4.Timescale
 	}
+	// It is coarse, so that players share a URL, and far enough back for any relay that has the same count.
+	passed := t.reached - min(t.reached, media.Seq(2*budget/max(t.period, minPeriod)))
+	r.floor = passed &^ (1<<max(0, bits.Len64(uint64(passed))-3) - 1)
 	r.Framerate = cmp.Or(r.Framerate, t.meter.framerate)
 	r.peak, r.average = t.meter.rates(h)
 	return r
@@ -207,7 +211,7 @@ func (t *track) listFile(ctx context.Context, l links) (f file, err error) {
 	// A relay that was cold gets the recent past in a burst. Listing half of it
 	// would show a player from another relay a playlist that has gone backwards.
 	c, cold := t.channel, false
-	t.read(ctx, func() bool { return !t.empty() || c.endedFor(l.variant).window(t.name) != nil }, func() {
+	t.read(ctx, func() bool { return !t.empty() || c.pastFor(l.variant).window(t.name) != nil }, func() {
 		if cold = time.Since(t.filled) < catchUpWait && !t.live(time.Now()); !cold {
 			f, err = t.playlist(l)
 		}
@@ -222,14 +226,20 @@ func (t *track) listFile(ctx context.Context, l links) (f file, err error) {
 
 func (t *track) playlist(l links) (file, error) {
 	c := t.channel
-	ended := c.endedFor(l.variant)
-	if w := ended.window(t.name); w != nil {
-		return playlistFile(mediaPlaylist(w, ended.cues, t.name, true, l), w.target/2), nil
+	if e := c.pastFor(l.variant); e.window(t.name) != nil {
+		if e.carryOn(t); !e.ended {
+			e.asked, e.closed, e.ended = time.Now(), c.over(), c.over()
+		}
+		w := e.window(t.name)
+		return playlistFile(mediaPlaylist(w, e.cues, t.name, e.ended, l), w.target/2), nil
 	}
 	if t.empty() {
 		return file{}, t.why()
 	}
-	t.served, c.closed, l.run = true, c.over(), 0
+	if t.newest().number < l.floor && !c.has(l.run) { // its source has counted again, before this relay came
+		return playlistFile(mediaPlaylist(&t.window, nil, t.name, true, l), t.target/2), nil
+	}
+	t.served, c.closed, l.run, l.floor = true, c.over(), 0, 0
 	if l.subtitles != "" { // it would push the picture's own out of the cache
 		return playlistFile(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2), nil
 	}
@@ -251,7 +261,7 @@ type playlistState struct {
 
 // held returns the segment that n asks for, or one with the header that it asks for.
 func (t *track) held(n name) *segment {
-	return cmp.Or(t.channel.endedFor(n.variant).window(t.name).find(n.matches), t.find(n.matches))
+	return cmp.Or(t.channel.pastFor(n.variant).window(t.name).find(n.matches), t.find(n.matches))
 }
 
 // initFile returns the initialization segment with an id or, without one, the latest.
@@ -306,6 +316,9 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 		found = t.held(n)
 		switch {
 		case found != nil:
+			if n.subtitles == "" {
+				found.fetches++
+			}
 			f = file{contentType: mp4Type, parts: found.parts, lifetime: t.lifetime()}
 		case t.empty():
 			err = t.why()

@@ -9,15 +9,17 @@ import (
 	"golang.org/x/text/language"
 
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // rendition is a track that has segments to offer.
 type rendition struct {
 	catalog.Rendition
 	track         string
-	timescale     uint32 // of sound
-	videoRange    string // of pictures: SDR, PQ or HLG
-	peak, average int64  // bits a second
+	floor         media.Seq // as in a variant
+	timescale     uint32    // of sound
+	videoRange    string    // of pictures: SDR, PQ or HLG
+	peak, average int64     // bits a second
 }
 
 // soundGroup is the sound that a player with one codec chooses from.

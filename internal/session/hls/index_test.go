@@ -22,14 +22,14 @@ import (
 func TestSoundAloneIsALadderOnlyInOneLanguage(t *testing.T) {
 	for language, want := range map[string]string{
 		"deu": `#EXT-X-STREAM-INF:BANDWIDTH=128000,AVERAGE-BANDWIDTH=128000,CODECS="mp4a.40.2"
-audio.list.m3u8
+audio.list.m3u8?from=r5241651896_n80
 #EXT-X-STREAM-INF:BANDWIDTH=192000,AVERAGE-BANDWIDTH=192000,CODECS="mp4a.40.2"
-audio1.list.m3u8
+audio1.list.m3u8?from=r5241651896_n80
 `,
-		"eng": `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio1",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHANNELS="2",URI="audio1.list.m3u8"
+		"eng": `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8?from=r5241651896_n80"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio1",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHANNELS="2",URI="audio1.list.m3u8?from=r5241651896_n80"
 #EXT-X-STREAM-INF:BANDWIDTH=192000,AVERAGE-BANDWIDTH=192000,CODECS="mp4a.40.2",AUDIO="audio"
-audio.list.m3u8
+audio.list.m3u8?from=r5241651896_n80
 `,
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -101,7 +101,7 @@ func TestOnlyAPlayerThatTalksStraightToARelayIsGivenOthers(t *testing.T) {
 		}
 		equal(t, w.Body.String(), want)
 		for _, w := range []*httptest.ResponseRecorder{r.get(indexFile), r.do(http.MethodGet, direct, "Via", "1.1 cache"), r.do(http.MethodGet, direct, "User-Agent", "Lavf/59.27.100")} {
-			equal(t, strings.ReplaceAll(w.Body.String(), "?from=t48000", ""), plain)
+			equal(t, strings.ReplaceAll(w.Body.String(), "_t48000", ""), plain)
 		}
 	})
 }

@@ -162,7 +162,7 @@ func TestAPlayerMovesToARelayThatHasOnlySeenAStandbyWithoutItsTrack(t *testing.T
 		equal(t, witness.outlineOf(t, "audio"), cold.outlineOf(t, "audio"))
 		equal(t, cold.inits("audio")[0], witness.inits("audio")[len(witness.inits("audio"))-1])
 		cold.samples(t, "audio")
-		equal(t, strings.Contains(cold.get(indexFile).Body.String(), `LANGUAGE="en",CHANNELS="2",URI="`+list), true)
+		equal(t, strings.Contains(cold.get(indexFile).Body.String(), `LANGUAGE="en",CHANNELS="2",URI="audio.list.m3u8?from=r1_n96"`), true)
 		expect(t, cold.get("audio1.list.m3u8"), http.StatusNotFound)
 	})
 }
@@ -178,7 +178,6 @@ func TestSoundThatNoLineUpListsIsServedByARelayThatNeverSawIt(t *testing.T) {
 }
 
 func TestAPlayerIsToldOfANewCountByARelayThatMissedIt(t *testing.T) {
-	knownbug.Always(t, "the media sequence fell")
 	onAir(t, func(t *testing.T, r *relay) {
 		list, cold := r.join(t, "video"), newRelay()
 		play(0, 2, "a", cold)

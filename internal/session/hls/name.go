@@ -25,38 +25,44 @@ const (
 type variant struct {
 	// after names the edition that followed one which ended before this number.
 	after media.Seq
-	// run is the publisher's when the player joined, by which a relay that has missed an end names the edition. Segments lack it.
-	run uint32
+	// run is the source's when the player joined, by which a relay that has missed a change names the edition.
+	run uint64
+	// floor is a number that the track had passed by then.
+	floor media.Seq
+	// copied marks a segment that was made for a past edition. No other segment's URL has the run.
+	copied bool
 	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so for it that must not change.
 	// Other players are given none: a segment's URL then depends on its source, and hls.js stops if a number's URL changes.
 	timescale uint32
 }
 
 func (v variant) String() string {
-	var parts []string
-	if v.after > 0 {
-		parts = append(parts, "e"+strconv.FormatUint(uint64(v.after), 10))
+	var b []byte
+	for i, n := range [...]uint64{uint64(v.after), v.run, uint64(v.floor), uint64(v.timescale)} {
+		if n > 0 {
+			b = strconv.AppendUint(append(b, '_', "ernt"[i]), n, 10)
+		}
 	}
-	if v.run > 0 {
-		parts = append(parts, "r"+strconv.FormatUint(uint64(v.run), 10))
+	if v.copied {
+		b = append(b, "_c"...)
 	}
-	if v.timescale > 0 {
-		parts = append(parts, "t"+strconv.FormatUint(uint64(v.timescale), 10))
-	}
-	return strings.Join(parts, "_")
+	return strings.TrimPrefix(string(b), "_")
 }
 
 // parseVariant reports false for text that String did not write, such as an older relay's ?from=.
 func parseVariant(text string) (v variant, ok bool) {
-	for part := range strings.SplitSeq(text, "_") {
-		if digits, is := strings.CutPrefix(part, "e"); is {
-			after, _ := strconv.ParseUint(digits, 10, 63)
-			v.after = media.Seq(after)
-		} else if digits, is := strings.CutPrefix(part, "r"); is {
-			run, _ := strconv.ParseUint(digits, 10, 32)
-			v.run = uint32(run)
-		} else if digits, is := strings.CutPrefix(part, "t"); is {
-			v.timescale = parseTimescale(digits)
+	for part := range strings.FieldsFuncSeq(text, func(c rune) bool { return c == '_' }) {
+		switch n, _ := strconv.ParseUint(part[1:], 10, 63); part[0] {
+		case 'e':
+			v.after = media.Seq(n)
+		case 'r':
+			v.run = n
+		case 'n':
+			v.floor = media.Seq(n)
+		case 't':
+			v.timescale = parseTimescale(part[1:])
+		case 'c':
+			v.copied = true
 		}
 	}
 	if v.String() != text {
@@ -86,7 +92,7 @@ func (n name) matches(s *segment) bool {
 	if n.kind == initSuffix {
 		return s.header.id == n.header
 	}
-	return s.number == n.number && !s.gap()
+	return s.number == n.number && s.copied == n.copied && !s.gap()
 }
 
 // parseName reads a URL's escaped path.
@@ -150,7 +156,7 @@ func (l links) to(track, suffix string) string {
 }
 
 func (l links) list(r rendition) string {
-	if l.ffmpeg {
+	if l.floor = r.floor; l.ffmpeg {
 		l.timescale = r.timescale
 	}
 	switch link, from := l.to(r.track, l.suffix(listSuffix)), l.String(); {
@@ -170,7 +176,10 @@ func (l links) init(track string, h *header) string {
 
 func (l links) segment(track string, s *segment) string {
 	label := "." + strconv.FormatUint(uint64(s.number), 10)
-	if l.run = 0; l.timescale == s.header.mp4.Timescale {
+	if l.floor, l.copied = 0, s.copied; !s.copied {
+		l.run = 0
+	}
+	if l.timescale == s.header.mp4.Timescale {
 		l.timescale = 0
 	}
 	if l.variant != (variant{}) {

@@ -27,10 +27,12 @@ type segment struct {
 	start, duration time.Duration // by the media's decode times
 	delay           time.Duration // from when its first picture is decoded to when it is shown
 	standIn         bool          // it is not this track's own media
+	copied          bool          // it has other times or numbers, for a past edition
 
-	parts [][]byte // none for a gap
-	size  int
-	etag  func() string
+	parts   [][]byte // none for a gap
+	size    int
+	fetches int
+	etag    func() string
 }
 
 func (s *segment) gap() bool            { return len(s.parts) == 0 }
@@ -38,6 +40,7 @@ func (s *segment) own() bool            { return !s.gap() && !s.standIn }
 func (s *segment) end() time.Duration   { return s.start + s.duration }
 func (s *segment) shown() time.Duration { return s.start + s.delay }
 func (s *segment) finished() time.Time  { return s.born.Add(s.duration) }
+func (s *segment) zero() time.Time      { return s.born.Add(-s.start) }
 func (s *segment) date() time.Time      { return s.origin.Add(s.shown()) }
 
 // gapAt returns a gap on the timeline of s.
@@ -116,6 +119,30 @@ func (s *segment) with(samples []fmp4.Sample) (*segment, error) {
 	out := *s
 	out.start = track.Time(samples[0].DTS)
 	out.born, out.duration = s.born.Add(out.start-s.start), track.Time(last.DTS+int64(last.Duration))-out.start
+	out.setParts(fragment)
+	return &out, err
+}
+
+// later returns a copy of s for a past edition.
+func (s *segment) later(shift time.Duration) (*segment, error) {
+	out := *s
+	if out.start, out.fetches = s.start+shift, 0; s.gap() || shift == 0 {
+		return &out, nil
+	}
+	samples, err := s.samples()
+	if err != nil {
+		return nil, err
+	}
+	for i := range samples {
+		samples[i].DTS += s.header.mp4.Ticks(shift)
+	}
+	fragment, err := fmp4.Fragment(uint32(s.number), samples...)
+	for _, part := range s.parts {
+		for _, subtitle := range fmp4.SubtitlesOf(part) {
+			subtitle.At += shift
+			fragment = fmp4.WithSubtitle(fragment, subtitle)
+		}
+	}
 	out.setParts(fragment)
 	return &out, err
 }

@@ -209,6 +209,6 @@ func (t *table) expire(e *entry, name string) {
 	if delete(e.taps, name); len(e.taps) > 0 {
 		return
 	}
-	e.update(func() { e.ended = nil })
+	e.update(func() { e.past = nil })
 	delete(t.channels, e.path)
 }

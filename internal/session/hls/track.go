@@ -90,7 +90,7 @@ func (t *track) add(s *segment, now time.Time) error {
 		s.header = held.header // whose bytes the URL already names
 	}
 	s.came, s.origin = now, c.originOf(s)
-	c.noteRun(s.run.ID)
+	c.noteRun(s)
 	t.pace(s)
 	t.meter.add(s, t.period)
 	t.last, t.reached, t.came, c.sourceless = s, s.number, now, false
@@ -169,14 +169,7 @@ func (t *track) list(s *segment) {
 	if !t.empty() && s.number <= t.newest().number {
 		return // its place went to a gap or a stand-in, which cannot be taken back
 	}
-	for !t.empty() && s.number > t.newest().number+1 && s.number-t.newest().number <= maxListed/2 {
-		// They share out the time, since a source may skip numbers and take none.
-		newest := t.newest()
-		share := (s.start - newest.end()) / time.Duration(s.number-newest.number-1)
-		between := t.missing(newest, min(max(share, time.Millisecond), t.longest()))
-		between.number = newest.number + 1
-		t.append(between)
-	}
+	t.fillBefore(s, t.missing)
 	if s.own() {
 		t.pad(s)
 	}

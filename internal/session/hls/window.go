@@ -66,6 +66,18 @@ func (w *window) append(s *segment) {
 	}
 }
 
+// fillBefore lists something for each number that is missing before s, unless they are a leap.
+func (w *window) fillBefore(s *segment, missing func(before *segment, lasts time.Duration) *segment) {
+	for !w.empty() && s.number > w.newest().number+1 && s.number-w.newest().number <= maxListed/2 {
+		// They share out the time, since a source may skip numbers and take none.
+		newest := w.newest()
+		share := (s.start - newest.end()) / time.Duration(s.number-newest.number-1)
+		between := missing(newest, min(max(share, time.Millisecond), w.longest()))
+		between.number = newest.number + 1
+		w.append(between)
+	}
+}
+
 // evict drops the oldest segment, unless it is the only one.
 func (w *window) evict() bool {
 	if len(w.segments) < 2 {

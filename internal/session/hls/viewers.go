@@ -1,0 +1,52 @@
+package hls
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Viewers returns the number of players of each channel that has any. A relay keeps nothing about a player, but each
+// fetches a segment once, so this is the most fetches that any recent one has had. A cache counts as one player.
+func (h *Handler) Viewers() map[string]int {
+	h.table.mu.Lock()
+	channels := maps.Clone(h.table.channels)
+	h.table.mu.Unlock()
+	counts := map[string]int{}
+	for path, e := range channels {
+		if n := e.viewers(); n > 0 {
+			counts[path] = n
+		}
+	}
+	return counts
+}
+
+// viewers adds up the renditions, since a player takes one picture and one sound.
+func (c *channel) viewers() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var pictures, sounds [listedTargets]int // by distance from the newest
+	for _, t := range c.tracks {
+		fetches := &sounds
+		if t.video {
+			fetches = &pictures
+		}
+		t.addFetches(fetches[:])
+		for _, e := range c.past {
+			e.window(t.name).addFetches(fetches[:])
+		}
+	}
+	return max(slices.Max(pictures[:]), slices.Max(sounds[:]))
+}
+
+// addFetches may be called on nil.
+func (w *window) addFetches(sums []int) {
+	if w == nil {
+		return
+	}
+	for _, s := range slices.Backward(w.segments) {
+		if len(sums) > 0 && !s.gap() && time.Since(s.came) < listedTargets*w.target {
+			sums[0], sums = sums[0]+s.fetches, sums[1:]
+		}
+	}
+}
