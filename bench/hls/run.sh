@@ -15,7 +15,8 @@ trap finish EXIT
 cd "$dir"
 ${programs%%$'\n'*} init "lon=127.0.0.1:$port" >/dev/null 2>&1
 token=$(${programs%%$'\n'*} token --watch tv --publish tv --publish open 2>/dev/null)
-ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=20:allf=t -t 4 -c:v libx264 -preset ultrafast -g 50 -b:v 3M -x264-params nal-hrd=cbr -bufsize 3M -maxrate 3M clip.mp4
+tokens=$(for i in $(seq 32); do ${programs%%$'\n'*} token --watch tv --expires "${i}h" 2>/dev/null; done)
+ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=20:allf=t -f lavfi -i anoisesrc -c:a aac -b:a 128k -t 4 -c:v libx264 -preset ultrafast -g 50 -b:v 3M -x264-params nal-hrd=cbr -bufsize 3M -maxrate 3M clip.mp4
 
 servers=()
 for program in $programs; do
@@ -29,17 +30,21 @@ for program in $programs; do
 done
 
 get() { curl -sfk --noproxy '*' "https://127.0.0.1:$1/hls/$2"; }
-newest() { get "$1" open/video.list.m3u8 | tail -n 1; }
+newest() { get "$1" "open/$2.list.m3u8" | tail -n 1; }
 sleep 3
 for server in "${servers[@]}"; do get "${server##* }" open/index.m3u8 >/dev/null; done
 sleep 8
 mkdir -p hls/open
-for file in video.list.m3u8 "$(newest "${servers[0]##* }")"; do get "${servers[0]##* }" "open/$file" >"hls/open/$file"; done
+for track in video audio; do
+  get "${servers[0]##* }" open/$track.list.m3u8 >hls/open/$track.list.m3u8
+  file=open/$(tail -n 1 hls/open/$track.list.m3u8)
+  get "${servers[0]##* }" "$file" >"hls/$file"
+done
 gzip -k hls/open/video.list.m3u8
 cat >nginx.conf <<END
 daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 http { access_log off; keepalive_requests 1000000; gzip_static on; ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
-  server { listen 127.0.0.1:$port ssl; root $dir; ssl_certificate $(ls "$dir"/relays/lon/relay.crt); ssl_certificate_key $(ls "$dir"/relays/lon/relay.key); } }
+  server { listen 127.0.0.1:$port ssl http2; root $dir; ssl_certificate $(ls "$dir"/relays/lon/relay.crt); ssl_certificate_key $(ls "$dir"/relays/lon/relay.key); } }
 END
 nginx -p "$dir" -c nginx.conf &
 servers+=("nginx $! $port")
@@ -48,9 +53,14 @@ sleep 1
 for _ in 1 2 3; do
   for server in "${servers[@]}"; do
     read -r name pid at <<<"$server"
-    ask() { echo "$name, $1: $(./ask -pid "$pid" "https://127.0.0.1:$at/hls/$2")"; }
-    ask playlist open/video.list.m3u8
-    ask segment "open/$(newest "$at")"
-    [ "$name" = nginx ] || ask "playlist with a token" "tv/video.list.m3u8?jwt=$token"
+    url=https://127.0.0.1:$at/hls
+    for http2 in false true; do
+      ask() { echo "$name, HTTP/2 $http2, $1: $(./ask -pid "$pid" -for "${FOR:-2s}" -http2=$http2 "${@:2}")"; }
+      ask playlist "$url/open/video.list.m3u8"
+      for track in audio video; do ask "$track segment" "$url/open/$(newest "$at" $track)"; done
+      own=()
+      for each in $tokens; do own+=("$url/tv/video.list.m3u8?jwt=$each"); done
+      [ "$name" = nginx ] || ask "playlist with a token each" "${own[@]}"
+    done
   done
 done
