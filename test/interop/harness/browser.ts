@@ -4,7 +4,7 @@ import { createWriteStream } from "node:fs";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import * as esbuild from "esbuild";
-import { type Browser, chromium, type Page } from "playwright-core";
+import { type Browser, type BrowserContextOptions, chromium, type Page } from "playwright-core";
 import { artifact, within } from "./process.ts";
 
 export const transports = ["webtransport", "websocket"] as const;
@@ -16,7 +16,7 @@ const root = join(import.meta.dirname, "../../..");
 export type Open = (name: string, path: string, transport?: Transport) => Promise<Page>;
 
 /** Starts a browser that can load the given scripts, each from the path of its source with `.js` for `.ts`. */
-export async function startBrowser(t: TestContext, scripts: string[]): Promise<Open> {
+export async function startBrowser(t: TestContext, scripts: string[], options: BrowserContextOptions = {}): Promise<Open> {
   const bundler = await esbuild.context({
     absWorkingDir: root, entryPoints: scripts, bundle: true, format: "esm", outbase: ".", outdir: ".", write: false, logLevel: "error",
   });
@@ -26,7 +26,7 @@ export async function startBrowser(t: TestContext, scripts: string[]): Promise<O
   const { port } = await within("the bundler to serve", bundler.serve({ host: "127.0.0.1", port: 0, servedir: root }));
 
   return async (name, path, transport) => {
-    const page = await within("a new page", browser.newPage({ viewport: { width: 800, height: 720 } }));
+    const page = await within("a new page", browser.newPage({ viewport: { width: 800, height: 720 }, ...options }));
     const log = createWriteStream(artifact(t, `${name}.log`));
     page.on("console", (message) => log.write(`${new Date().toISOString()} ${message.text()}\n`));
     page.on("crash", () => t.diagnostic(`the page ${name} crashed`));

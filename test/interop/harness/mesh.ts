@@ -50,9 +50,14 @@ export async function startMesh(t: TestContext, settings: string[] = []): Promis
 
 /** In a setting, {port} stands for the one that it listens on. */
 export async function startRelay(t: TestContext, name: string, peers: string[], settings: string[] = []): Promise<Relay> {
-  const [listen, admin] = [await freeAddress(), await freeAddress()];
-  const args = ["relay", "--dev", "--name", name, "--listen", listen, "--admin", admin, ...settings.map((s) => s.replace("{port}", listen.split(":")[1] ?? ""))];
-  const launch = (log: string): Process => start(t, log, hitless, [...args, ...peers.flatMap((p) => ["--peer", p])]);
+  const listen = await freeAddress();
+  return launchRelay(t, name, listen, ["--dev", ...settings.map((s) => s.replace("{port}", listen.split(":")[1] ?? "")), ...peers.flatMap((p) => ["--peer", p])]);
+}
+
+/** Starts a relay, and waits until it is ready. */
+export async function launchRelay(t: TestContext, name: string, listen: string, settings: string[]): Promise<Relay> {
+  const admin = await freeAddress();
+  const launch = (log: string): Process => start(t, log, hitless, ["relay", "--name", name, "--listen", listen, "--admin", admin, ...settings]);
   const relay: Relay = {
     listen,
     admin,

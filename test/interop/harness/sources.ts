@@ -18,6 +18,8 @@ export interface Source {
   encoding: (input: number) => string[];
   /** More options for `hitless publish`. */
   publishing?: string[];
+  /** Of the relay's URL, if it is not ws. */
+  scheme?: string;
 }
 
 /**
@@ -39,8 +41,8 @@ export function startSources(t: TestContext, first: Source, standby?: Source): P
   return publish(t, first, encoder.stdout);
 }
 
-function publish(t: TestContext, { name, relay, publishing = [] }: Source, output: Readable): Process {
-  const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", name === "a" ? "0" : "10", ...publishing, channel];
+function publish(t: TestContext, { name, relay, publishing = [], scheme = "ws" }: Source, output: Readable): Process {
+  const args = ["publish", "--relay", `${scheme}://${relay.listen}`, "--source", name, "--cost", name === "a" ? "0" : "10", ...publishing, channel];
   const publisher = start(t, `publish-${name}`, hitless, args);
   // A pipe would stop when its publisher is killed, and hold up the other source.
   output.on("data", (chunk) => publisher.stdin.write(chunk));

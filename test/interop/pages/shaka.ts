@@ -1,0 +1,10 @@
+// Shaka on ?url=, with its defaults or, given &impatient, with the manual's settings for a relay that goes silent.
+import shaka from "shaka-player";
+
+const query = new URLSearchParams(location.search);
+const player = new shaka.Player();
+const retryParameters = { connectionTimeout: 1500 };
+if (query.has("impatient")) player.configure({ manifest: { retryParameters }, streaming: { retryParameters } });
+player.addEventListener("error", (event) => console.log(`Shaka: ${JSON.stringify((event as CustomEvent).detail)}`));
+for (const video of document.querySelectorAll("video")) await player.attach(video);
+await player.load(query.get("url") ?? "");
