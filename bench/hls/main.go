@@ -21,14 +21,14 @@ func main() {
 	pid := flag.Int("pid", 0, "the server's process")
 	clients := flag.Int("clients", 32, "connections")
 	lasts := flag.Duration("for", 3*time.Second, "how long to ask")
-	http2 := flag.Bool("http2", false, "use HTTP/2, as browsers do")
+	http2 := flag.Bool("http2", false, "offer HTTP/2 too, as browsers do")
 	flag.Parse()
 	var requests, bytes atomic.Int64
 	var running sync.WaitGroup
 	before, end := spent(*pid), time.Now().Add(*lasts)
 	for i := range *clients {
 		running.Go(func() {
-			client := http.Client{Transport: &http.Transport{DisableCompression: true, ForceAttemptHTTP2: *http2, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}} //nolint:gosec // the server is the script's own
+			client := http.Client{Transport: &http.Transport{DisableCompression: true, ForceAttemptHTTP2: *http2, HTTP2: &http.HTTP2Config{MaxReadFrameSize: 16 << 10}, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}} //nolint:gosec // the server is the script's own
 			for time.Now().Before(end) {
 				bytes.Add(fetch(&client, flag.Arg(i%flag.NArg())))
 				requests.Add(1)

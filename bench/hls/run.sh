@@ -55,7 +55,7 @@ for _ in 1 2 3; do
     read -r name pid at <<<"$server"
     url=https://127.0.0.1:$at/hls
     for http2 in false true; do
-      ask() { echo "$name, HTTP/2 $http2, $1: $(./ask -pid "$pid" -for "${FOR:-2s}" -http2=$http2 "${@:2}")"; }
+      ask() { echo "$name, HTTP/2 offered $http2, $1: $(./ask -pid "$pid" -for "${FOR:-2s}" -http2=$http2 "${@:2}")"; }
       ask playlist "$url/open/video.list.m3u8"
       for track in audio video; do ask "$track segment" "$url/open/$(newest "$at" $track)"; done
       own=()

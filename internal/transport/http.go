@@ -40,6 +40,7 @@ type httpServer struct {
 type httpConn struct {
 	server  *httpServer
 	account *ledger.Account
+	sock    *socket.Conn
 	// borrowed says that its file is one of the last, so it gives way even while it is being answered.
 	borrowed bool
 	allowed  atomic.Int64 // requests in progress
@@ -89,7 +90,7 @@ func serveHTTP(l *Listener, addr net.Addr) *httpServer {
 
 func (h *httpServer) follow(conn net.Conn) *httpConn {
 	sock := socketOf(conn)
-	return &httpConn{server: h, account: sock.Account, borrowed: isASourcesFile(sock)}
+	return &httpConn{server: h, account: sock.Account, sock: sock, borrowed: isASourcesFile(sock)}
 }
 
 func socketOf(conn net.Conn) *socket.Conn {

@@ -26,7 +26,9 @@ func testCertificates() []tls.Certificate {
 }
 
 func get(url string, h2 bool) (string, error) {
-	rt := &http.Transport{TLSClientConfig: insecure.Clone(), ForceAttemptHTTP2: h2}
+	rt := &http.Transport{TLSClientConfig: insecure.Clone(), Protocols: new(http.Protocols)}
+	rt.Protocols.SetHTTP1(!h2)
+	rt.Protocols.SetHTTP2(h2)
 	defer rt.CloseIdleConnections()
 	resp, err := (&http.Client{Transport: rt}).Get(url)
 	if err != nil {

@@ -54,7 +54,8 @@ func serveTCP(l *Listener, listener net.Listener) *tcpServer {
 	t := &tcpServer{Listener: l, listener: listener, http: serveHTTP(l, listener.Addr())}
 	t.silent.farewell = busyRecord // a hello may be on its way, and its client must hear why it has no answer
 	t.tls = l.cfg.TLS.Clone()
-	t.tls.NextProtos = append(slices.Clone(servedOnTLS), "h2", "http/1.1")
+	// A client that offers both gets HTTP/1.1, on which HLS takes half the CPU. See journal/hls.md.
+	t.tls.NextProtos = append(slices.Clone(servedOnTLS), "http/1.1", "h2")
 	t.tls.DynamicRecordSizingDisabled = true
 	t.tls.GetConfigForClient = t.configFor
 	go t.acceptLoop()

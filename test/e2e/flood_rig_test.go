@@ -203,7 +203,9 @@ func (o *operated) hlsChannel() (newest func() string) {
 }
 
 func (o *operated) httpClient(h2 bool) *http.Client {
-	transport := &http.Transport{TLSClientConfig: o.tlsFor(), ForceAttemptHTTP2: h2}
+	transport := &http.Transport{TLSClientConfig: o.tlsFor(), Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP1(!h2)
+	transport.Protocols.SetHTTP2(h2)
 	o.t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport, Timeout: 30 * time.Second}
 }

@@ -234,16 +234,24 @@ func (c *Conn) Unsent() int {
 // and one that need not wait keeps its thread's core.
 func (c *Conn) Send(secure io.Writer, p []byte) error {
 	for part := range slices.Chunk(p, MaxWrite) {
-		c.mu.Lock()
-		c.corked = true
-		c.mu.Unlock()
-		if _, err := secure.Write(part); err != nil {
+		if err := c.Batch(func() error { _, err := secure.Write(part); return err }); err != nil {
 			return err
 		}
-		for rest := c.uncork(); len(rest) > 0; rest = c.uncork() {
-			if _, err := c.Conn.Write(rest); err != nil {
-				return err
-			}
+	}
+	return nil
+}
+
+// Batch is Send for whatever write writes to c, which is MaxWrite at most.
+func (c *Conn) Batch(write func() error) error {
+	c.mu.Lock()
+	c.corked = true
+	c.mu.Unlock()
+	if err := write(); err != nil {
+		return err
+	}
+	for rest := c.uncork(); len(rest) > 0; rest = c.uncork() {
+		if _, err := c.Conn.Write(rest); err != nil {
+			return err
 		}
 	}
 	return nil

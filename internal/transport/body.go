@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"bufio"
+	"net/http"
+	"sync"
+
+	"github.com/hitless/hitless/internal/transport/socket"
+)
+
+var bodyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, answerCost) }}
+
+// WriteBody writes the body of an answer whose length has been set. It fails only for a client that has left, which the server then sees.
+func WriteBody(w http.ResponseWriter, r *http.Request, parts [][]byte) {
+	if len(parts) == 1 {
+		_, _ = w.Write(parts[0])
+		return
+	}
+	if c, ok := r.Context().Value(httpConnKey{}).(*httpConn); ok && r.ProtoMajor == 1 {
+		writeInBatches(c.sock, w, parts)
+		return
+	}
+	out := bodyBuffers.Get().(*bufio.Writer)
+	out.Reset(w)
+	for _, part := range parts {
+		_, _ = out.Write(part)
+	}
+	_ = out.Flush()
+	out.Reset(nil)
+	bodyBuffers.Put(out)
+}
+
+// writeInBatches gives the kernel many TLS records at once, and copies nothing before it is encrypted.
+func writeInBatches(sock *socket.Conn, w http.ResponseWriter, parts [][]byte) {
+	var rest []byte
+	batch := func() error {
+		for room := answerCost; room > 0; {
+			if len(rest) == 0 && len(parts) == 0 {
+				return http.NewResponseController(w).Flush()
+			}
+			if len(rest) == 0 {
+				rest, parts = parts[0], parts[1:]
+			}
+			n, err := w.Write(rest[:min(len(rest), room)])
+			if err != nil {
+				return err
+			}
+			rest, room = rest[n:], room-n
+		}
+		return nil
+	}
+	for len(rest)+len(parts) > 0 {
+		if sock.Batch(batch) != nil {
+			return
+		}
+	}
+}
