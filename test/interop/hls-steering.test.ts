@@ -40,6 +40,8 @@ void describe("HLS players move to a neighbour when their own relay is", { concu
       const index = `https://${own.listen}/hls/${channel}/index.m3u8?jwt=${token("--watch", channel)}`;
       const { request } = await open("blank", "");
       await until("an index that names a neighbour", async () => (await (await request.get(index)).text()).includes("//localhost:"));
+      const list = index.replace("index", "video.list");
+      await until("a full playlist", async () => (await (await request.get(list)).text()).split("#EXTINF").length > 6);
       const playing = await Promise.all(players.map(async (name) => {
         const page = await open(name, `test/interop/pages/${name}.html?url=${index}${settings}`);
         await until(`a picture in ${name}`, async () => (await sourceOnScreen(page)) === "a");

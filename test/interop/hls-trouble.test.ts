@@ -119,6 +119,15 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
     }
   }
 
+  void test("with a standby whose numbers are far behind", async (t) => {
+    const { relay, main, players } = await onAir(t, {});
+    startSources(t, source(relay, "b", { offset: 500 }));
+    await untilRoutes(relay, channel, 2);
+    await playOn(players, "a", 4);
+    main.kill("SIGKILL");
+    await playOn(players, "b", 6);
+  });
+
   void test("in hls.js, as the first player of groups of 4 s", async (t) => {
     const [relay, open] = [await startRelay(t, "relay", []), await startBrowser(t, ["test/interop/pages/hls.ts"])];
     startSources(t, { ...source(relay, "a", { offset: 1000, options: ["-g", String(4 * frameRate)] }), publishing: ["--group", "4s"] });

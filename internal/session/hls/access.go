@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // permit is how a request came to be allowed. It is zero for a public channel.
@@ -16,12 +19,15 @@ type permit struct {
 	expires time.Time
 }
 
-func (h *Handler) permit(r *http.Request, channel string) (permit, error) {
+func (h *Handler) permit(r *http.Request, query url.Values, channel string) (permit, error) {
+	p := permit{links: links{token: query.Get("jwt"), source: query.Get("source")}}
+	if len(p.source) > media.MaxName {
+		return p, refusal{http.StatusNotFound, "no source has so long a name"}
+	}
 	// A public channel's answers are for everybody, so they must not depend on a token.
-	if grant, err := h.authorize(channel, ""); err == nil && grant.CanWatch(channel) {
+	if grant, err := h.authorize(channel, ""); err == nil && p.source == "" && grant.CanWatch(channel) {
 		return permit{}, nil
 	}
-	p := permit{links: links{token: r.URL.Query().Get("jwt")}}
 	bearer, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if p.bearer = ok && p.token == ""; !ok {
 		bearer = ""
@@ -30,7 +36,10 @@ func (h *Handler) permit(r *http.Request, channel string) (permit, error) {
 	if err != nil {
 		return p, refusal{http.StatusUnauthorized, err.Error()}
 	}
-	if !grant.CanWatch(channel) {
+	if p.source != "" && !grant.CanOperate(channel) {
+		return p, refusal{http.StatusForbidden, "to watch one source takes a token from hitless token --operate"}
+	}
+	if p.source == "" && !grant.CanWatch(channel) {
 		return p, refusal{http.StatusForbidden, "the token does not allow watching this channel"}
 	}
 	p.expires = grant.Expires
@@ -54,7 +63,7 @@ func (h *Handler) allowOrigin(answer http.Header, r *http.Request) {
 // cacheControl lets shared caches keep only what is public, and media whose URL has the
 // token. A playlist holds the token itself, which a cache that ignores queries would hand out.
 func (p permit) cacheControl(f file) string {
-	if f.substitute {
+	if f.substitute || p.source != "" {
 		return "no-store"
 	}
 	audience, lifetime := "public", f.lifetime

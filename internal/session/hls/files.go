@@ -240,19 +240,21 @@ func (t *track) playlist(l links) (file, error) {
 		return playlistFile(mediaPlaylist(&t.window, nil, t.name, true, l), t.target/2), nil
 	}
 	t.served, c.closed, l.run, l.floor = true, c.over(), 0, 0
-	if l.subtitles != "" { // it would push the picture's own out of the cache
-		return playlistFile(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2), nil
+	if state := (playlistState{t.newest(), t.first, c.version, c.closed}); state != t.written || len(t.templates) > maxTemplates {
+		t.written, t.templates = state, map[links]*template{}
 	}
-	// Every player that has no token in its URL gets the same bytes, so they are written and compressed once.
-	if state := (playlistState{l, t.newest(), t.first, c.version, c.closed}); state != t.written {
-		t.written, t.file = state, playlistFile(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2)
+	token := l.token
+	if token != "" {
+		l.token = tokenMark
 	}
-	return t.file, nil
+	if t.templates[l] == nil {
+		t.templates[l] = newTemplate(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2)
+	}
+	return t.templates[l].file(token), nil
 }
 
-// playlistState is all that a playlist's bytes depend on.
+// playlistState is all that a playlist's bytes depend on, beside its links.
 type playlistState struct {
-	links   links
 	newest  *segment
 	first   media.Seq
 	version uint64

@@ -94,7 +94,7 @@ func newRelay() *relay {
 	return r
 }
 
-func (r *relay) Live(channel string) bool { return channel == "news/one" && !r.gone }
+func (r *relay) Live(channel string) bool { return media.ChannelOf(channel) == "news/one" && !r.gone }
 
 func (r *relay) Sourced(channel string) bool { return r.Live(channel) }
 

@@ -18,15 +18,17 @@ var compressors = sync.Pool{New: func() any {
 
 // playlistFile returns a playlist, which is compressed when the first player asks for that.
 func playlistFile(text []byte, lifetime time.Duration) file {
-	return file{contentType: playlistType, parts: [][]byte{text}, lifetime: lifetime, gzipped: sync.OnceValue(func() []byte {
-		var out bytes.Buffer
-		w := compressors.Get().(*gzip.Writer)
-		defer compressors.Put(w)
-		w.Reset(&out)
-		_, _ = w.Write(text) // a buffer takes everything
-		_ = w.Close()
-		return out.Bytes()
-	})}
+	return file{contentType: playlistType, parts: [][]byte{text}, lifetime: lifetime, gzipped: sync.OnceValue(func() []byte { return compress(text) })}
+}
+
+func compress(text []byte) []byte {
+	var out bytes.Buffer
+	w := compressors.Get().(*gzip.Writer)
+	defer compressors.Put(w)
+	w.Reset(&out)
+	_, _ = w.Write(text) // a buffer takes everything
+	_ = w.Close()
+	return out.Bytes()
 }
 
 func acceptsGzip(r *http.Request) bool {

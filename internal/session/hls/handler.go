@@ -8,7 +8,6 @@
 package hls
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -115,7 +115,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return refusal{http.StatusNotFound, "no such file; a channel is at " + Prefix + "CHANNEL/" + indexFile}
 	}
-	p, err := h.permit(r, n.channel)
+	query := r.URL.Query()
+	p, err := h.permit(r, query, n.channel)
 	if err != nil {
 		return err
 	}
@@ -126,9 +127,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
+	n.channel = media.Preview(n.channel, p.source)
 	p.ffmpeg = n.kind == indexFile && isFFmpeg(r)
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
-	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached {
+	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached && p.source == "" {
 		if !h.admit() {
 			return refusal{http.StatusServiceUnavailable, "overloaded: this relay takes no new players; try another"}
 		}
@@ -139,7 +141,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	defer cancel()
 	var f file
 	if n.kind == listSuffix {
-		n.variant, _ = parseVariant(r.URL.Query().Get("from"))
+		n.variant, _ = parseVariant(query.Get("from"))
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
 		f, err = h.openOrDecline(ctx, n, p.links)
@@ -190,11 +192,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	out := bufio.NewWriterSize(w, min(size, 64<<10))
-	for _, p := range f.parts {
-		_, _ = out.Write(p)
-	}
-	_ = out.Flush()
+	transport.WriteBody(w, r, f.parts)
 }
 
 func refuse(w http.ResponseWriter, err error) {

@@ -186,3 +186,12 @@ func TestAPlayerIsToldOfANewCountByARelayThatMissedIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAPlayerGoesOnAtARelayThatMissedANewCount(t *testing.T) {
+	knownbug.Always(t, "has ended")
+	onAir(t, func(t *testing.T, r *relay) {
+		lists, cold := r.lists(t), newRelay()
+		play(0, 2, "a", cold)
+		playsUpToNow(t, cold, lists)
+	})
+}

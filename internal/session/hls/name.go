@@ -139,6 +139,7 @@ func parseName(path string) (name, bool) {
 // query to what it lists, so each carries the token.
 type links struct {
 	token     string
+	source    string // that an operator previews
 	subtitles string // as in a name
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
@@ -149,24 +150,25 @@ type links struct {
 func (l links) to(track, suffix string) string {
 	// A colon would make the name read as a scheme.
 	link := l.folder + strings.ReplaceAll(url.PathEscape(track), ":", "%3A") + suffix
-	if l.token != "" {
-		link += "?jwt=" + url.QueryEscape(l.token)
+	return withQuery(withQuery(link, "jwt", l.token), "source", l.source)
+}
+
+func withQuery(link, key, value string) string {
+	switch {
+	case value == "":
+		return link
+	case strings.Contains(link, "?"):
+		return link + "&" + key + "=" + url.QueryEscape(value)
+	default:
+		return link + "?" + key + "=" + url.QueryEscape(value)
 	}
-	return link
 }
 
 func (l links) list(r rendition) string {
 	if l.floor = r.floor; l.ffmpeg {
 		l.timescale = r.timescale
 	}
-	switch link, from := l.to(r.track, l.suffix(listSuffix)), l.String(); {
-	case from == "":
-		return link
-	case l.token == "":
-		return link + "?from=" + from
-	default:
-		return link + "&from=" + from
-	}
+	return withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String())
 }
 
 // init names an initialization segment in one word, which is what a cache set up from packaging/nginx-hls.conf lets through.

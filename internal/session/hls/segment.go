@@ -172,6 +172,7 @@ func (s *segment) split(period time.Duration) ([]*segment, error) {
 	index := func(sample fmp4.Sample) int64 {
 		return int64((track.Time(sample.DTS) - s.start + period/200) / period)
 	}
+	const rounding = time.Microsecond // ticks are no whole number of nanoseconds
 	var pieces []*segment
 	for len(samples) > 0 {
 		i, n := index(samples[0]), 1
@@ -185,7 +186,7 @@ func (s *segment) split(period time.Duration) ([]*segment, error) {
 		if err != nil {
 			return nil, err
 		}
-		if i < 0 || piece.end() > s.end() || len(pieces) > 0 && piece.start <= pieces[len(pieces)-1].start {
+		if i < 0 || piece.end() > s.end()+rounding || len(pieces) > 0 && piece.start <= pieces[len(pieces)-1].start {
 			return nil, errors.New("the group's timestamps are out of order")
 		}
 		piece.number += media.Seq(i)

@@ -13,6 +13,7 @@ type sequel struct {
 	window
 	joined   bool      // the rest is set
 	from, to media.Seq // a present number, and the one that it has here
+	firm     bool      // they are a group's: a stand-in may have times from after a leap, and a number from before
 	pieces   media.Seq // that each segment is cut into, to fit the target duration
 	shift    time.Duration
 	taken    media.Seq // the latest present number
@@ -33,7 +34,7 @@ func (e *edition) carryOn(t *track) {
 		case q == nil || e.ended:
 			return
 		case q.joined && s.number <= q.taken:
-		case s.gap() && !q.joined, !s.own() && slices.ContainsFunc(t.segments[i:], s.givesWayTo): // a leap takes no time here
+		case s.gap() && !e.fitted, !s.own() && slices.ContainsFunc(t.segments[i:], s.givesWayTo): // a leap takes no time here
 		case s.header.family != q.newest().header.family: // hls.js cannot change codec
 			e.ended = true
 		default:
@@ -50,7 +51,7 @@ func (e *edition) carryOn(t *track) {
 
 // givesWayTo reports whether a gap or a stand-in may only fill a leap to the next group.
 func (s *segment) givesWayTo(next *segment) bool {
-	return next.own() && (s.gap() || s.zero().Sub(next.zero()) > maxSlip)
+	return next.own() && (s.gap() || next.number > s.number+2)
 }
 
 // fit sets the shift and the numbers, at the first segment of an edition and at each leap.
@@ -58,13 +59,14 @@ func (e *edition) fit(q *sequel, s *segment, target time.Duration) {
 	if shift := s.zero().Sub(e.origin); !e.fitted || (shift-e.shift).Abs() > maxSlip+e.grid/2 {
 		e.shift, e.fitted = shift.Round(e.grid), true
 	}
-	if q.joined && q.shift == e.shift {
+	pieces := media.Seq((target + q.target - 1) / q.target)
+	if q.joined && q.shift == e.shift && q.pieces == pieces && (q.firm || !s.own()) {
 		return
 	}
 	newest := q.newest()
 	ahead := (s.start + e.shift - newest.start).Round(q.period) / q.period
 	q.joined, q.from, q.to = true, s.number, media.Seq(max(0, int64(newest.number)+int64(ahead)))
-	q.shift, q.pieces = e.shift, media.Seq((target+q.target-1)/q.target)
+	q.firm, q.shift, q.pieces = s.own(), e.shift, pieces
 }
 
 func (q *sequel) take(s *segment) (err error) {

@@ -112,3 +112,16 @@ func TestANewPlayerOfAStockSourceGetsItsOwnNumbersBesideAnOlderPlayer(t *testing
 		alike(t, witness.lists(t), witness, cold)
 	})
 }
+
+func TestALongGroupIsCutWhateverTickItStartsOn(t *testing.T) {
+	for first := range int64(6) {
+		g := &media.Group{}
+		for i := range int64(4) {
+			sample := fmp4.Sample{Track: testTrack, DTS: first + i*48001, Duration: 48001, Key: true, Data: []byte{0}}
+			g.Frames = append(g.Frames, media.AppendFrame(nil, 0, must(fmp4.Fragment(1, sample))))
+		}
+		pieces, err := must(newSegment(g, must(newHeader(testCatalog().Audio.Renditions["audio"])))).split(3 * time.Second)
+		equal(t, err, nil)
+		equal(t, len(pieces), 2)
+	}
+}

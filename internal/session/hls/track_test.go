@@ -454,7 +454,7 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 
 // A source may send any numbers and times. They must not make a playlist go back.
 func TestNonsenseFromASource(t *testing.T) {
-	for seed := range uint64(12) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 77, 219} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			watched(t, func(t *testing.T, r *relay) {

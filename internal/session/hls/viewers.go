@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Viewers returns the number of players of each channel that has any. A relay keeps nothing about a player, but each
@@ -14,7 +16,7 @@ func (h *Handler) Viewers() map[string]int {
 	h.table.mu.Unlock()
 	counts := map[string]int{}
 	for path, e := range channels {
-		if n := e.viewers(); n > 0 {
+		if n := e.viewers(); n > 0 && path == media.ChannelOf(path) {
 			counts[path] = n
 		}
 	}

@@ -4,7 +4,7 @@ import shaka from "shaka-player";
 const query = new URLSearchParams(location.search);
 const player = new shaka.Player();
 const retryParameters = { connectionTimeout: 1500 };
-if (query.has("impatient")) player.configure({ manifest: { retryParameters }, streaming: { retryParameters } });
+if (query.has("impatient")) player.configure({ manifest: { retryParameters, hls: { liveSegmentsDelay: 4 } }, streaming: { retryParameters } });
 player.addEventListener("error", (event) => console.log(`Shaka: ${JSON.stringify((event as CustomEvent).detail)}`));
 for (const video of document.querySelectorAll("video")) await player.attach(video);
 await player.load(query.get("url") ?? "");

@@ -1,0 +1,95 @@
+package hls
+
+import (
+	"bytes"
+	"compress/flate"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"math/rand/v2"
+	"net/url"
+	"sync"
+	"time"
+)
+
+const (
+	// tokenMark stands for the token in a template.
+	tokenMark = "-"
+	// maxTemplates bounds those of one track, and the lengths of token that each is compressed for.
+	maxTemplates = 16
+)
+
+// template is a playlist that players share but for their tokens. It is written and compressed once for all of them:
+// after a token's first place, compressed text only points back to it, so that part fits any token of the same length.
+type template struct {
+	pieces [][]byte // between the tokens
+	whole  file     // if there is no token
+
+	mu    sync.Mutex
+	tails map[int][]byte // compressed from after the first token, by its length; nil where that did not work out
+}
+
+func newTemplate(text []byte, lifetime time.Duration) *template {
+	t := &template{pieces: bytes.SplitAfter(text, []byte("?jwt=")), whole: playlistFile(text, lifetime), tails: map[int][]byte{}}
+	for i := 1; i < len(t.pieces); i++ {
+		t.pieces[i] = t.pieces[i][len(tokenMark):]
+	}
+	return t
+}
+
+func (t *template) file(token string) file {
+	f := t.whole
+	if token == "" {
+		return f
+	}
+	escaped := []byte(url.QueryEscape(token))
+	text := bytes.Join(t.pieces, escaped)
+	f.parts, f.gzipped = [][]byte{text}, func() []byte {
+		tail := t.tail(len(escaped))
+		if tail == nil {
+			return compress(text)
+		}
+		// A gzip header, then a stored block as far as the end of the first token.
+		head := text[:len(t.pieces[0])+len(escaped)]
+		b := append(make([]byte, 0, 23+len(head)+len(tail)), "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff\x00"...)
+		b = binary.LittleEndian.AppendUint32(b, uint32(len(head))|^uint32(len(head))<<16)
+		b = binary.LittleEndian.AppendUint32(append(append(b, head...), tail...), crc32.ChecksumIEEE(text))
+		return binary.LittleEndian.AppendUint32(b, uint32(len(text)))
+	}
+	return f
+}
+
+var deflaters = sync.Pool{New: func() any {
+	w, _ := flate.NewWriter(nil, flate.BestCompression) // the level is valid
+	return w
+}}
+
+// tail compresses the playlist with a random token, and checks that the result holds for another.
+func (t *template) tail(length int) []byte {
+	const longest = 8 << 10
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if tail, known := t.tails[length]; known || len(t.tails) >= maxTemplates || length > longest {
+		return tail
+	}
+	random, cut := rand.NewChaCha8([32]byte{}), len(t.pieces[0])+length
+	sample := func() []byte {
+		token := make([]byte, length)
+		_, _ = random.Read(token)
+		return bytes.Join(t.pieces, token)
+	}
+	var out bytes.Buffer // which takes everything
+	one, other, w := sample(), sample(), deflaters.Get().(*flate.Writer)
+	defer deflaters.Put(w)
+	w.Reset(&out)
+	_, _ = w.Write(one[:cut])
+	_ = w.Flush()
+	out.Reset()
+	_, _ = w.Write(one[cut:])
+	_ = w.Close()
+	t.tails[length] = out.Bytes()
+	if got, err := io.ReadAll(flate.NewReaderDict(&out, other[:cut])); err != nil || !bytes.Equal(got, other[cut:]) {
+		t.tails[length] = nil
+	}
+	return t.tails[length]
+}
