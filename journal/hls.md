@@ -67,6 +67,28 @@ since a relay that missed an event cannot know of it. All of that is gone. [The 
 
 The cost is that players of a stock source must load the index again after it restarts from 0, where they played on at a relay that had seen it.
 
+## Players from before a new count
+
+Ending the playlists cost more than I had thought. These are the seconds of picture that hls.js played in the 30 s after the main source was killed, one run each, with ae1f77f5's publisher, which shifts nothing:
+
+| The next source | ae1f77f5 | Playlists that end | Now |
+|---|---|---|---|
+| Counts from 0 | 30.1 | 4.8 | 30.1 |
+| Is a standby 500 s behind | 28.2 | 5.7 | 29.1 |
+| Is one 500 s ahead | 28.2 | 28.2 | 28.2 |
+| Has groups of 1 s, or 4 s | 30.0, 28.1 | 4.8, 4.7 | 30.0, 29.0 |
+| Has Opus for AAC | A fatal error | 4.7, and the end | The same |
+
+New players still get the source's own numbers. Earlier players' playlists go on with copies of the new segments, shifted by how far the origin moved, in whole target durations.
+That needs no discontinuity, and the target duration stays, since a longer group is cut. Relays that saw the change list the same bytes, unless their measures of the origin round apart.
+A source that states no run is known in URLs by its origin. The cost is a copy of the media for each count that still has players, up to eight.
+
+Two faults showed on the way. A stand-in can have a number from before a leap and times from after it, so only a real group may fix the numbering. And `keepPace` never returned if one peer stood in for every number, which seeds 77 and 219 of `TestNonsenseFromASource` reach.
+
+## Counting players
+
+A relay keeps nothing about a player, and an id in the URL would defeat caches. Each player fetches each segment once, so the count is the most fetches that one of the last six has had, over all renditions.
+
 ## A restart
 
 | Option | Result |
@@ -180,7 +202,8 @@ A player that talked straight to a relay stopped for good when that died. The in
 | Paused, with default settings | A freeze of 3.7 s, in an earlier trial | A freeze, and a skip |
 | Paused, with 1.5 s to the first byte | No interruption | No interruption |
 
-Each ran once or twice, with a neighbour that had never carried the channel. `test/interop/hls-steering.test.ts` keeps the hls.js runs.
+Each ran once or twice, with a neighbour that had never carried the channel. `test/interop/hls-steering.test.ts` now runs both on a secured mesh.
+At a kill or a drain, hls.js kept at least 3.8 s buffered and Shaka 1.8 s. At a pause hls.js kept 2.3 s, but Shaka 0 to 1 s in three runs. One more segment of delay made that 1.9 to 3.2 s in six.
 
 Links that began with `//` would have spared the relay from knowing its scheme. hls.js took them, but Shaka bans a pathway by its host name, finds none in such a link, and so bans all.
 Pathway clones would have left the index short. But a clone replaces only the host name in Shaka, and relays may differ by port.
@@ -200,3 +223,18 @@ CPU for each request on TLS, in µs, with one core each and 32 connections, thre
 
 A playlist is now written and compressed once for each change. With a token for each player it still is for each request, which this did not measure.
 The handler is 18% of a playlist's profile, and the rest is `net/http` and the kernel. A player of 3 Mbit/s costs four times as much in segments as in playlists, so I left that gap.
+
+That benchmark missed the worst cases: browsers use HTTP/2, and each has its own token. With those, in µs:
+
+| The client offers HTTP/2 | 2a768fc0 | The same on HTTP/1.1 | Now | nginx |
+|---|---|---|---|---|
+| A playlist | 104-152 | 37-49 | 42-53 | 23-27 |
+| With a token each | 138-190 | 106-125 | 76-102 | |
+| 43 kB | 247-278 | 99-118 | 62-85 | 88-104 |
+| 750 to 910 kB | 1,464-1,910 | 747-877 | 642-876 | 1,018-1,137 |
+
+- The relay now prefers HTTP/1.1, which is the second column. A browser opens a connection for each request in flight; I did not measure what those cost in files and handshakes.
+- A playlist is compressed once for each length of token, since the compressed text only points back to the token's first place.
+- A segment's TLS records leave in batches of 64 kB, with no copy before them.
+
+A plain playlist still costs twice nginx's. Two thirds of its profile is `net/http`, TLS and the kernel.

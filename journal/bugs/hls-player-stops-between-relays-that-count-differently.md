@@ -23,3 +23,6 @@ to help those who alternate between relays. It was not built. [The other designs
 That would be 60 times as common, and an encoder's drift of 17 s a day would add to it. It was not built.
 
 **Narrowed since.** No relay counts on: [a playlist is a function of the groups](../hls.md#a-playlist-is-a-function-of-the-groups), which `TestARelayThatMissedAnEventListsWhatOneThatSawItDoes` and `TestAPlayerMovesToARelayThatMissedALongGroup` show. If a source other than `hitless publish` counts again, a relay that saw it ends the playlist. One that didn't cannot know, and shows lower numbers. `TestAPlayerIsToldOfANewCountByARelayThatMissedIt` is marked as expected to fail.
+
+**Narrowed again.** Every relay that saw the new count [lets the player go on](../hls.md#players-from-before-a-new-count). The playlist's URL has a number that the track had passed, so a relay that missed it ends the playlist, and that test passes.
+It can't if the player joined in the old count's first 32 s, or once the new count has passed that number. ae1f77f5 let hls.js leap there instead: `TestAPlayerGoesOnAtARelayThatMissedANewCount` is marked as expected to fail.
