@@ -114,7 +114,7 @@ func (j *Job) Sources(ctx context.Context) error {
 		return err
 	}
 	return j.run(ctx, "sources", func(r *record.Record) error {
-		return m.Sources(ctx, j.Shard, func(s *plan.Source, life int) (*localmesh.Process, error) {
+		return m.Sources(ctx, j.Shard, func(s *plan.Source, life int) (localmesh.Child, error) {
 			return j.spawn("sources", fmt.Sprintf("source-%d", s.Index), nil, "--life", fmt.Sprintf("%d,%d", s.Index, life))
 		}, r)
 	})

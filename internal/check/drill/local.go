@@ -118,7 +118,7 @@ func (j *Job) play(ctx context.Context, relays *fleet.Fleet, network *network) e
 			var running sync.WaitGroup
 			running.Go(func() { clock.Follow(ctx, j.Plan.Faults, network.apply) })
 			running.Go(func() { j.announce(ctx, clock) })
-			running.Go(func() { r.Links = network.count(ctx, clock) })
+			running.Go(func() { r.Links = countTraffic(ctx, j.Plan, clock, len(network.links), network.carried) })
 			relays.Run(ctx, clock, r)
 			running.Wait()
 			return nil

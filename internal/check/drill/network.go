@@ -15,13 +15,12 @@ const peakWindow = 100 * time.Millisecond
 
 // network is a proxy on each link of a plan, or on none if it links directly.
 type network struct {
-	plan  *plan.Plan
 	links []*proxy.Link
 }
 
 // newNetwork's caller must close it, also after an error.
 func newNetwork(ctx context.Context, p *plan.Plan, hosts []string) (*network, error) {
-	n := &network{plan: p}
+	n := new(network)
 	if p.Mesh.Direct {
 		return n, nil
 	}
@@ -80,17 +79,24 @@ func (n *network) apply(f *plan.Fault, undo bool) {
 	}
 }
 
-// count measures the traffic from the time when every viewer has settled in.
-func (n *network) count(ctx context.Context, clock plan.Clock) (traffic record.Links) {
-	for _, a := range n.plan.Audiences {
-		traffic.From = max(traffic.From, a.Join.Max+n.plan.Channels[0].Group)
+func (n *network) carried(way plan.Way) int64 {
+	if way.Reverse {
+		return n.links[way.Link].Reverse.Bytes()
 	}
-	last, lastAt := map[*proxy.Way]int64{}, time.Duration(0)
-	for t := traffic.From; t <= n.plan.Duration && clock.Wait(ctx, t); t += peakWindow {
+	return n.links[way.Link].Forward.Bytes()
+}
+
+// countTraffic measures that of so many links, from the time when every viewer has settled in.
+func countTraffic(ctx context.Context, p *plan.Plan, clock plan.Clock, links int, carried func(plan.Way) int64) (traffic record.Links) {
+	for _, a := range p.Audiences {
+		traffic.From = max(traffic.From, a.Join.Max+p.Channels[0].Group)
+	}
+	last, lastAt := map[plan.Way]int64{}, time.Duration(0)
+	for t := traffic.From; t <= p.Duration && clock.Wait(ctx, t); t += peakWindow {
 		now := clock.Now()
-		for i, l := range n.links {
-			for _, way := range []*proxy.Way{l.Forward, l.Reverse} {
-				total := way.Bytes()
+		for i := range links {
+			for _, way := range []plan.Way{{Link: i}, {Link: i, Reverse: true}} {
+				total := carried(way)
 				added := total - last[way]
 				last[way] = total
 				if t == traffic.From {

@@ -4,6 +4,7 @@ package adminclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -19,7 +20,10 @@ import (
 var web = &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // Client reads the admin port at Addr, a HOST:PORT.
-type Client struct{ Addr string }
+type Client struct {
+	Addr string
+	Web  *http.Client // nil means one that keeps no connections
+}
 
 // Get returns the body of a page, or an error unless its status is 200.
 func (c Client) Get(ctx context.Context, path string) ([]byte, error) {
@@ -27,7 +31,7 @@ func (c Client) Get(ctx context.Context, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return do(req)
+	return c.do(req)
 }
 
 // A Refusal is an answer whose status is not 200.
@@ -35,8 +39,8 @@ type Refusal struct{ URL, Status, Reason string }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s: %.200q", r.URL, r.Status, r.Reason) }
 
-func do(req *http.Request) ([]byte, error) {
-	resp, err := web.Do(req)
+func (c Client) do(req *http.Request) ([]byte, error) {
+	resp, err := cmp.Or(c.Web, web).Do(req)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +82,7 @@ func (c Client) Take(ctx context.Context, token string, take report.TakeRequest)
 	}
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("Authorization", "Bearer "+token)
-	if body, err = do(req); err != nil {
+	if body, err = c.do(req); err != nil {
 		return result, err
 	}
 	err = json.Unmarshal(body, &result)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,6 +39,9 @@ type Config struct {
 	// others. 0 picks free ones.
 	AdminPort int
 	Args      []string // added to each relay's
+	// Launch, if set, starts the relays in place of Binary, and Admin then reaches them.
+	Launch Launch
+	Admin  *http.Client
 }
 
 // Fleet is a shard's relays.
@@ -53,6 +57,9 @@ type Fleet struct {
 // Start starts the relays, and returns when each says that it is ready.
 func Start(ctx context.Context, c Config) (*Fleet, error) {
 	f := &Fleet{Config: c, relays: map[int]*relay{}}
+	if f.Launch == nil {
+		f.Launch = f.execute
+	}
 	err := f.start()
 	if err == nil {
 		err = f.waitReady(ctx)
@@ -76,6 +83,7 @@ func (f *Fleet) start() error {
 	from, to := c.Shard.Range(len(c.Plan.Relays))
 	for i := from; i < to; i++ {
 		r := &relay{fleet: f, index: i, summary: record.Relay{Name: c.Plan.Relays[i].Name, Metrics: map[string]float64{}}}
+		r.admin.Web = c.Admin
 		r.admin.Addr = net.JoinHostPort("127.0.0.1", strconv.Itoa(c.AdminPort+i-from))
 		var err error
 		if c.AdminPort == 0 {

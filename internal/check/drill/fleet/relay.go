@@ -35,7 +35,7 @@ type relay struct {
 
 // life is one process of a relay.
 type life struct {
-	process *localmesh.Process
+	process localmesh.Child
 	started time.Time
 }
 
@@ -70,7 +70,7 @@ func (r *relay) start() error {
 	return err
 }
 
-func (r *relay) launch(listen, admin string, peers []string, log string) (*localmesh.Process, error) {
+func (r *relay) launch(listen, admin string, peers []string, log string) (localmesh.Child, error) {
 	f := r.fleet
 	args := []string{"relay", "--name", r.summary.Name, "--listen", listen, "--admin", admin}
 	if f.Credentials == nil {
@@ -84,10 +84,17 @@ func (r *relay) launch(listen, admin string, peers []string, log string) (*local
 	for _, peer := range peers {
 		args = append(args, "--peer", peer)
 	}
-	cmd := exec.Command(f.Binary, append(args, f.Args...)...)
+	return f.Launch(log, append(args, f.Args...))
+}
+
+// Launch starts hitless with some arguments. The name is its relay's, with a suffix for a twin.
+type Launch func(name string, args []string) (localmesh.Child, error)
+
+func (f *Fleet) execute(name string, args []string) (localmesh.Child, error) {
+	cmd := exec.Command(f.Binary, args...)
 	// In a build with the race detector, a race ends the relay and so fails the drill.
 	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1")
-	return localmesh.StartProcess(cmd, filepath.Join(f.Dir, log+".log"))
+	return localmesh.StartProcess(cmd, filepath.Join(f.Dir, name+".log"))
 }
 
 // follow applies the relay's faults.
@@ -148,7 +155,7 @@ func (r *relay) checkAlive() {
 }
 
 // logTail returns the log from a panic or a race on, or else its last lines.
-func logTail(p *localmesh.Process) string {
+func logTail(p localmesh.Child) string {
 	lines := strings.Split(p.Log(), "\n")
 	first := max(len(lines)-10, 0)
 	for i, line := range lines {
@@ -180,11 +187,7 @@ func (r *relay) twin(ctx context.Context) {
 			peers = append(peers, f.Hosts[l.From+l.To-r.index])
 		}
 	}
-	var process *localmesh.Process
-	listen, err := f.reserve()
-	if err == nil {
-		process, err = r.launch(listen, "127.0.0.1:0", peers, r.summary.Name+".twin")
-	}
+	process, err := r.launch("127.0.0.1:0", "127.0.0.1:0", peers, r.summary.Name+".twin")
 	if err != nil {
 		f.fail("start a twin of relay %s: %v", r.summary.Name, err)
 		return

@@ -20,11 +20,11 @@ type libraryPlayer struct {
 }
 
 func newLibraryPlayer(v *viewer) (player, error) {
-	config := client.WatcherConfig{Mesh: v.through(v.Relays, v.Transport, v.line)}
+	config := client.WatcherConfig{Mesh: v.through(v.Relays, v.Transport, v.line, v.Home)}
 	var own *client.Sockets
-	if v.home != nil {
-		own = client.NewSocketsOn(v.home, 1, v.TLS)
-		config.Dial, config.Sockets = v.line.from(v.home), own
+	if v.address != nil {
+		own = client.NewSocketsOn(v.address, 1, v.TLS)
+		config.Dial, config.Sockets = v.line.from(v.Home, v.address), own
 	}
 	if spare := v.Audience.Spare; spare != nil {
 		config.Spare, config.NoSpare = *spare, !*spare

@@ -32,32 +32,35 @@ type line struct {
 // dialFunc opens a TCP connection.
 type dialFunc = func(ctx context.Context, network, addr string) (net.Conn, error)
 
-// from returns how to dial over the line, from a local address. Either may be nil.
-func (l *line) from(local net.IP) dialFunc {
+// from returns how to dial over the line: from a Home, or else from a local address. Any of the three may be zero.
+func (l *line) from(h Home, local net.IP) dialFunc {
 	var dialer net.Dialer
 	if local != nil {
 		dialer.LocalAddr = &net.TCPAddr{IP: local}
 	}
+	dial := h.Dial
+	if dial == nil {
+		dial = dialer.DialContext
+	}
 	if l == nil {
-		return dialer.DialContext
+		return dial
 	}
 	if l.slow {
 		dialer.Control = narrow
 	}
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
-		return l.dial(ctx, &dialer, network, addr)
+		if !l.gate.Pass(ctx) || l.ctx.Err() != nil {
+			return nil, net.ErrClosed
+		}
+		raw, err := dial(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		if sized, ok := raw.(interface{ SetReadBuffer(int) error }); ok && l.slow && h.Dial != nil {
+			_ = sized.SetReadBuffer(slowBuffer)
+		}
+		return &conn{Conn: raw, line: l, release: context.AfterFunc(l.ctx, func() { raw.Close() })}, nil
 	}
-}
-
-func (l *line) dial(ctx context.Context, dialer *net.Dialer, network, addr string) (net.Conn, error) {
-	if !l.gate.Pass(ctx) || l.ctx.Err() != nil {
-		return nil, net.ErrClosed
-	}
-	raw, err := dialer.DialContext(ctx, network, addr)
-	if err != nil {
-		return nil, err
-	}
-	return &conn{Conn: raw, line: l, release: context.AfterFunc(l.ctx, func() { raw.Close() })}, nil
 }
 
 // narrow gives a socket a small buffer and ordinary segments, before it connects. With

@@ -19,6 +19,8 @@ type Mesh struct {
 	Token string
 	// Homes says that viewers who have a line must connect from their own addresses.
 	Homes bool
+	// Network, if set, takes the place of this machine's.
+	Network Network
 
 	sockets *client.Sockets // for the QUIC viewers
 	pulse
@@ -30,14 +32,11 @@ func (m *Mesh) url(relay int, over plan.Transport) string {
 	return schemes[over] + "://" + m.Hosts[relay] + "/"
 }
 
-// through returns the library's settings for some relays, reached over a line.
-func (m *Mesh) through(relays []int, over plan.Transport, l *line) client.Mesh {
-	mesh := client.Mesh{InOrder: true, Token: m.Token, TLS: m.TLS, Sockets: m.sockets}
+// through returns the library's settings for some relays, reached over a line. The Home is zero on this machine's network.
+func (m *Mesh) through(relays []int, over plan.Transport, l *line, h Home) client.Mesh {
+	mesh := client.Mesh{InOrder: true, Token: m.Token, TLS: m.TLS, Sockets: m.sockets, Dial: l.from(h, nil), ListenPacket: h.ListenPacket, Logger: h.Logger}
 	for _, r := range relays {
 		mesh.Relays = append(mesh.Relays, m.url(r, over))
-	}
-	if l != nil {
-		mesh.Dial = l.from(nil)
 	}
 	return mesh
 }

@@ -28,7 +28,7 @@ const (
 )
 
 // Spawn starts a process that calls Live for one life of a source.
-type Spawn func(s *plan.Source, life int) (*localmesh.Process, error)
+type Spawn func(s *plan.Source, life int) (localmesh.Child, error)
 
 // Sources plays the sources whose first relay is in a shard of the relays.
 func (m *Mesh) Sources(ctx context.Context, shard plan.Shard, spawn Spawn, r *record.Record) error {
@@ -44,7 +44,7 @@ func (m *Mesh) Sources(ctx context.Context, shard plan.Shard, spawn Spawn, r *re
 		for n, life := range s.Lives() {
 			lives.Go(func() error {
 				if s.Process {
-					return m.supervise(ctx, s, life, func() (*localmesh.Process, error) { return spawn(s, n) })
+					return m.supervise(ctx, s, life, func() (localmesh.Child, error) { return spawn(s, n) })
 				}
 				return m.live(ctx, s, n, life)
 			})
@@ -63,7 +63,7 @@ func pauses(s *plan.Source, life plan.Life) []*plan.Fault {
 }
 
 // supervise runs one life as a process, and kills and pauses it with signals.
-func (m *Mesh) supervise(ctx context.Context, s *plan.Source, life plan.Life, spawn func() (*localmesh.Process, error)) error {
+func (m *Mesh) supervise(ctx context.Context, s *plan.Source, life plan.Life, spawn func() (localmesh.Child, error)) error {
 	if !m.Clock.Wait(ctx, life.From-headStart) {
 		return nil
 	}
@@ -110,8 +110,12 @@ func (m *Mesh) live(ctx context.Context, s *plan.Source, n int, life plan.Life) 
 	connected, kill := context.WithCancel(ctx)
 	defer kill()
 	wire := &line{ctx: connected}
+	var home Home
+	if m.Network != nil {
+		home = m.Network.Source(s, n)
+	}
 	publisher, err := client.NewPublisher(client.PublisherConfig{
-		Mesh: m.through(s.Relays, plan.TLS, wire), Channel: s.Channel.Path, Source: s.Name, Cost: uint32(s.Cost),
+		Mesh: m.through(s.Relays, plan.TLS, wire, home), Channel: s.Channel.Path, Source: s.Name, Cost: uint32(s.Cost),
 	})
 	if err != nil {
 		return err

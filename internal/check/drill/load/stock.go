@@ -36,9 +36,9 @@ type stockPlayer struct {
 func newStockPlayer(v *viewer) (player, error) {
 	p := &stockPlayer{viewer: v, byID: map[uint64]*record.Subscription{}}
 	p.dialer.TLS, p.dialer.StockWindows = v.TLS, true
-	p.dialer.NetDial = v.line.from(v.home)
-	if v.home != nil {
-		p.dialer.SharedSockets, p.dialer.SharedAddr = 1, v.home
+	p.dialer.NetDial, p.dialer.ListenPacket = v.line.from(v.Home, v.address), v.ListenPacket
+	if v.address != nil {
+		p.dialer.SharedSockets, p.dialer.SharedAddr = 1, v.address
 	}
 	return p, nil
 }

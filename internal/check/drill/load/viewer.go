@@ -31,9 +31,10 @@ const (
 type viewer struct {
 	*Mesh
 	*plan.Viewer
-	line   *line  // nil if nothing ever slows or pauses it
-	home   net.IP // where it must connect from, if it has a line of packets
-	ledger *ledger
+	Home
+	line    *line  // nil if nothing ever slows or pauses it
+	address net.IP // where it must connect from, if it has a line of packets
+	ledger  *ledger
 
 	mu     sync.Mutex
 	tracks []*record.Subscription // of the channel now watched
@@ -52,17 +53,21 @@ func (m *Mesh) Viewers(ctx context.Context, shard plan.Shard, progress func(stri
 	book := newLedger(m.Plan, r)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	m.sockets = client.NewSockets(udpSockets, m.TLS)
-	defer m.sockets.Close()
 	lines := m.viewerLines(ctx)
 	viewers, playing := errgroup.WithContext(ctx)
 	all := slices.Collect(m.Plan.EachViewer(shard))
-	reserveHeap(ctx, all)
+	if m.Network == nil {
+		m.sockets = client.NewSockets(udpSockets, m.TLS)
+		defer m.sockets.Close()
+		reserveHeap(ctx, all)
+	}
 	progress(fmt.Sprintf("viewers %v: %d are ready", shard, len(all)))
 	for _, planned := range all {
 		v := &viewer{Mesh: m, Viewer: planned, line: lines[planned.Audience], ledger: book}
-		if m.Homes && planned.Audience.Line != nil {
-			v.home = lastmile.Home(v.ID).AsSlice()
+		if m.Network != nil {
+			v.Home = m.Network.Viewer(planned)
+		} else if m.Homes && planned.Audience.Line != nil {
+			v.address = lastmile.Home(v.ID).AsSlice()
 		}
 		viewers.Go(func() error {
 			if !m.Clock.Wait(playing, v.Stays[0].From) {

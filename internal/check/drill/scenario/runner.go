@@ -7,6 +7,24 @@ import (
 
 // CheckReal names each key that a drill of real processes can't follow.
 func (s *Scenario) CheckReal() error {
+	c := s.checkDrill()
+	c.refuseWorld()
+	return c.err()
+}
+
+func (c *checker) err() error { return errors.Join(c.errs...) }
+
+func (c *checker) refuseWorld() {
+	const why = "only a simulated world can do this; see docs/simulator.md"
+	c.require(c.Mesh.Machine == Machine{}, "mesh.machine", why)
+	each(c, "viewers", c.Viewers, func(v *Viewers) {
+		c.require(!v.NoUDP, "no_udp", why)
+		c.require(v.NAT == 0, "nat", why)
+	})
+}
+
+// checkDrill refuses what the drill's sources, viewers and faults can't do.
+func (s *Scenario) checkDrill() *checker {
 	c := &checker{Scenario: s}
 	refuse := func(key string, used bool) {
 		c.require(!used, key, "only the simulator can do this; see docs/simulator.md")
@@ -26,7 +44,7 @@ func (s *Scenario) CheckReal() error {
 		refuse("finish", f.Finish)
 		refuse("to", f.To != "" && f.Do == Twin)
 	})
-	return errors.Join(c.errs...)
+	return c
 }
 
 // CheckSimulated names each key that the simulator can't follow. It passes over those that
@@ -36,6 +54,7 @@ func (s *Scenario) CheckSimulated() error {
 	refuse := func(key string, used bool) {
 		c.require(!used, key, "only hitless drill can do this; see docs/drills.md")
 	}
+	c.refuseWorld()
 	refuse("flat", s.Flat)
 	refuse("over_capacity", s.OverCapacity)
 	refuse("clock_error", s.ClockError > 0)
@@ -53,7 +72,7 @@ func (s *Scenario) CheckSimulated() error {
 		refuse("viewers", f.Viewers != "")
 		refuse("do", f.Do == StepClock)
 	})
-	return errors.Join(c.errs...)
+	return c.err()
 }
 
 // eachLine visits the settings of every link, with the prefix of their keys.

@@ -46,7 +46,8 @@ type Mesh struct {
 	// Public gives every relay a public address, so that viewers follow its neighbours' referrals.
 	Public bool `yaml:"public,omitempty"`
 	// Direct links relays without proxies, so with no delay, faults or byte counts.
-	Direct bool `yaml:"direct,omitempty"`
+	Direct  bool    `yaml:"direct,omitempty"`
+	Machine Machine `yaml:"machine,omitempty"`
 }
 
 // Line is what a link costs and how it behaves.
@@ -159,6 +160,10 @@ type Viewers struct {
 	Rate Rate `yaml:"rate,omitempty"`
 	// Line is what all of a viewer's packets cross. Nil is a perfect one.
 	Line *ViewerLine `yaml:"line,omitempty"`
+	// NoUDP drops all that the viewer sends on UDP.
+	NoUDP bool `yaml:"no_udp,omitempty"`
+	// NAT is the silence after which the viewer's NAT forgets a connection; 0 is never.
+	NAT time.Duration `yaml:"nat,omitempty"`
 	// Behind makes the viewer ask to start this many groups in the past.
 	Behind int `yaml:"behind,omitempty"`
 	// Expect is what each must see of its first track, in order: sources' names, skips and signals.

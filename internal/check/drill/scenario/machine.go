@@ -1,0 +1,37 @@
+package scenario
+
+import "cmp"
+
+// Machine is what each relay runs on in a simulated world.
+type Machine struct {
+	Cores int `yaml:"cores,omitempty"`
+	// Speed is a core's, beside one of the test machines'.
+	Speed Share `yaml:"speed,omitempty"`
+	Files int   `yaml:"files,omitempty"`
+	// Packets is how many pass in a second, each way; 0 is unlimited.
+	Packets int `yaml:"packets,omitempty"`
+	MTU     int `yaml:"mtu,omitempty"`
+	// Links is what the packets and the work of links and sources count for. They don't
+	// shrink with the audience, so a scenario that is scaled down must discount them.
+	Links Share `yaml:"links,omitempty"`
+	// Egress is what the relay is told of its port.
+	Egress Rate `yaml:"egress,omitempty"`
+}
+
+// WithDefaults returns m with its unset keys filled in.
+func (m Machine) WithDefaults() Machine {
+	m.Cores, m.Files, m.MTU = cmp.Or(m.Cores, 2), cmp.Or(m.Files, 20_000), cmp.Or(m.MTU, 1500)
+	m.Speed, m.Links = cmp.Or(m.Speed, 1), cmp.Or(m.Links, 1)
+	return m
+}
+
+// CheckWorld names each key that a simulated world can't follow.
+func (s *Scenario) CheckWorld() error {
+	c, m := s.checkDrill(), s.Mesh.Machine.WithDefaults()
+	c.require(!s.Flat, "flat", "only hitless drill can do this; see docs/drills.md")
+	between(c, "mesh.machine.cores", m.Cores, 1, 256)
+	between(c, "mesh.machine.files", m.Files, 100, 1<<20)
+	between(c, "mesh.machine.packets", m.Packets, 0, 1e9)
+	between(c, "mesh.machine.mtu", m.MTU, 1280, 65535)
+	return c.err()
+}

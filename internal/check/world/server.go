@@ -1,0 +1,107 @@
+package world
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/check/world/network"
+	"github.com/hitless/hitless/internal/daemon"
+	"github.com/hitless/hitless/internal/daemon/config"
+	"github.com/hitless/hitless/internal/relay"
+)
+
+// prices is the CPU time of each kind of work on a test machine's core, with all of the relay's own that goes with it.
+// journal/world.md has what they were fitted to.
+var prices = [...]time.Duration{
+	network.TCPRead: 15 * time.Microsecond, network.TCPWrite: 35 * time.Microsecond, network.TCPByte: 1,
+	network.UDPRead: 25 * time.Microsecond, network.UDPWrite: 80 * time.Microsecond, network.UDPByte: 3,
+	network.TCPAccept: 50 * time.Microsecond, network.TLSHandshake: 700 * time.Microsecond, network.QUICHandshake: 1700 * time.Microsecond,
+}
+
+const (
+	relayPort = 4443
+	// portQueue is how much a port or a network card buffers before it drops.
+	portQueue = 20 * time.Millisecond
+)
+
+// server is the machine of a relay, through all its lives.
+type server struct {
+	*network.Host
+	scenario.Machine
+	spent time.Duration
+}
+
+func (m *machines) addServer() *server {
+	s := &server{Host: m.addHost(), Machine: m.kind}
+	s.MaxFiles = s.Machine.Files
+	card := network.Line{Packets: float64(s.Packets), Burst: 2 * time.Millisecond, Queue: portQueue}
+	s.Out, s.In, s.LineTo = new(card), new(card), map[*network.Host]*network.Line{}
+	if port := m.plan.Mesh.Port; port > 0 {
+		s.Port = &network.Line{Bits: float64(port), Burst: max(4*time.Millisecond, port.Time(128<<10))}
+		s.Port.Queue = portQueue + s.Port.Burst // as a drill's token bucket has it
+	}
+	return s
+}
+
+// StartRelay implements drill.Machines. A twin gets a machine of its own.
+func (m *machines) StartRelay(name string, args []string) (localmesh.Child, error) {
+	flags := pflag.NewFlagSet(name, pflag.ContinueOnError)
+	input := config.NewInput(flags, func(string) string { return "" })
+	if err := flags.Parse(args); err != nil {
+		return nil, err
+	}
+	var s *server
+	if i := m.plan.RelayIndex(name); i >= 0 {
+		s = m.relays[i]
+	} else {
+		s = m.addServer()
+	}
+	s.SetPower(true)
+	return startProcess(m.newThreads(), s.Host, m.logs.of(name+".log"), func(ctx context.Context, p *process) error {
+		began := s.spent
+		s.OnWork = func(what network.Work, times float64) {
+			cost := time.Duration(times * float64(prices[what]) / float64(s.Speed))
+			s.spent += cost
+			p.occupy(cost / time.Duration(s.Cores))
+		}
+		return daemon.Run(ctx, &relay.Machine{
+			Cores: s.Cores, Memory: int64(s.Cores) * 4 << 30, Files: s.MaxFiles,
+			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting,
+			Bind: s.bind, Dial: s.Dial, Listen: func(_, addr string) (l net.Listener, err error) {
+				l, err = m.listenForAdmin(addr)
+				p.admin = l
+				return l, err
+			},
+		}, input, "simulated", p.log)
+	}), nil
+}
+
+func (s *server) bind(string) (net.Listener, []net.PacketConn, error) {
+	tcp, err := s.Listen(relayPort)
+	if err != nil {
+		return nil, nil, err
+	}
+	udp, err := s.ListenPacket(relayPort)
+	return tcp, []net.PacketConn{udp}, err
+}
+
+// The admin ports are all on a host apart, since the size of a page of metrics differs from run to run.
+
+func (m *machines) listenForAdmin(addr string) (net.Listener, error) {
+	if at := netip.MustParseAddrPort(addr); at.Port() != 0 {
+		return m.loopback.Listen(at.Port())
+	}
+	return m.addHost().Listen(0) // nobody will ask
+}
+
+// Admin implements drill.Machines.
+func (m *machines) Admin() *http.Client {
+	return &http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DialContext: m.loopback.Dial, DisableKeepAlives: true, DisableCompression: true}}
+}
