@@ -257,7 +257,11 @@ func (k *track) announce(now time.Time, g *group) {
 		// An edge must hear first that a late source is called live again, or it would open the group with the old date.
 		redated := expected && r.Steady && born.Sub(r.Born) > r.Period+redatedBy
 		r.State, r.Head, r.Whole, r.Born, r.Feed = wire.Live, g.Seq, false, born, g.feedTime
-		if moved := k.reportCover(); first || redated || moved || r.Stride != stride {
+		moved := k.reportCover()
+		if redated {
+			r.Slip = k.slip() // or a punctual partner that returns now would seem to be numbered ahead
+		}
+		if first || redated || moved || r.Stride != stride {
 			k.send(now)
 		} else if !expected || retimed {
 			k.sendSoon(now)
@@ -325,7 +329,8 @@ func (k *track) finish(now time.Time, g *group) {
 	}
 	moved := k.reportCover()
 	if g.Seq == r.Head {
-		k.noteSlip()
+		r.Slip = k.slip()
+		k.whole = *r
 	}
 	// The report goes first, so that whoever gets the group knows its period and cover.
 	if moved {
@@ -351,16 +356,14 @@ func (k *track) paused(now time.Time, asleep time.Duration) {
 	k.guess.Paused(now, asleep)
 }
 
-// noteSlip compares the date of a group that has just ended with the last one's.
-func (k *track) noteSlip() {
+// slip compares the date of the reported group with that of the last to end. See wire.Report.
+func (k *track) slip() time.Duration {
 	r, last := &k.report, &k.whole
-	// After a long absence a source is taken as it comes, like a new one.
-	if since := r.Born.Sub(last.Born) - r.Cover + cmp.Or(last.Cover, r.Cover); r.Steady && last.Steady && r.Head > last.Head && since < 3*timetable.LateForGood {
-		r.Slip = timetable.Slip(last.Slip, since-r.Stride.Span(last.Head, r.Head, r.Period)).Round(time.Millisecond)
-	} else {
-		r.Slip = 0
+	since := r.Born.Sub(last.Born) - r.Cover + cmp.Or(last.Cover, r.Cover)
+	if !r.Steady || !last.Steady || r.Head <= last.Head || since >= 3*timetable.LateForGood {
+		return 0 // after a long absence a source is taken as it comes, like a new one
 	}
-	*last = *r
+	return timetable.Slip(last.Slip, since-r.Stride.Span(last.Head, r.Head, r.Period)).Round(time.Millisecond)
 }
 
 // reportTiming brings the report's period up to date, and says whether it has changed.
