@@ -513,3 +513,4 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [After `renumbered`, a viewer misses a group that the standby has](bugs/renumbered-viewer-misses-the-standbys-group.md)
 - [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)
 - [Playback resumes late after faults of both sources](bugs/both-sources-fail-and-playback-resumes-late.md)
+- [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)

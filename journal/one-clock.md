@@ -56,6 +56,7 @@ Without the guess beside it, a library's frame takes the ingress and its feed 0.
 | Charge captions with the lateness of media that is guessed | A young guess knows its lateness only at a group's end, and captions passed meanwhile. They are events only beside a clock. |
 | Hold a track's groups until its catalog comes | On lite-04 their timestamps depend on it. The ingress puts off asking for the track instead, for up to 1 s, and only if it would otherwise be refused or had a clock before. |
 | Refuse only the track, and keep the session | Only a session's close carries a reason to the publisher. A track that a catalog leaves out is never refused, so a viewer can't close a source by asking for one. |
+| Delete the ingress's older rules | Each of twelve was turned off by itself: two of the cover's, kept captions' births, a quick restart's succession, withholding, the slip, the early report of a new date, a change of clock in mid-group, strides beside a clock, asking sooner after a catalog, and two uses of pings. Eleven failed a test. The early report failed none, and [has since proved needed](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md). Most serve sources that state little, so they stay while the line-up is optional. |
 | Refuse strides | The library has always allowed them. |
 
 ## Costs
