@@ -39,6 +39,7 @@ type Mesh struct {
 	Logger *slog.Logger
 
 	clocks clocks
+	ticket *transport.Ticket // a viewer's
 }
 
 // Sockets is a few UDP sockets for many clients of one process to share.

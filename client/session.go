@@ -63,7 +63,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params u
 	if how.purpose != transport.Publish {
 		limit = viewerDialTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := context.WithTimeout(transport.WithTicket(ctx, m.ticket), limit)
 	defer cancel()
 	conn, err := dialer.DialPaced(ctx, u.String(), how.purpose, how.repeat/4)
 	if err != nil {

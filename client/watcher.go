@@ -10,6 +10,7 @@ import (
 
 	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // Delivery is how a relay sends groups. The application gets whole groups either way.
@@ -110,6 +111,7 @@ func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.ticket = new(transport.Ticket)
 	rules := move.Config{Relays: relays, InOrder: cfg.InOrder, Seed: seed()}
 	switch {
 	case cfg.Spare && cfg.NoSpare:

@@ -4,11 +4,12 @@
 // to the first group: CPU at both ends, round trips, packets and bytes. The relay
 // is a process of its own, with certificates and tokens. Linux only.
 //
-//	go run ./bench/moves [-viewers N] [-schemes tls,wss,moql,https] [-profile DIR]
+//	go run ./bench/moves [-viewers N] [-schemes tls,wss,moql,https] [-resume] [-profile DIR]
 package main
 
 import (
 	"context"
+	"crypto/tls"
 	"flag"
 	"fmt"
 	"log"
@@ -30,6 +31,7 @@ var (
 	viewers = flag.Int("viewers", 3000, "how many viewers arrive at once")
 	rounds  = flag.Int("rounds", 3, "how many times they do")
 	schemes = flag.String("schemes", "tls,wss,moql,https", "the transports to measure")
+	resume  = flag.Bool("resume", false, "viewers have a session ticket, as at their second relay")
 	profile = flag.String("profile", "", "a directory for both ends' CPU profiles")
 	serve   = flag.String("serve", "", "internal: be the relay, with this mesh directory")
 )
@@ -47,6 +49,10 @@ func main() {
 	}
 	r := startRelay()
 	defer r.stop()
+	if *resume {
+		r.tls = r.tls.Clone()
+		r.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	}
 	defer startProfile("viewers")()
 	for scheme := range strings.SplitSeq(*schemes, ",") {
 		fmt.Printf("%-5s", scheme)

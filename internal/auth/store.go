@@ -4,8 +4,6 @@ package auth
 
 import (
 	"bytes"
-	"crypto/hmac"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -70,6 +68,7 @@ type Store struct {
 // credentials are never changed once built, but for seen.
 type credentials struct {
 	mesh, public *tls.Certificate
+	sealer       *tls.Config // of tickets, for public
 	roots        *x509.CertPool
 	keys         []tokenKey
 	open         patterns // watched without a token
@@ -129,6 +128,7 @@ func (s *Store) Reload(o Options) error {
 	if c.keys, err = loadKeys(filepath.Join(o.Dir, TokenKeysFile)); err != nil {
 		return err
 	}
+	c.sealer = sealerFor(c.public)
 	s.current.Store(c)
 	return nil
 }
@@ -136,7 +136,7 @@ func (s *Store) Reload(o Options) error {
 // ServerTLS returns a new config for accepting sources and viewers. The caller
 // sets NextProtos, as for the two peer configs.
 func (s *Store) ServerTLS() *tls.Config {
-	return &tls.Config{
+	return s.shareTickets(&tls.Config{
 		MinVersion: tls.VersionTLS12,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			c := s.current.Load()
@@ -145,7 +145,7 @@ func (s *Store) ServerTLS() *tls.Config {
 			}
 			return c.public, nil
 		},
-	}
+	})
 }
 
 // PeerServerTLS returns a new config for accepting peers.
@@ -187,13 +187,11 @@ func PeerName(cs tls.ConnectionState) string {
 // with the same key. A Dev store's key does not last, so its secret is only its name.
 func (s *Store) RestartSecret() []byte {
 	mesh := s.current.Load().mesh
-	var key []byte
-	if !s.dev {
-		key, _ = x509.MarshalPKCS8PrivateKey(mesh.PrivateKey) // it takes every key that crypto/tls loads
+	label := "hitless restart secret " + mesh.Leaf.Subject.CommonName
+	if s.dev {
+		mesh = new(tls.Certificate)
 	}
-	derive := hmac.New(sha256.New, key)
-	derive.Write([]byte("hitless restart secret " + mesh.Leaf.Subject.CommonName))
-	return derive.Sum(nil)
+	return derive(mesh, label)
 }
 
 // Expiry returns when the certificates for peers and for viewers expire.

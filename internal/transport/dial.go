@@ -126,6 +126,7 @@ func (d *Dialer) DialPaced(ctx context.Context, rawURL string, purpose Purpose, 
 	t.tls.ServerName = cmp.Or(t.tls.ServerName, u.Hostname())
 	t.tls.NextProtos = t.offer(t.protocols...)
 	t.tls.DynamicRecordSizingDisabled = true
+	useTicket(ctx, t.tls)
 	if purpose.watches() && len(t.tls.CurvePreferences) == 0 {
 		t.tls.CurvePreferences = viewerCurves
 	}

@@ -90,7 +90,9 @@ func (b *bursts) needs(wait time.Duration) (rate demand) {
 			var sum demand
 			for n := range b.widest {
 				sum.add(b.at[(first+n)%phases], 1)
-				b.widest[n] = demand{max(b.widest[n].bits, sum.bits), max(b.widest[n].work, sum.work)}
+				if most := &b.widest[n]; sum.bits > most.bits || sum.work > most.work { // which is seldom, and max is slow
+					*most = demand{max(most.bits, sum.bits), max(most.work, sum.work)}
+				}
 			}
 		}
 	}
