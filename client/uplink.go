@@ -149,7 +149,7 @@ func (u *uplink) notice(n lite.Notice) {
 			}
 		})
 	case lite.NoticeBehind:
-		u.tell(u.conn.Shedding)
+		u.tell(func(now time.Time) { u.conn.Shedding(now, n.Frames > 0) })
 	case lite.NoticeMove:
 		u.tell(u.conn.Draining)
 	case lite.NoticeDeparted:

@@ -75,12 +75,13 @@ func (t *tickRate) next(count uint64) float64 {
 func (r *Relay) updateSide() {
 	links := r.links.Links()
 	alone := len(links) > 0 && !slices.ContainsFunc(links, func(l link.Status) bool { return l.Up && !l.Quiet })
+	unanswered := slices.ContainsFunc(links, func(l link.Status) bool { return l.Peer == "" && l.Error != "" })
 	r.engine.alone.Store(alone)
 	r.engine.router.post(func(c *core.Router, now time.Time) {
 		switch cutOff := c.Routes.CutOff(); {
 		case alone:
 			r.hub.SetSide(c.Routes.SideAlone(now), true)
-		case cutOff && c.Routes.DoubtsCut():
+		case (cutOff || unanswered && c.Routes.MayMissStrangers(now)) && c.Routes.DoubtsCut():
 			r.hub.SetDoubtfulSide(c.Routes.Side(now))
 		default:
 			r.hub.SetSide(c.Routes.Side(now), cutOff)

@@ -192,3 +192,18 @@ func TestNarrowUplinks(t *testing.T) {
 		}
 	}
 }
+
+// The only link from the source's relay to the viewers falls to a third of the bitrate.
+func TestANarrowUplinkBehindASlowLink(t *testing.T) {
+	if !*faults {
+		t.Skip("needs -faults")
+	}
+	for i, ch := range narrowChannels(1.5, nil) {
+		play(t, fmt.Sprint("uplink-slow-link-", i), layout{"e1-i1 e1-i2", "i1", "", []string{"e1"}},
+			cast{channels: []channel{ch}, viewers: []viewer{{name: "lib"}, {name: "stock", stock: true}}, spare: "i2", knownBug: resumesLateOnce}, 0, func(w *world) {
+				w.at(14).narrow("e1-i1", 0.33*broadcastFrame/heavyFrame)
+			})
+	}
+}
+
+const resumesLateOnce = `P2 at 17\.0.* came at 1[78]\.(?s:.*)findings map\[P2:[12]( (target|void):\d+)*\]`

@@ -19,13 +19,14 @@ const (
 // bypass offers a spare copy at a second relay, while a link from the first sheds groups. Edges behind that link then have a second route.
 type bypass struct {
 	told    time.Time // when a relay last said so
+	all     bool      // and that every viewer is behind such a link
 	resumes time.Time // no copy is offered before then
 	ended   time.Time // when the last copy ran out
 	lasts   time.Duration
 }
 
-// Shedding says that some viewers lose groups on a link that leads from the relay.
-func (c *Conn) Shedding(now time.Time) {
+// Shedding says that some viewers, or all, lose groups on a link that leads from the relay.
+func (c *Conn) Shedding(now time.Time, all bool) {
 	b := &c.p.bypass
 	if c != c.p.current {
 		return
@@ -35,7 +36,7 @@ func (c *Conn) Shedding(now time.Time) {
 			b.lasts = bypassFor
 		}
 	}
-	b.told = now
+	b.told, b.all = now, all
 }
 
 func (p *Policy) wantsBypass(now time.Time) bool {
@@ -57,8 +58,12 @@ func (p *Policy) settleBypass(now time.Time) {
 	}
 }
 
-func (p *Policy) dropBypass(c *Conn, now time.Time) {
-	p.log(slog.LevelWarn, c, "a link from the first relay sheds groups, but the line has no room for a copy to this one")
+// keepOneCopy gives up c, for which the line has no room beside lead. The first relay leads while it serves anybody well.
+func (p *Policy) keepOneCopy(lead, c *Conn, now time.Time) {
+	if lead.bypasses {
+		p.turnTo(lead, now)
+	}
+	p.log(slog.LevelWarn, c, "a link from the first relay sheds groups, and the line has no room for two copies; leaving this one")
 	p.bypass.resumes = now.Add(bypassRest)
 	p.remove(c, now)
 }

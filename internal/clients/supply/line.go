@@ -200,7 +200,7 @@ func (t *Transfer) misses(now, deadline time.Time, primary bool, following []Gro
 func (p *Policy) lead() *Conn {
 	lead := p.current
 	for _, c := range p.conns {
-		if lead != nil && lead.works() && c != p.current && c.servesSide() && leads(c, lead) {
+		if lead != nil && lead.works() && c != p.current && (c.servesSide() && leads(c, lead) || c.bypasses && c.works() && p.bypass.all) {
 			lead = c
 		}
 	}
@@ -276,8 +276,8 @@ func (p *Policy) shedCopies(now time.Time) {
 		case c == lead || lead.unsent() > 0 || now.Sub(c.starved) < narrowAfter:
 		case c.gauge.acked-c.ownAcked >= lead.gauge.acked-c.leadAcked:
 			c.starved = time.Time{}
-		case c.bypasses:
-			p.dropBypass(c, now)
+		case c.bypasses, lead.bypasses && c == p.current:
+			p.keepOneCopy(lead, c, now)
 		case c == p.current:
 			p.leaveSide(lead, prefers(lead, c), now)
 		case c.servesSide() && p.current.works():

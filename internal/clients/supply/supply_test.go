@@ -26,6 +26,7 @@ type world struct {
 	longest    time.Duration // that a byte has waited in the queue
 	relays     []*relay
 	dials      []string
+	allBehind  bool // a link that sheds has all the viewers behind it
 }
 
 type relay struct {
@@ -126,7 +127,7 @@ func (w *world) obey(a supply.Action) {
 func (w *world) until(t time.Duration, sheds bool) {
 	for ; w.now.Sub(w.start) < t; w.now = w.now.Add(tick) {
 		if sheds && w.now.Nanosecond() == 0 {
-			w.relays[0].conn.Shedding(w.now)
+			w.relays[0].conn.Shedding(w.now, w.allBehind)
 		}
 		for _, r := range w.relays {
 			for ; len(r.answers) > 0 && !r.answers[0].at.After(w.now); r.answers = r.answers[1:] {
@@ -202,6 +203,18 @@ func TestThatCopyCostsANarrowLineNothing(t *testing.T) {
 	w.until(2*time.Minute, true)
 	w.expect(t, "a b b", 1)
 	w.relays[0].expectTimely(t, 1, 58, 150*time.Millisecond)
+}
+
+func TestANarrowLineGoesToThatCopyIfTheFirstServesNobodyWell(t *testing.T) {
+	for at := 10 * time.Second; at < 12*time.Second; at += time.Second {
+		w := newWorld(1.5)
+		w.allBehind = true
+		w.until(at, false)
+		w.until(at+4*time.Second, true)
+		w.until(5*time.Minute, false)
+		w.expect(t, "a b", 1)
+		w.relays[1].expectTimely(t, 7, 140, 150*time.Millisecond)
+	}
 }
 
 func TestThatCopyTakesOverWhenTheFirstRelayFails(t *testing.T) {

@@ -132,6 +132,12 @@ func (t *Table) CutOff() bool {
 // Whole reports whether a mesh file names the relays, and none of them is missing.
 func (t *Table) Whole() bool { return len(t.expected) > 0 && len(t.unseen)+len(t.awaited) == 0 }
 
+// MayMissStrangers reports whether the relay has had time to join, and has no mesh file to say who else should be there.
+// A peer's address that has never answered is then its only sign of a cut.
+func (t *Table) MayMissStrangers(now time.Time) bool {
+	return len(t.expected) == 0 && now.Sub(t.started) >= joinWithin
+}
+
 // DoubtsCut reports whether the relay has a link and has lost sight of one relay at most, as after a crash.
 // Those that it has never seen may not be running at all.
 func (t *Table) DoubtsCut() bool { return len(t.unseen) < 2 && t.Linked() }

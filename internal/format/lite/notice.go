@@ -59,6 +59,7 @@ const (
 	NoticeDeparted
 	// NoticeBehind says that a link sheds groups: Text (the link). To a viewer it is about one track, which another relay may
 	// have whole. To a publisher it has no Path, and says that some viewers lose its groups on the way from this relay.
+	// A publisher's has Frames 1 if all its viewers are behind the relay's own slow links.
 	NoticeBehind
 	// NoticeTimeline tells a publisher where its channel's timestamps stand; see TimelineNotice.
 	NoticeTimeline

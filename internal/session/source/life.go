@@ -155,10 +155,10 @@ func (l *life) Release(track string) {
 // Yields implements port.Yielder.
 func (l *life) Yields() bool { return l.session.Yields }
 
-// Behind implements port.Warnable.
-func (l *life) Behind(link string) {
+// Behind implements port.Movable.
+func (l *life) Behind(link string, all bool) {
 	if l.session.library.Load() {
-		go l.session.Behind(link) // the core is waiting
+		go l.session.Behind(link, all) // the core is waiting
 	}
 }
 

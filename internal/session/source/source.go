@@ -50,7 +50,7 @@ type Config struct {
 	// Heard is called for each frame from our library.
 	Heard func()
 	// Behind is called, for our library, while a link is too slow for its viewers.
-	Behind func(link string)
+	Behind func(link string, all bool)
 	// Departed is called when the peer has announced a channel's end, and again when the mesh has been told.
 	Departed func(path string, told bool)
 }
