@@ -65,9 +65,15 @@ Timestamps alone cannot tell a leap from a still picture, and the time since the
 | Going back to one core after a burst, as at the start | 1 | 5.9-6.3% | 5.1% |
 | `GOGC=50`, measured together with the second row | 50 | 2.5%, 10.0 MB | 2.3%, 7.4 MB |
 | Sixteen sockets on SRT's port, with `GOGC=50`; three alternating runs on 32 idle cores | 200 | 2.1-2.3%, 8.5-9.3 MB; 924, 226 and 0 groups dropped | 2.9%, 7.1-7.2 MB; none dropped |
+| Groups are dropped once no connection can ask for them; data only, of which 4 MB is the idle process's | 1 | 12.6-13.3 MB | 10.1-10.3 MB |
+| Timer slack of 2 ms while on one core; 1 ms and 5 ms each gave 4.5%. Side by side | 1 | 5.7% | 4.0% |
+| Both, in three alternating runs on a busy machine | 1 | 6.9, 4.8, 7.5% | 4.4, 4.1, 4.2% |
+
+A third of a lone feed's time was the kernel's switching of threads, and 29% was the runtime's monitor, which sleeps for 20 µs at a time. Go's own profiler does not show that thread; `perf` did.
+The slack left the delay at 9 ms. 10 MB for a whole process is out of reach: before any feed it has touched 16 MB of its own code.
 
 From datagrams to cut groups takes 0.1% of a core (`BenchmarkFeed`, 715 MB/s). The rest is nearly all gosrt, which hands each packet through three goroutines and has timers of 10 ms,
-and the kernel. Only an SRT receiver of our own would change that. A lone feed's memory is mostly the program's; each further one holds 4 to 6 s of frames for a relay that may fail.
+and the kernel. Only an SRT receiver of our own would change that. A lone feed's memory is mostly the program's; each further one holds 1.5 to 3.5 s of frames for a relay that may fail.
 
 One socket overflowed in each of its three runs, and sixteen in none. That costs a third more CPU, which I did not trace. On the busy machine 200 feeds failed either way: one socket brought no frame,
 and sixteen dropped 341 groups in one run and brought no frame in another. The senders and the relay were as starved as the ingest.
@@ -76,6 +82,9 @@ and sixteen dropped 341 groups in one run and brought no frame in another. The s
 
 Two copies of a broadcast-like feed, with AC-3 and MP2 made AAC by the manual's recipe, went by ffmpeg and by srt-live-transmit to two ingests of a secured mesh. Two hls.js players, in English and German,
 played 150 s without a stall through the death of each sender, of an ingest and of an ingress. They had each cue from their joining on, once. The same feed untranscoded is published, and hls.js in Chromium refuses it, having neither codec.
+
+A second trial found that the recipe left teletext out, and that ffmpeg moves it by seconds unless told not to. It also found that ffmpeg's `setts` stamps the first block of a second sound in the wrong unit, at three starts of four.
+`steps` took that for a splice and shifted the whole feed by three hours, which only the partner's numbering undid. A sound's first block now counts only if the second follows it.
 
 Fuzzing found two panics on NAL units of one byte. One was in the reading of parameter sets that MP4 input and `hitless watch` share.
 Field pictures were tested on a stream written by the test, since x264 makes none. No hardware encoder, and no HE-AAC, was at hand.

@@ -64,13 +64,38 @@ were 88, 1,315, 1,466 and 1,530 ms before, and 95, 1,180, 1,350 and 1,732 ms now
 | Samples of 40 ms in place of 60 | After a real cut, P2 broke on 2, 3 and 1 channels, for 6, 5 and 6. |
 | 3.7 s until half is sent, and 3.92 s after | 0, 3 and 6. Three real runs with all ten channels near the worst position broke no promise after a crash or a pause. Turning lenient after a third, or after one good estimate, each broke P2 in about one pause of four: the group was sent whole, and reached the edge stale. |
 
+## Cuts
+
+The time went on the news, not on the line. A relay knew after 0.3 s that all its links were quiet, but told its sources only once they were down, at its next look, in the answer to a probe that waited behind media.
+
+The model was swept every 37 ms, at 55 positions. An *isolation* leaves the relay alone, and is known after 0.4 s. A wider *cut* is known after 1 s, as both were before. Cells have the positions that broke P2, and the longest resume.
+
+| Step | Frames, isolation | Frames, cut | Whole groups, isolation | Whole groups, cut |
+|---|---|---|---|---|
+| Before, at ten positions | 6, 3.10 s | 6, 3.10 s | 7, 4.28 s | 7, 4.28 s |
+| Quiet links count, and the relay says so unasked | 0, 2.47 s | 5, 3.06 s | 17, 3.71 s | 36, 4.27 s |
+| A burst keeps the queue empty while another side is dialled | | | 4, 3.57 s | 22, 4.18 s |
+| The first probe goes with the handshake, and a burst is known before it is finished | 0, 2.40 s | 2, 3.03 s | 2, 3.02 s | 3.65 s |
+| A spare is given up at 3.7 s, though no group follows | 0, 2.40 s | 2, 3.03 s | 1, 3.02 s | 19, 3.58 s |
+
+On real processes an isolation gave 22 findings of P2 for frames and 22 for whole groups. Those steps but the last left 4 and 13, since the relay still took its silent peers' requests for viewers, and so kept the primary copy.
+With that mended, two runs had none.
+
+**What got worse, and was mended.** A cut of 0.6 s had been harmless, and now sent the lead to the next relay and back within a group, which was lost. So the relay also tells of a cut's end at once, and the connection that lacks less keeps the group.
+Cuts of 0.75 to 1.3 s then skip nothing in the model. One of 1.9 s skips a group at 2 positions for frames, and 5 for whole groups. Each still costs a source a handshake, and the mesh two route updates.
+
 ## What stays
 
-A cut is known after 1 s. A probe brings the news within 0.2 s, the next relay takes 0.15 s, and the group needs 1.37 s, which leaves 0.2 s for everything else. Finding out that the group before it
-can't be saved takes about 0.2 s. Knowing the rate beforehand would mend that; keyframes could show it, but that was not built. A source of whole groups has 0.9 s to spare, which is less than the cut takes to show.
+| Case | Arithmetic |
+|---|---|
+| Whole groups, any fault within 60 ms after one is emitted | The next ends 2 s later and takes 1.06 s, with no fault at all. The one on the line is delivered. |
+| Whole groups, a wider cut | A group must start within 0.9 s of being emitted, and news and a connection take 1.3 s. So it is lost to a cut from 0.4 s before, and the next comes up to 3.46 s after that. The sweep has 0.52 and 3.58. |
+| Frames, a wider cut | 1.3 s and 1.37 s on the line leave 0.33 s. Within 50 ms of one position, the older group is given up by its margin, and the next is 26 ms late. That is not forced. |
+
+A relay with some live links can't tell a quiet one from a cut until routing does. Flooding quiet links would save 0.7 s there, and was not tried.
 
 A source that is told of a shedding link keeps a copy at its next relay for 2 minutes after the last such word, and twice as long each time that the link is still slow. No relay says whether
-edges use that copy. On a line with no room it is dropped after a second, and tried once a minute.
+edges use that copy. On a line with no room it is dropped after a second, and tried once a minute. But if the first relay's every viewer is behind its own slow links, the new copy leads, and the first is dropped.
 
 ## What was not done
 

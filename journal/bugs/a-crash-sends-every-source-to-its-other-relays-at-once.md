@@ -20,3 +20,6 @@ Telling them faster is what cost other viewers their groups. `TestThousandsOfSou
 A later change of the mesh [takes new turns](moves-cost-more-while-a-relay-is-missing.md).
 
 **With a [line-up](../line-up.md).** A listed source is told of a cut only if a relay at which it may enter is missing, so only those take turns (`TestAListedSourceLooksBeyondACutOnlyForItsOwnRelays`). Hundreds that all list the missing relay are as slow as before.
+
+**The arithmetic.** One missing relay counts after 1.5 s, and a connection and the open group take about 0.5 s on a wide line. That leaves 1 s of turns, or about 1,000 sources at one ingress; on 1.5 times the bitrate it leaves none.
+The turns could go if one `hitless ingest` asked each relay once for all its feeds. That was not built.

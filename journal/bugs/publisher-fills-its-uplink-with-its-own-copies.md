@@ -41,4 +41,5 @@ The rest is spent in learning that the line is narrow, which a source that sends
 The missing fact is the line's rate before the move. Told it, the model left out the stale group, and resumed in 2.2 s after nine pauses of ten, and in 3.5 s after the other.
 A source whose frames are all of one size cannot learn it without sending padding. Working it out from the bursts of real keyframes was not reached.
 
-**Since then,** [a second copy is spare, and the line is measured while a backlog is sent](../uplink.md). The marked test passes, and pauses and crashes keep every promise on real processes. Cuts are still open, marked in `TestNoSingleFaultOnANarrowUplinkBreaksAPromise` in `client` and `TestNarrowUplinks` in `test/promises`; that entry has their arithmetic.
+**Since then,** [a second copy is spare, and the line is measured while a backlog is sent](../uplink.md). The marked test passes, and pauses and crashes keep every promise on real processes. So does a cut that isolates the relay. Wider cuts are [still open](../uplink.md#what-stays), marked for whole groups in `TestNoSingleFaultOnANarrowUplinkBreaksAPromise` in `client`.
+The mark on `TestNarrowUplinks` in `test/promises` now allows only that the source shows as stalled on the side that it has left.

@@ -18,4 +18,5 @@ The test of a relay that keeps crashing replaces one which said that a single cr
 
 **Still open.** Without a mesh file, and once no relay on a side is older than the cut, nothing there knows of the other side. `TestRelaysThatAllStartDuringACutWithNoMeshFileKnowOfIt` is marked as expected to fail.
 Where the missing links are dialled from the far side, no relay can do better: it has seen just what it would in a mesh that ends there. Only a source that dialled all its relays all the time could tell.
-Where a relay has a `--peer` that doesn't answer, that could count as a doubtful cut. This was not reached.
+A `--peer` that has never answered now counts as a doubtful cut, at the relay that names it (`TestRelaysThatStartWithAPeerOutOfReachSuspectACut` in internal/relay). So does a mistyped one, as in a mesh file.
+That relay's neighbours are not told, since it has no name to pass on.

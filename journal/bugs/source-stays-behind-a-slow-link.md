@@ -19,6 +19,10 @@ Keeping quiet while the ingress has viewers of its own was not tried: it leaves 
 **To avoid it,** give the ingress a second link, or run a standby at another relay.
 
 **Mostly fixed since.** An edge that has no way round tells the ingress, which tells the source. That offers [a spare copy](../uplink.md) at its next relay, so healthy viewers lose nothing. In two runs of the marked test every viewer with 4 s or more got every group, one of them 1.2 to 1.4 s late.
-**Still open:** the viewer with 3 s skips that group, which is all that the mark now allows. A source whose uplink has no room for two copies drops the spare and stays (`TestThatCopyCostsANarrowLineNothing` in `clients/supply`).
+**Still open:** the viewer with 3 s skips that group, which is all that the mark now allows. A source whose uplink has no room for two copies drops the spare and stays, if its relay may serve anybody well (`TestThatCopyCostsANarrowLineNothing` in `clients/supply`).
 
 The ingress first told its sources on each whole second, and on one seed viewers then resumed after 3.2 s. It now tells them within 250 ms. That seed and four of five others passed with no finding, and in the last only the viewer with 3 s skipped.
+
+**With no room for two copies,** the missing fact was whether a move could harm anybody. The ingress now says if the media leaves it only by its own slow links, and the source then moves.
+On 1.5 times the bitrate, viewers had been `unavailable` at both positions tried. Now five positions of ten keep every promise, two resume after 3.2 s, and three after 4.2 s with a group skipped (`TestANarrowUplinkBehindASlowLink`, marked).
+The edge takes about 1.6 s to be sure of the link, the word and a connection 0.3 s, and a group 1.37 s, which is over 3 s.
