@@ -230,8 +230,7 @@ func (t *track) playlist(l links) (file, error) {
 		if e.carryOn(t); !e.ended {
 			e.asked, e.closed, e.ended = time.Now(), c.over(), c.over()
 		}
-		w := e.window(t.name)
-		return playlistFile(mediaPlaylist(w, e.cues, t.name, e.ended, l), w.target/2), nil
+		return e.window(t.name).share(t, e.cues, e.ended, l), nil
 	}
 	if t.empty() {
 		return file{}, t.why()
@@ -240,17 +239,22 @@ func (t *track) playlist(l links) (file, error) {
 		return playlistFile(mediaPlaylist(&t.window, nil, t.name, true, l), t.target/2), nil
 	}
 	t.served, c.closed, l.run, l.floor = true, c.over(), 0, 0
-	if state := (playlistState{t.newest(), t.first, c.version, c.closed}); state != t.written || len(t.templates) > maxTemplates {
-		t.written, t.templates = state, map[links]*template{}
+	return t.share(t, c.cues, c.closed, l), nil
+}
+
+// share returns the playlist of one of a track's windows, which is written once for each change.
+func (w *window) share(t *track, cs cues, ended bool, l links) file {
+	if state := (playlistState{w.newest(), w.first, t.channel.version, ended}); state != w.written || len(w.templates) > maxTemplates {
+		w.written, w.templates = state, map[links]*template{}
 	}
 	token := l.token
 	if token != "" {
 		l.token = tokenMark
 	}
-	if t.templates[l] == nil {
-		t.templates[l] = newTemplate(mediaPlaylist(&t.window, c.cues, t.name, c.closed, l), t.target/2)
+	if w.templates[l] == nil {
+		w.templates[l] = newTemplate(mediaPlaylist(w, cs, t.name, ended, l), w.target/2)
 	}
-	return t.templates[l].file(token), nil
+	return w.templates[l].file(token)
 }
 
 // playlistState is all that a playlist's bytes depend on, beside its links.

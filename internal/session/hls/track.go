@@ -27,11 +27,9 @@ type track struct {
 // listing is a track's part in the present edition.
 type listing struct {
 	window
-	filled    time.Time           // when it got its first segment
-	entries   int                 // that it has had since
-	served    bool                // a player has had the playlist
-	templates map[links]*template // as it was last written
-	written   playlistState
+	filled  time.Time // when it got its first segment
+	entries int       // that it has had since
+	served  bool      // a player has had the playlist
 
 	last    *segment  // the latest group, whole, even if it came too late to be listed
 	reached media.Seq // the last number that that group, or a stand-in after it, covers,

@@ -23,6 +23,9 @@ type window struct {
 	target   time.Duration // whole seconds
 	period   time.Duration // a group's usual duration
 	size     int           // bytes in segments
+
+	templates map[links]*template // of its playlist,
+	written   playlistState       // as that was then
 }
 
 func (w *window) empty() bool { return len(w.segments) == 0 }
