@@ -35,7 +35,7 @@ func (e *edition) carryOn(t *track) {
 			return
 		case q.joined && s.number <= q.taken:
 		case s.gap() && !e.fitted, !s.own() && slices.ContainsFunc(t.segments[i:], s.givesWayTo): // a leap takes no time here
-		case s.header.family != q.newest().header.family: // hls.js cannot change codec
+		case !t.video && s.header.family != q.newest().header.family: // hls.js can change only the picture's codec
 			e.ended = true
 		default:
 			e.fit(q, s, t.target)

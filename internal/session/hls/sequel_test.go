@@ -7,7 +7,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -124,4 +127,19 @@ func TestALongGroupIsCutWhateverTickItStartsOn(t *testing.T) {
 		equal(t, err, nil)
 		equal(t, len(pieces), 2)
 	}
+}
+
+func TestAPlayerGoesOnThroughAChangeOfThePicturesCodec(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 100))
+		broadcast(100, 103, r)
+		lists := r.lists(t)
+		playsUpToNow(t, r, lists)
+		r.recatalog(func(c *catalog.Catalog) {
+			c.Video.Renditions["video"] = must(catalog.Describe(must(fmp4.Init(&fmp4.Track{ID: 1, Timescale: 48000, Codec: &codecs.Opus{ChannelCount: 2}}))))
+		})
+		broadcast(104, 106, r)
+		playsUpToNow(t, r, lists)
+		equal(t, strings.Count(r.get(lists[0]).Body.String(), "#EXT-X-MAP"), 2)
+	})
 }
