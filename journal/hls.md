@@ -77,6 +77,7 @@ Ending the playlists cost more than I had thought. These are the seconds of pict
 | Is a standby 500 s behind | 28.2 | 5.7 | 29.1 |
 | Is one 500 s ahead | 28.2 | 28.2 | 28.2 |
 | Has groups of 1 s, or 4 s | 30.0, 28.1 | 4.8, 4.7 | 30.0, 29.0 |
+| Has AV1 for H.264 | 30.0 | 4.8 | 30.0 |
 | Has Opus for AAC | A fatal error | 4.7, and the end | The same |
 
 New players still get the source's own numbers. Earlier players' playlists go on with copies of the new segments, shifted by how far the origin moved, in whole target durations.
