@@ -129,11 +129,11 @@ func TestASuccessorThatFallsSilentIsReplacedBeforeItsViewersNotice(t *testing.T)
 		w.relays[2].freeze(time.Hour)
 		w.relays[2].with(func() { w.relays[2].down = true })
 		w.relays[0].hub.Expect(site.Member{Name: "c", Address: "c:1"})
-		w.expectSpares(8*time.Second, w.relays[1], 0) // the site has the dead relay's viewers to take first
-		w.expectSpares(9*time.Second, w.relays[1], 1)
-		w.until(9490 * time.Millisecond)
+		w.expectSpares(7*time.Second, w.relays[1], 0) // the site has the dead relay's viewers to take first
+		w.expectSpares(16*time.Second, w.relays[1], 1)
+		w.until(17490 * time.Millisecond)
 		w.relays[0].crash()
-		w.expectDials(20*time.Second, 3)
+		w.expectDials(30*time.Second, 3)
 		v.expectLateness(6 * oneWay)
 	})
 }

@@ -15,15 +15,17 @@ interface Play {
   budget?: number;
   /** The pages know only the first edge. */
   alone?: boolean;
+  /** The relays have public addresses, and the pages have parked at their successors. */
+  parked?: boolean;
 }
 
 /**
  * Has a page on each transport play from the first edge, applies a fault just after a group, and checks that playback resumes
  * within 3 s and never stops for longer, with nothing skipped, elsewhere if it can. It returns the most that a group came later than a page's earliest.
  */
-async function playThrough(t: TestContext, { budget = 4000, alone = false }: Play, fault: (mesh: Mesh) => void): Promise<number> {
+async function playThrough(t: TestContext, { budget = 4000, alone = false, parked = false }: Play, fault: (mesh: Mesh) => void): Promise<number> {
   const open = await startBrowser(t, ["test/interop/pages/library.ts"]);
-  const mesh = await startMesh(t);
+  const mesh = await startMesh(t, parked ? ["--public-address", "127.0.0.1:{port}"] : []);
   start(t, "source", hitless, ["publish", "--relay", `ws://${mesh.ingressA.listen}`, "--source", "a", "--synthetic", channel]);
   await untilRoutes(mesh.edge, channel, 1);
   start(t, "other-viewer", hitless, ["watch", "--relay", `ws://${mesh.edge.listen}`, channel]).stdout.resume();
@@ -45,12 +47,13 @@ async function playThrough(t: TestContext, { budget = 4000, alone = false }: Pla
     return { name, read };
   }));
 
+  if (parked) await until("every viewer to park", async () => (await spares(mesh)) > pages.length);
   await sleep(groupMs - ((Date.now() - groupMs / 8) % groupMs));
   const struck = Date.now();
   fault(mesh);
   const inFlight = Math.floor(struck / groupMs);
   return Math.max(...await Promise.all(pages.map(async ({ name, read }) => {
-    const recovered = ({ sequence, relay }: Line): boolean => sequence > inFlight && (alone || relay !== mesh.edge.listen);
+    const recovered = ({ sequence, relay }: Line): boolean => sequence > inFlight && ((alone && !parked) || relay !== mesh.edge.listen);
     await until(`${name} to recover`, async () => (await read()).some(recovered));
     const lines = (await read()).slice(1); // A joiner's first group is an old one.
     const ages = lines.map(({ at, sequence }) => at - sequence * groupMs);
@@ -62,6 +65,11 @@ async function playThrough(t: TestContext, { budget = 4000, alone = false }: Pla
     assert.ok(longest <= 3000, `${name} went ${longest} ms without a group`);
     return Math.max(...ages) - Math.min(...ages);
   })));
+}
+
+async function spares(mesh: Mesh): Promise<number> {
+  const texts = await within("metrics", Promise.all(Object.values(mesh).map(async ({ admin }) => (await fetch(`http://${admin}/metrics`)).text())));
+  return texts.reduce((sum, text) => sum + Number(/^hitless_spare_sessions (\d+)/m.exec(text)?.[1]), 0);
 }
 
 function pauseBothEdges({ edge, edge2 }: Mesh): void {
@@ -82,6 +90,10 @@ test("a page with a tight budget notices that in time to lose nothing", needsIdl
 
 test("a page loses nothing when its only relay restarts at once", async (t) => {
   await playThrough(t, { alone: true }, ({ edge }) => void edge.restart());
+});
+
+test("a page that knows one relay parks at a successor, and moves there when that relay pauses", async (t) => {
+  await playThrough(t, { alone: true, parked: true }, ({ edge }) => edge.process.kill("SIGSTOP"));
 });
 
 // On fast cores 8 ms are enough to send a group, some 300 ms late, and a page that is served so has no reason to leave.

@@ -39,7 +39,7 @@ func (s *subscription) moveNeeds() Time {
 // slowToMove reports whether a move that began when a group was missed would be too late for a death just after the last.
 func (l *leg) slowToMove() bool {
 	s, c := l.sub, l.conn
-	if c.crowd >= leastCrowd && (c.roundTrip < longTrip || c.guarded() && len(c.near) > 0) { // a spare's relay raises the alarm
+	if c.crowd >= leastCrowd && (c.roundTrip < longTrip || c.witnessed()) {
 		return false
 	}
 	return l.playing() && s.period+promiseMargin+silenceGrace+s.moveNeeds() > resumeWithin

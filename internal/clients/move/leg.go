@@ -256,7 +256,7 @@ func (l *leg) step() Time {
 		l.answered = min(l.answered, p.now)
 	}
 	if p.now >= l.expects {
-		if l.expects = Never; !l.owes {
+		if l.expects = Never; !l.owes && !c.witnessed() {
 			c.ask()
 		}
 	}

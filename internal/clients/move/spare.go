@@ -38,6 +38,9 @@ func (c *conn) guarded() bool {
 	return sp.conn != nil && sp.conn != c && sp.conn.answers > 0 && !sp.conn.closed && sp.guards == c.name
 }
 
+// witnessed reports whether that successor is in c's site, and so will say if c's relay dies.
+func (c *conn) witnessed() bool { return c.guarded() && len(c.near) > 0 }
+
 // toldToPark replaces the spare with one where home says. Home may know that the old one's relay is dead.
 func (p *Policy) toldToPark() {
 	if p.cfg.Spare == SpareNever || !p.settled() || !slices.ContainsFunc(p.home.near, Neighbour.takesSpare) {

@@ -157,3 +157,15 @@ func TestAViewerThatIsRefusedOnABorrowedTransportTriesItsOwn(t *testing.T) {
 	w.expectPlaying("b", 100)
 	w.share("successor-refuses-quic")
 }
+
+// A crowd's questions would come just as its relay has to send everybody a second copy.
+func TestAStalledSourceDrawsNoQuestionFromAViewerWithASuccessor(t *testing.T) {
+	w := parked(t, 25_000)
+	w.size, w.ahead = 750_000, true
+	w.until(8300)
+	w.relay("a").stalled, w.questions = true, 0
+	if w.until(10_000); w.questions > 0 {
+		t.Errorf("%d questions", w.questions)
+	}
+	w.share("successor-stall")
+}

@@ -3,7 +3,7 @@ import { type Conn, moveTime, resumeWithin, silenceGrace } from "./conn.ts";
 import { never, type Time } from "./event.ts";
 import { leastCrowd } from "./gate.ts";
 import type { Leg } from "./leg.ts";
-import { guarded } from "./spare.ts";
+import { witnessed } from "./spare.ts";
 import type { Subscription } from "./subscription.ts";
 
 const promiseMargin = 100;
@@ -35,7 +35,7 @@ function moveNeeds({ p, crossing }: Subscription): Time {
 /** Whether a move that began when a group was missed would be too late for a death just after the last. */
 export function slowToMove(leg: Leg): boolean {
   const { sub, conn } = leg;
-  if (conn.crowd >= leastCrowd && (conn.roundTrip < longTrip || (guarded(sub.p, conn) && conn.near.length > 0))) return false;
+  if (conn.crowd >= leastCrowd && (conn.roundTrip < longTrip || witnessed(sub.p, conn))) return false;
   return playing(leg) && sub.period + promiseMargin + silenceGrace + moveNeeds(sub) > resumeWithin;
 }
 

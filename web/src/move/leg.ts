@@ -6,6 +6,7 @@ import { lineFreeAt } from "./line.ts";
 import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
 import { mayBeCutOff } from "./search.ts";
+import { witnessed } from "./spare.ts";
 import type { Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
@@ -165,7 +166,7 @@ export class Leg {
     if (conn.asked === never) this.answered = Math.min(this.answered, p.now);
     if (p.now >= request.expects) {
       request.expects = never;
-      if (!request.owes) conn.ask();
+      if (!request.owes && !witnessed(p, conn)) conn.ask();
     }
     return Math.min(this.#judgeDelay(), request.expects, request.recheck);
   }

@@ -31,6 +31,11 @@ export function guarded({ spares }: Policy, conn: Conn): boolean {
   return !!spares.conn && spares.conn !== conn && spares.conn.answers > 0 && !spares.conn.closed && spares.guards === conn.name;
 }
 
+/** Whether that successor is in the connection's site, and so will say if its relay dies. */
+export function witnessed(p: Policy, conn: Conn): boolean {
+  return guarded(p, conn) && conn.near.length > 0;
+}
+
 /** Replaces the spare with one where home says. */
 export function toldToPark(p: Policy, home: Conn): void {
   const { conn } = p.spares;
