@@ -34,6 +34,9 @@ func (s *Splicer) toTake(now time.Time) *candidate {
 	if s.take.obeyed = s.take.obeyed || s.active.route.Source == s.take.source; s.take.obeyed || !s.take.routed {
 		return nil
 	}
+	if s.offered(now, s.active, true) != nil {
+		return nil // the next group is here already, as at a join
+	}
 	for _, c := range s.candidates {
 		if c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew {
 			s.take.obeyed = true
