@@ -42,8 +42,8 @@ and fail if there is none.`,
 
 func printStatus(w io.Writer, r report.Report) error {
 	fmt.Fprintf(w, "%s: %s, up %v, version %s\n", r.Name, r.State, r.Now.Sub(r.Started).Round(time.Second), r.Version)
-	fmt.Fprintf(w, "%s; %s, %d at risk; %s, HLS aside; groups: %d spliced, %d skipped, %d stale\n",
-		count(len(r.Relays), "relay"), count(r.Totals.Channels, "channel"), r.Totals.AtRisk, count(r.Viewers, "viewer"),
+	fmt.Fprintf(w, "%s; %s, %d at risk; %s; groups: %d spliced, %d skipped, %d stale\n",
+		count(len(r.Relays), "relay"), count(r.Totals.Channels, "channel"), r.Totals.AtRisk, count(r.Viewers+r.Totals.Players, "viewer"),
 		r.Counters.Delivered, r.Counters.Skipped, r.Counters.Stale)
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, "!", inert(problem))

@@ -99,3 +99,13 @@ func (s *Shard) Entry(channel string) lineup.Entry {
 	}
 	return s.ownEntry(channel)
 }
+
+// Relist takes note of a new line-up. A channel that is off the air, and has been taken out of it, is no longer missed.
+func (r *Router) Relist(l *lineup.Lineup) {
+	for _, channel := range r.Routes.LostChannels() {
+		if l.Drops(r.lineup, channel) {
+			r.Routes.Dismiss(channel)
+		}
+	}
+	r.lineup = l
+}

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -39,6 +40,12 @@ func (n *Node) Receive(now time.Time, peer string, m wire.Message) error {
 		return n.Routes.Receive(now, peer, a.Data)
 	}
 	return n.Feeds.Receive(now, peer, m)
+}
+
+// SetLineup replaces the line-up. Settle must follow.
+func (n *Node) SetLineup(l *lineup.Lineup) {
+	n.Shard.SetLineup(l)
+	n.router.Relist(l)
 }
 
 // Tick runs the timers. Settle must follow.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/naming"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/format/media"
@@ -44,6 +45,7 @@ type Router struct {
 	previews []string            // the watched paths that are such
 	namer    namer
 	past     past
+	lineup   *lineup.Lineup // as of the last Relist
 	keeper   keeper
 }
 
@@ -53,7 +55,7 @@ type localSource struct {
 }
 
 func newRouter(c *common) *Router {
-	r := &Router{common: c, watched: map[string]bool{}, told: map[string][]string{}, polled: map[string]bool{}, losses: map[string]int{}}
+	r := &Router{common: c, lineup: c.cfg.Lineup, watched: map[string]bool{}, told: map[string][]string{}, polled: map[string]bool{}, losses: map[string]int{}}
 	r.namer = namer{channels: map[string]*named{}, unrouted: map[string]absence{}}
 	r.keeper.dearer = map[string][]string{}
 	r.past.records = map[string]pastRecord{}

@@ -10,6 +10,7 @@ import (
 // SetLineup replaces the line-up.
 func (r *Relay) SetLineup(l *lineup.Lineup) {
 	r.engine.everyShard(func(s *core.Shard, _ time.Time) { s.SetLineup(l) })
+	r.engine.router.post(func(c *core.Router, _ time.Time) { c.Relist(l) })
 }
 
 // Entry returns the entry by which a channel's viewers are served. It takes a shard's lock, so no Sink may call it.

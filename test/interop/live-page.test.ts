@@ -32,7 +32,8 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   await sees("#map .source", hostile);
   assert.equal(await count("img"), 0);
 
-  await page.locator(".channel", { hasText: "news/one" }).click();
+  await page.locator(".channel", { hasText: "news/one" }).press("Enter");
+  await sees(".channel[aria-current]:focus", "news/one");
   await sees("#map .source.active", "main");
   await sees(".channel .route:has(.active)", "ingressA → transitA → edge");
   await sees(".channel .route:has(.standby)", "ingressB → transitB → edge");
@@ -45,6 +46,9 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   await sees("#map .source.active", "backup");
   await sees(".channel:has(.no_standby)", "news/one");
   await sees("#tiles .warn", "Sources working2 of 3");
+  await sees(".channel .route:has(.spare_path)", "to the same source");
+  assert.equal(await count("#map .source"), 1, "a lone source with a spare path is not drawn as a pair");
+  assert.equal(await count("#map text ~ .route"), 0, "no route is drawn over a label");
   mesh.transitA.process.kill("SIGKILL");
   await sees("#map .relay.unreachable", "transitA");
   await sees("#peers tr:has(.down)", "transitA");
@@ -59,8 +63,7 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   mesh.ingressA.process.kill("SIGTERM");
   await sees("#map .relay.unreachable", "ingressA");
   await sees("#tiles .warn", "Relays up4 of 6");
-  await sees("#tiles", "Viewers, HLS aside");
-  await page.getByText("HLS players count as one watching").waitFor();
+  await sees("#tiles", "Viewers1");
   await page.getByLabel("Filter channels").fill("NEWS");
   await page.locator(".channel", { hasText: hostile }).waitFor({ state: "detached" });
   await sees(".channel", "news/one");
@@ -70,7 +73,7 @@ test("the live page follows a failover, and keeps names as text", async (t) => {
   await page.getByLabel("Filter channels").fill("nothing");
   await sees("#channels", "No channel to show");
   mesh.edge.process.kill("SIGKILL");
-  await sees("body.stale #problems", "does not answer");
+  await sees("body.stale #problems", "does not answer. What you see is ");
   assert.deepEqual(errors, []);
   assert.deepEqual([...origins], [mesh.edge.admin]);
 });
@@ -109,5 +112,17 @@ test("the live page lists every channel at risk, finds one that a link names, an
   await page.locator(".channel .route > .stalled").first().waitFor();
   assert.equal(await page.locator("#map .route.failed").count(), 0, "a stalled source is not its links' fault");
   await page.screenshot({ path: artifact(t, "phone.png"), fullPage: true });
+
+  for (const middle of ["north", "south"]) channels.unshift({ name: `${long}/${middle}/${long}`, viewers: 0, risks: null, routes: [route] });
+  for (const middle of ["north", "south"]) {
+    const name = page.locator(`.channel .name[title*=${middle}]`);
+    const [outer, inner] = [await name.boundingBox(), await name.locator(".differs", { hasText: middle }).boundingBox()];
+    assert.ok(outer && inner && inner.x + inner.width <= outer.x + outer.width, "the part in which two names differ shows");
+  }
+
+  await page.route(/status\?/, (request) => request.abort());
+  await page.locator("#peers").scrollIntoViewIfNeeded();
+  const notice = await page.locator("#problems", { hasText: /^This relay does not answer\. What you see is \d+ s old\.$/ }).boundingBox();
+  assert.ok(notice && notice.y >= 0 && notice.y < 740, "the notice of old data is on the screen");
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });

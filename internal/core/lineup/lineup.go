@@ -156,3 +156,14 @@ func (l *Lineup) Hidden(i int) (by int, hidden bool) {
 	by = l.first(stem, func(p pattern.Pattern) bool { return p.Contains(own) })
 	return by, by < i
 }
+
+// Drops reports whether an earlier line-up had an entry for a channel, and this one has none, or only a wider one.
+func (l *Lineup) Drops(earlier *Lineup, channel string) bool {
+	if earlier == nil {
+		return false
+	}
+	i := earlier.first(channel, func(p pattern.Pattern) bool { return p.Matches(channel) })
+	return i < len(earlier.rules) && (l == nil || l.first(channel, func(p pattern.Pattern) bool {
+		return p.Matches(channel) && earlier.rules[i].Match.Contains(p)
+	}) == len(l.rules))
+}

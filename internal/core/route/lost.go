@@ -18,6 +18,7 @@ const deadConnection = 40 * time.Second
 type departures struct {
 	lost, finished []string  // sorted
 	at             time.Time // of the latest
+	dismissedAt    time.Time // what that was at the last Dismiss
 	last           string    // the latest that this relay saw go
 	// stranded has those of lost that went with their ingress, and may still be live there.
 	stranded map[string]stranded
@@ -187,7 +188,7 @@ func (t *Table) forgetDepartures() {
 	maps.DeleteFunc(t.departed, func(channel string, d *departures) bool {
 		t.settleStranded(channel, d)
 		expired := t.now.Sub(d.at) >= forgetAfter && !t.Has(channel)
-		if expired && len(d.lost) > 0 {
+		if expired && len(d.lost) > 0 && !d.dismissed() {
 			t.lostChannels.add(channel, d.at)
 			for _, source := range d.lost {
 				t.lostSources.add([2]string{channel, source}, d.at)

@@ -28,7 +28,7 @@ func (m missing[K]) expire(now time.Time) {
 func (t *Table) LostChannels() []string {
 	names := slices.Collect(maps.Keys(t.lostChannels))
 	for channel, d := range t.departed {
-		if len(d.lost) > 0 && !t.Has(channel) {
+		if len(d.lost) > 0 && !t.Has(channel) && !d.dismissed() {
 			names = append(names, channel)
 		}
 	}
@@ -39,7 +39,7 @@ func (t *Table) LostChannels() []string {
 // LostSources returns how many sources have lately vanished without finishing, and have not been replaced.
 func (t *Table) LostSources() (n int) {
 	for _, d := range t.departed {
-		if t.now.Sub(d.at) < missedFor {
+		if t.now.Sub(d.at) < missedFor && !d.dismissed() {
 			n += len(d.lost)
 		}
 	}
@@ -50,6 +50,16 @@ func (t *Table) LostSources() (n int) {
 	}
 	return n
 }
+
+// Dismiss takes a channel out of LostChannels, and its sources out of LostSources, until another goes. Its viewers are told nothing new.
+func (t *Table) Dismiss(channel string) {
+	delete(t.lostChannels, channel)
+	if d := t.departed[channel]; d != nil {
+		d.dismissedAt = d.at
+	}
+}
+
+func (d *departures) dismissed() bool { return d.dismissedAt.Equal(d.at) }
 
 // Part is the link between two relays, of which A sorts first, or relay A if B is empty.
 type Part struct{ A, B string }

@@ -50,6 +50,8 @@ func (s *Splicer) describeRoute(c *candidate) status.Route {
 	switch {
 	case !c.Aligned():
 		r.State = "misaligned"
+	case !s.failover.helpless.IsZero() && c.Want.Carry && c.longSilent(s.due.Add(-lookEvery)):
+		r.State = "failed" // its reports will take a group or two to show that
 	case c == s.active && c.Live() && s.condition.now == port.Flowing:
 		r.State = "active"
 	case !s.standing(c):

@@ -61,6 +61,12 @@ type Track struct {
 	Misaligned bool `json:"misaligned"`
 }
 
+// Audience is how many watch a channel at this relay, or wait for it to return.
+type Audience struct {
+	MoQ int `json:"moq"` // sessions
+	HLS int `json:"hls"` // players
+}
+
 // Switch is one change of the route that supplies a track.
 type Switch struct {
 	At      time.Time `json:"at"`

@@ -32,6 +32,7 @@ type fakeRelay struct {
 	tracks          []status.Track
 	lost            []string
 	lostSources     int
+	players         int // of each channel that has a track
 	topology        route.Topology
 	switches        []status.Switch
 }
@@ -49,6 +50,14 @@ func (fakeRelay) Conflicts() []string         { return nil }
 func (fakeRelay) Viewers() viewer.Stats       { return viewer.Stats{} }
 func (fakeRelay) Sessions() session.Stats     { return session.Stats{} }
 func (fakeRelay) Links() []link.Status        { return []link.Status{{Peer: "b", Up: true}, {Peer: "b"}} }
+func (f fakeRelay) Audiences() map[string]status.Audience {
+	all := map[string]status.Audience{}
+	for _, t := range f.tracks {
+		all[t.Channel] = status.Audience{MoQ: max(all[t.Channel].MoQ, t.Viewers), HLS: f.players}
+	}
+	return all
+}
+
 func (f fakeRelay) Routes(channel string) []status.Route {
 	return slices.DeleteFunc(slices.Clone(f.routes), func(r status.Route) bool { return channel != "" && r.Channel != channel })
 }
@@ -217,5 +226,21 @@ func TestTheAdminPortTakesNoChange(t *testing.T) {
 				t.Errorf("%s %s: %d", method, path, w.Code)
 			}
 		}
+	}
+}
+
+func TestViewersAreCountedByChannelAndProtocolInFewSeries(t *testing.T) {
+	relay := fakeRelay{players: 8}
+	for i := range maxSeries {
+		relay.tracks = append(relay.tracks, status.Track{Channel: fmt.Sprint("tv/", i), Condition: "flowing", Viewers: 1 + i/(maxSeries-1)})
+	}
+	_, body := get(t, relay, "/metrics")
+	for _, want := range []string{`{channel="tv/3999",protocol="moq"} 2`, `{channel="tv/3999",protocol="hls"} 8`, `{channel="",protocol="hls"} 16000`} {
+		if !strings.Contains(body, "hitless_channel_viewers"+want+"\n") {
+			t.Errorf("no %s", want)
+		}
+	}
+	if series := strings.Count(body, "hitless_channel_viewers{"); series > maxSeries+2 {
+		t.Errorf("%d series", series)
 	}
 }

@@ -47,8 +47,11 @@ func (s *server) gather(own *lineup.Lineup) map[string]facts {
 func (s *server) channels() (list []report.Channel, totals report.Totals) {
 	own, now := s.process().Lineup, time.Now()
 	list, totals = []report.Channel{}, report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{"lost": s.relay.LostSources()}}
+	audiences := s.relay.Audiences()
 	for name, f := range s.gather(own) {
 		c := describeChannel(name, f, own, now)
+		c.Audience = audiences[name]
+		c.Viewers = c.Audience.MoQ + c.Audience.HLS
 		list = append(list, c)
 		count(&totals, c, f.routes)
 	}
@@ -95,7 +98,7 @@ func addWatched(c *report.Channel, tracks []status.Track, entry lineup.Entry) {
 		if t.LateStandby != "" && slices.Contains(risks, report.NoStandby) && !slices.Contains(c.Risks, report.NoStandby) {
 			c.Reasons = append(c.Reasons, "Source "+t.LateStandby+" trails too far for the latency budget of a viewer here.")
 		}
-		c.Risks, c.Viewers = append(c.Risks, risks...), max(c.Viewers, t.Viewers)
+		c.Risks = append(c.Risks, risks...)
 	}
 }
 
@@ -168,6 +171,7 @@ func trackRisks(t status.Track) []report.Risk {
 
 func count(t *report.Totals, c report.Channel, routes []status.Route) {
 	t.Channels++
+	t.Players += c.Audience.HLS
 	t.Watched += min(c.Viewers, 1)
 	t.AtRisk += min(len(c.Risks), 1)
 	for _, risk := range c.Risks {

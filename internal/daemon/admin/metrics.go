@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
 	"github.com/hitless/hitless/internal/session/link"
 )
@@ -66,6 +67,7 @@ func (c collector) collectProcess(out samples, p Process) {
 func (c collector) collectChannels(out samples) {
 	list, t := c.channels()
 	collectEachChannel(out, list)
+	collectAudiences(out, list)
 	out.gauge("channels", "Channels that have a source or viewers here, lately lost their last source, or are named in the line-up.", float64(t.Channels))
 	out.gauge("channels_watched", "Channels that have viewers here.", float64(t.Watched))
 	for risk, help := range map[report.Risk]string{
@@ -113,6 +115,27 @@ func collectEachChannel(out samples, list []report.Channel) {
 				out.gauge("source_up", "Whether a source is connected, and has not stalled.", flag(c.Up[name]), "channel", c.Name, "source", name)
 			}
 		}
+	}
+}
+
+// collectAudiences names the channels that most people watch. The rest are summed with no channel, so the total is right.
+func collectAudiences(out samples, list []report.Channel) {
+	slices.SortStableFunc(list, func(a, b report.Channel) int { return b.Viewers - a.Viewers })
+	collect := func(channel string, a status.Audience) {
+		const help = "Sessions and HLS players that watch a channel here, or wait for it."
+		out.gauge("channel_viewers", help, float64(a.MoQ), "channel", channel, "protocol", "moq")
+		out.gauge("channel_viewers", help, float64(a.HLS), "channel", channel, "protocol", "hls")
+	}
+	var rest status.Audience
+	for i, c := range list {
+		if i < maxSeries/2 {
+			collect(c.Name, c.Audience)
+		} else {
+			rest = status.Audience{MoQ: rest.MoQ + c.Audience.MoQ, HLS: rest.HLS + c.Audience.HLS}
+		}
+	}
+	if len(list) > maxSeries/2 {
+		collect("", rest)
 	}
 }
 

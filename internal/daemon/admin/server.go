@@ -44,6 +44,7 @@ type Relay interface {
 	RouteStats() route.Stats
 	Conflicts() []string
 	Viewers() viewer.Stats
+	Audiences() map[string]status.Audience
 	Sessions() session.Stats
 }
 
@@ -86,6 +87,7 @@ func Handler(relay Relay, process func() Process, switches *Switches, controls C
 	mux.HandleFunc("GET /status", s.serveStatus)
 	mux.HandleFunc("GET /events", switches.history.serve)
 	mux.Handle("POST /take", http.NewCrossOriginProtection().Handler(http.HandlerFunc(s.serveTake)))
+	mux.HandleFunc("GET /hls/", s.servePreview)
 	mux.Handle("GET /metrics", s.metrics(switches))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -105,7 +107,7 @@ func guard(next http.Handler) http.Handler {
 			http.Error(w, "another site may only link to the admin port, and not to its profiles", http.StatusForbidden)
 			return
 		}
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; media-src blob:; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)

@@ -23,12 +23,22 @@ const maxTakeRequest = 8 << 10
 type Controls struct {
 	Taker
 	Authorize func(path, token string) (auth.Grant, error)
+	HLS       http.Handler // the relay's, which checks tokens itself
 }
 
 // Taker makes takes; see relay.Relay.Take.
 type Taker interface {
 	Take(ctx context.Context, channel, source, holder string) (take status.Take, unconfirmed []string, err error)
 	TakeOf(channel string) status.Take
+}
+
+// servePreview gives the live page its pictures, since the browser may neither reach the public port nor trust its certificate.
+func (s *server) servePreview(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Query().Get("source") == "" {
+		http.Error(w, "the admin port serves HLS only with ?source=NAME; viewers use the --listen port", http.StatusNotFound)
+		return
+	}
+	s.controls.HLS.ServeHTTP(w, r)
 }
 
 func (s *server) serveTake(w http.ResponseWriter, r *http.Request) {

@@ -66,10 +66,11 @@ type Peer struct {
 
 // Channel is a channel that has a source or viewers here, that lately lost its last source, or that the line-up awaits.
 type Channel struct {
-	Name    string `json:"name"`
-	Sources int    `json:"sources"`
-	Viewers int    `json:"viewers"`
-	Risks   []Risk `json:"risks"`
+	Name     string          `json:"name"`
+	Sources  int             `json:"sources"`
+	Viewers  int             `json:"viewers"`
+	Audience status.Audience `json:"audience"` // the same, by protocol
+	Risks    []Risk          `json:"risks"`
 	// Reasons are sentences about the risks that the sources' health records show, and about a standby that is too late.
 	Reasons []string `json:"reasons,omitempty"`
 	// Take is the one in force, if any. Choice is a sentence about that, or about the source that the line-up prefers.
@@ -86,6 +87,7 @@ type Channel struct {
 type Totals struct {
 	Channels int            `json:"channels"`
 	Watched  int            `json:"watched"`
+	Players  int            `json:"hls_players"`
 	AtRisk   int            `json:"at_risk"`
 	Risks    map[Risk]int   `json:"risks"`
 	Sources  map[string]int `json:"sources"` // by their routes' Health, and "lost"

@@ -72,8 +72,9 @@ type Viewer struct {
 	referred  time.Time     // only the notice subscription uses it
 	sheddable time.Duration // and this only Shed, which has one caller
 
-	mu   sync.Mutex
-	subs map[uint64]*send.Subscription
+	mu     sync.Mutex
+	subs   map[uint64]*send.Subscription
+	awaits string // the channel that was unavailable to it, until it next subscribes
 }
 
 // NewViewer returns the Viewer for a session.
@@ -265,7 +266,7 @@ func (v *Viewer) add(id uint64, sub *send.Subscription) bool {
 		v.peer.SetWatching(true)
 		v.setWatching(true)
 	}
-	v.subs[id] = sub
+	v.subs[id], v.awaits = sub, ""
 	return true
 }
 

@@ -34,14 +34,17 @@ export const sourceFaults = {
 /** More than a test's worth of one source, so that a stalled one never holds up the other. */
 const backlogBytes = 64 << 20;
 
-/**
- * One ffmpeg encodes both sources, since two would be as far apart as their start-up times happened to be.
- * The standby runs `skewMs` behind the active source, or ahead of it if that is negative.
- */
-export async function startStudio(t: TestContext, skewMs = 0): Promise<Studio> {
-  const mesh = await startMesh(t);
+/** One ffmpeg encodes both sources, since two would be as far apart as their start-up times happened to be. */
+export function startEncoders(t: TestContext): { encoder: Process; red: Readable; blue: Readable } {
   const offset = Math.floor(Date.now() / 1000 / groupSeconds) * groupSeconds;
   const encoder = start(t, "ffmpeg-sources", "ffmpeg", [...signal, ...encoding("a", "red", offset), "pipe:1", ...encoding("b", "blue", offset), "pipe:3"]);
+  return { encoder, red: encoder.stdout, blue: encoder.stdio[3] as Readable };
+}
+
+/** The standby runs `skewMs` behind the active source, or ahead of it if that is negative. */
+export async function startStudio(t: TestContext, skewMs = 0): Promise<Studio> {
+  const mesh = await startMesh(t);
+  const { encoder, red, blue } = startEncoders(t);
   const source = (name: string, output: Readable, relay: Relay, cost: number, delayMs: number): Source => {
     const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", String(cost), channel];
     const publisher = start(t, `publish-${name}`, hitless, args);
@@ -51,8 +54,8 @@ export async function startStudio(t: TestContext, skewMs = 0): Promise<Studio> {
     feed.pipe(publisher.stdin);
     return { publisher, feed };
   };
-  const active = source("a", encoder.stdout, mesh.ingressA, 0, Math.max(-skewMs, 0));
-  source("b", encoder.stdio[3] as Readable, mesh.ingressB, 10, Math.max(skewMs, 0));
+  const active = source("a", red, mesh.ingressA, 0, Math.max(-skewMs, 0));
+  source("b", blue, mesh.ingressB, 10, Math.max(skewMs, 0));
   await within("the encoder to start", once(encoder.stdout, "data"));
   const started = Date.now();
   await untilRoutes(mesh.edge, channel, 2);

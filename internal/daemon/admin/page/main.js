@@ -1,6 +1,7 @@
 /** @import { Channel, Peer, Report, Route, Switch } from "./report.js" */
-import { html, keptEnd, lettersOf, show } from "./dom.js";
-import { drawMap, drawnRelays, stateOf } from "./map.js";
+import { drawDesk } from "./desk.js";
+import { badge, html, name, show, spaced, tellApart } from "./dom.js";
+import { drawMap, drawnRelays, shownState } from "./map.js";
 
 const filter = /** @type {HTMLInputElement} */ (document.getElementById("match"));
 const more = /** @type {HTMLButtonElement} */ (document.getElementById("more"));
@@ -9,21 +10,8 @@ const more = /** @type {HTMLButtonElement} */ (document.getElementById("more"));
 const batch = 50;
 let [atRisk, others] = [0, batch];
 
-/** @type {(word: string) => string} */
-const spaced = (word) => word.replaceAll("_", " ");
-
-/** @type {(word: string) => Element} */
-const badge = (word) => html("span", { class: `badge ${word}` }, spaced(word));
-
 /** @type {(text: string) => Element} */
 const dim = (text) => html("span", { class: "dim" }, text);
-
-/** @type {(text: string, tag?: string) => Element} a name, which loses its middle rather than break its row */
-function name(text, tag = "span") {
-  const end = text.length > 2 * keptEnd ? lettersOf(text.slice(-8 * keptEnd)).slice(-keptEnd).join("") : "";
-  const start = html("span", { class: "start" }, text.slice(0, text.length - end.length));
-  return html(tag, { class: "name", title: text }, start, html("span", { class: "end" }, end));
-}
 
 /** @type {(...cells: (Node | string)[]) => Element} */
 const row = (...cells) => html("tr", {}, ...cells.map((cell) => html("td", {}, cell)));
@@ -55,6 +43,7 @@ function render(report) {
   const chosen = named() ? report.chosen : listed[0];
   const unlisted = chosen && !filter.value && !listed.some((c) => c.name === chosen.name);
   const channels = unlisted ? [chosen, ...listed] : listed;
+  tellApart([...channels, ...(report.relays ?? [])].map((item) => item.name).concat(channels.flatMap((c) => c.routes ?? []).map((route) => route.source)));
   const switches = (report.switches ?? []).map((s) => switchRow(s, report.now));
   document.title = `${report.name} · hitless`;
   show("name", report.name);
@@ -62,6 +51,7 @@ function render(report) {
   show("about", `up ${since(report.started, report.now)} · ${report.version}`);
   show("problems", ...(report.problems ?? []).map((text) => html("li", {}, text)));
   drawMap(report, chosen?.routes ?? []);
+  drawDesk(named() ? chosen : undefined); // never the most urgent by default, which may change just before a click
   show("tiles", ...tiles(report));
   show("shown", ...(chosen ? ["routes of ", name(chosen.name)] : named() ? ["no channel is named ", name(named())] : []));
   show("matching", report.matching > listed.length ? `${listed.length} most urgent of ${report.matching}` : "");
@@ -94,7 +84,7 @@ function tiles(report) {
   };
   const { working = 0, stalled = 0, unknown = 0, lost = 0 } = report.totals.sources;
   return [
-    tile("Viewers, HLS aside", report.viewers.toLocaleString()),
+    tile("Viewers", (report.viewers + report.totals.hls_players).toLocaleString()),
     tile("Channels", report.totals.channels.toLocaleString()),
     tile("Channels at risk", report.totals.at_risk.toLocaleString(), report.totals.at_risk > 0),
     tile("Sources working", `${working} of ${working + stalled + unknown + lost}`, stalled + lost > 0),
@@ -118,10 +108,9 @@ function channelItem(channel, chosen) {
 
 /** @type {(route: Route) => Element} */
 function routeLine(route) {
-  // Where nobody watches, the source's health is all that there is to say.
-  const state = route.state === "idle" ? (route.health ?? "unknown") : stateOf(route);
+  const source = route.state === "spare_path" ? dim("to the same source:") : name(route.source);
   const timing = route.timing && route.timing !== "declared" ? [badge(route.timing)] : [];
-  return html("div", { class: "route" }, badge(state), html("span", {}, name(route.source), " ", ...timing, " ", dim(path(route))));
+  return html("div", { class: "route" }, badge(shownState(route)), html("span", {}, source, " ", ...timing, " ", dim(path(route))));
 }
 
 /** @type {(s: Switch) => Element} */
@@ -141,6 +130,8 @@ const peerRow = (peer) =>
 /** @type {() => string} */
 const query = () => String(new URLSearchParams({ match: filter.value, channel: named(), limit: String(atRisk + others) }));
 
+let answered = "";
+
 /** @type {() => Promise<void>} */
 async function refresh() {
   const asked = query();
@@ -151,12 +142,14 @@ async function refresh() {
     const report = /** @type {Report} */ (body);
     if (asked === query()) render(report);
     atRisk = report.totals.at_risk;
+    answered = new Date().toISOString();
     document.body.classList.remove("stale");
-  } catch (error) {
+  } catch {
     // An old picture must never pass for a live one.
     document.body.classList.add("stale");
     show("state", badge("unreachable"));
-    show("problems", html("li", {}, `This relay does not answer, so what follows is old. ${String(error)}`));
+    const age = answered && ` What you see is ${since(answered, new Date().toISOString())} old.`;
+    show("problems", html("li", {}, `This relay does not answer.${age}`));
   }
 }
 

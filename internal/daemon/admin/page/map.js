@@ -1,5 +1,5 @@
 /** @import { Link, Point, Relay, Report, Route } from "./report.js" */
-import { keptEnd, lettersOf, show, svg } from "./dom.js";
+import { keptEnd, lettersOf, partsOf, show, svg } from "./dom.js";
 import { layout } from "./layout.js";
 
 const margin = { x: 70, y: 58 };
@@ -12,7 +12,9 @@ const longestLabel = 18;
 /** @type {(name: string) => string} */
 function label(name) {
   const letters = lettersOf(name);
-  return letters.length > longestLabel ? [...letters.slice(0, longestLabel - keptEnd - 1), "…", ...letters.slice(-keptEnd)].join("") : name;
+  if (letters.length <= longestLabel) return name;
+  const [, differs, rest, end = ""] = partsOf(name);
+  return differs ? `…${differs}${rest ? "…" : ""}${end}` : `${letters.slice(0, longestLabel - keptEnd - 1).join("")}…${end}`;
 }
 
 /** @type {(frameWidth: number) => {width: number, height: number, upright: boolean}} */
@@ -51,7 +53,10 @@ function remember(report) {
 export const drawnRelays = () => [...relays.values()];
 
 /** @type {(route: Route) => string} a route's state, unless its source is to blame for that */
-export const stateOf = (route) => (route.state === "failed" && route.health === "stalled" ? "stalled" : route.state);
+const stateOf = (route) => (route.state === "failed" && route.health === "stalled" ? "stalled" : route.state);
+
+/** @type {(route: Route) => string} where nobody watches, the source's health is all that there is to say */
+export const shownState = (route) => (route.state === "idle" ? (route.health ?? "unknown") : stateOf(route));
 
 /** @type {(report: Report, routes: Route[]) => void} */
 export function drawMap(report, routes) {
@@ -65,35 +70,41 @@ export function drawMap(report, routes) {
   };
   const sites = Map.groupBy(relays.values(), (relay) => relay.site);
   sites.delete("");
-  const ingresses = Map.groupBy(routes, (route) => route.hops?.at(-1));
+  const ingresses = Map.groupBy(routes.filter((route) => route.state !== "spare_path"), (route) => route.hops?.at(-1));
   document.getElementById("map")?.setAttribute("width", String(width));
   document.getElementById("map")?.setAttribute("height", String(height));
-  show(
-    "map",
+  const ground = [
     ...[...sites].map(([site, members]) => drawSite(site, members.map((relay) => at(relay.name)), width / 2)),
     ...[...links.values()].map((link) => drawLink(link, at(link.a), at(link.b))),
+  ];
+  show(
+    "map",
+    ...ground.map((part) => part.shape),
     ...routes.map((route, rank) => drawRoute(route, rank, (route.hops ?? []).map(at))).reverse(),
+    ...ground.flatMap((part) => part.labels),
     ...[...relays.values()].map((r) => drawRelay(r, at(r.name), r.name === report.name, ingresses.get(r.name) ?? [])),
   );
 }
 
-/** @type {(site: string, points: Point[], middle: number) => Element} */
+/** @typedef {{shape: Element, labels: Element[]}} Part what goes under the routes, and what goes over them */
+
+/** @type {(site: string, points: Point[], middle: number) => Part} */
 function drawSite(site, points, middle) {
   const [xs, ys] = [points.map((p) => p.x), points.map((p) => p.y)];
   const [x, y] = [Math.min(...xs) - 65, Math.min(...ys) - 52];
   const box = { x, y, width: Math.max(...xs) + 65 - x, height: Math.max(...ys) + 42 - y, rx: 12 };
   // The name goes on the outer side, away from the links to other sites.
-  const side = x + box.width / 2 > middle ? { x: x + box.width - 9, class: "right" } : { x: x + 9, class: "left" };
-  return svg("g", { class: "site" }, svg("rect", box), svg("text", { ...side, y: y + 17 }, label(site)));
+  const side = x + box.width / 2 > middle ? { x: x + box.width - 9, class: "site right" } : { x: x + 9, class: "site" };
+  return { shape: svg("rect", { ...box, class: "site" }), labels: [svg("text", { ...side, y: y + 17 }, label(site))] };
 }
 
-/** @type {(link: Link & {up: boolean}, a: Point, b: Point) => Element} */
+/** @type {(link: Link & {up: boolean}, a: Point, b: Point) => Part} */
 function drawLink(link, a, b) {
   const line = svg("line", { class: link.up ? "link" : "link down", x1: a.x, y1: a.y, x2: b.x, y2: b.y });
   // Off centre, because links that cross tend to do so in the middle.
   const cost = svg("text", { class: "cost", x: 0.6 * a.x + 0.4 * b.x, y: 0.6 * a.y + 0.4 * b.y - 6 }, String(link.cost));
   const title = svg("title", {}, `${link.a} to ${link.b}, cost ${link.cost}`);
-  return svg("g", {}, title, line, ...(link.up && link.cost !== 1 && links.size <= 40 ? [cost] : []));
+  return { shape: svg("g", {}, title, line), labels: link.up && link.cost !== 1 && links.size <= 40 ? [cost] : [] };
 }
 
 /** @type {(route: Route, rank: number, points: Point[]) => Element} */

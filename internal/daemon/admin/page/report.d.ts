@@ -16,7 +16,7 @@ export interface Report {
   channels: Channel[] | null;
   matching: number;
   chosen?: Channel;
-  totals: { channels: number; at_risk: number; sources: Record<string, number>; guessed: number };
+  totals: { channels: number; at_risk: number; hls_players: number; sources: Record<string, number>; guessed: number };
   switches: Switch[] | null;
 }
 
@@ -45,6 +45,8 @@ export interface Channel {
   viewers: number;
   risks: string[] | null;
   reasons?: string[];
+  take?: { source: string };
+  choice?: string;
   routes: Route[] | null;
 }
 
@@ -55,6 +57,7 @@ export interface Route {
   state: string;
   health?: string;
   timing?: string;
+  preferred?: boolean;
 }
 
 export interface Switch {
@@ -67,6 +70,12 @@ export interface Switch {
   failed?: string;
   hit_ns: number;
   viewers: number;
+}
+
+/** The answer of /take. */
+export interface TakeResult {
+  confirmed: number;
+  warnings?: string[];
 }
 
 export interface Point {

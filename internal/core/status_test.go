@@ -1,0 +1,59 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/status"
+)
+
+func TestALostChannelThatLeavesTheLineupIsNotMissed(t *testing.T) {
+	for _, after := range []time.Duration{5 * time.Second, 2 * time.Minute} {
+		m := pair(t)
+		edge := m.at("edge")
+		m.listNews(lineup.Entry{}, "edge")
+		main := m.encodeNews("in1", "main", 0)
+		m.run(5 * time.Second)
+		main.leave(false)
+		m.run(after)
+		if m.listNews(lineup.Entry{Manual: true}, "edge"); len(edge.Routes.LostChannels()) != 1 || edge.Routes.LostSources() != 1 {
+			t.Fatalf("%v after its loss, it is not missed", after)
+		}
+		edge.SetLineup(nil)
+		for range 2 {
+			if lost := edge.Routes.LostChannels(); len(lost)+edge.Routes.LostSources() > 0 {
+				t.Errorf("taken out %v after its loss, %v and %d sources are missed", after, lost, edge.Routes.LostSources())
+			}
+			m.run(2 * time.Minute)
+		}
+	}
+}
+
+func TestARouteNamesThePathThatIsHeld(t *testing.T) {
+	m := newMesh(t, "edge", "in1", "in2", "a", "b")
+	for _, l := range [][2]string{{"edge", "in1"}, {"in1", "in2"}, {"edge", "a"}, {"a", "b"}, {"b", "in2"}} {
+		m.link(l[0], l[1])
+	}
+	m.encodeNews("in1", "main", 0)
+	m.encodeNews("in2", "backup", 5)
+	m.run(5 * time.Second)
+	m.watch("edge", "news", "video")
+	m.run(10 * time.Second)
+	got := m.at("edge").Held(status.Route{Channel: "news", Source: "backup", Hops: []string{"edge", "in1", "in2"}, State: "idle"})
+	if fmt.Sprint(got.State, got.HeldHops, got.HeldCost) != "standby[edge a b in2] 8" {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestNoRouteIsShownAsWorkingSoonAfterBothSourcesStall(t *testing.T) {
+	m, main, backup, _ := onAir(t, lineup.Entry{})
+	main.gone, backup.gone = true, true
+	m.run(1500 * time.Millisecond)
+	for _, f := range m.at("edge").Tracks()[0].Feeds {
+		if f.State != "failed" {
+			t.Errorf("%s is %s", f.Source, f.State)
+		}
+	}
+}

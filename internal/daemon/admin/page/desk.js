@@ -1,0 +1,101 @@
+// The operator's desk: a picture of each source of the chosen channel, and the buttons that take one.
+
+/** @import { Channel, Route, TakeResult } from "./report.js" */
+import { badge, html, name, show } from "./dom.js";
+import { shownState } from "./map.js";
+import { play, sleep } from "./picture.js";
+
+const desk = /** @type {HTMLElement} */ (document.getElementById("desk"));
+const token = /** @type {HTMLInputElement} */ (document.getElementById("token"));
+const automatic = /** @type {HTMLButtonElement} */ (document.getElementById("automatic"));
+
+// A real channel has two or three sources, and one with thousands must not open as many previews.
+const mostMonitors = 8;
+
+let channel = "";
+/** @type {Map<string, {figure: Element, state: Element, over: AbortController}>} by source */
+const monitors = new Map();
+
+/** @type {(error: unknown) => string} */
+const explain = (error) => (error instanceof Error && error.name === "Error" ? error.message : "The relay did not answer.");
+
+/** @type {(url: URL | string, init: RequestInit) => Promise<Response>} */
+async function ask(url, init) {
+  const jwt = token.value.replace(/[^\w.-]/g, "");
+  const response = await fetch(url, { ...init, headers: jwt ? { Authorization: `Bearer ${jwt}` } : {} });
+  if (response.ok) return response;
+  throw new Error(!jwt && [401, 403].includes(response.status) ? "This needs an operator's token." : (await response.text()).trim());
+}
+
+/** @type {(source: string) => Promise<void>} "" ends the take */
+async function take(source) {
+  const asked = channel;
+  show("answer", "…");
+  try {
+    const response = await ask("take", { method: "POST", body: JSON.stringify({ channel, source, auto: !source }), signal: AbortSignal.timeout(10_000) });
+    /** @type {unknown} */
+    const body = await response.json();
+    const { confirmed, warnings = [] } = /** @type {TakeResult} */ (body);
+    if (asked === channel) show("answer", `Confirmed by ${confirmed} ${confirmed === 1 ? "relay" : "relays"}. `, html("b", { class: "warn" }, warnings.join(" ")));
+  } catch (error) {
+    if (asked === channel) show("answer", html("b", { class: "failed" }, explain(error)));
+  }
+}
+
+/** @type {(source: string, video: HTMLVideoElement, note: Element, signal: AbortSignal) => Promise<void>} */
+async function preview(source, video, note, signal) {
+  const index = new URL(`hls/${channel.split("/").map(encodeURIComponent).join("/")}/index.m3u8?source=${encodeURIComponent(source)}`, location.href);
+  video.addEventListener("playing", () => note.replaceChildren());
+  for (; !signal.aborted; await sleep(1000)) {
+    if (document.hidden) continue;
+    try {
+      await play(video, index, (url) => (document.hidden ? Promise.reject(new Error("")) : ask(url, { signal: AbortSignal.any([signal, AbortSignal.timeout(15_000)]) })));
+    } catch (error) {
+      note.replaceChildren(error instanceof DOMException && video.error ? "This browser can't play the picture." : explain(error));
+      video.removeAttribute("src");
+      video.load();
+    }
+  }
+}
+
+/** @type {(source: string) => void} */
+function addMonitor(source) {
+  const video = Object.assign(document.createElement("video"), { muted: true, autoplay: true, playsInline: true });
+  const [note, state, over] = [html("p", {}, "…"), html("span", {}), new AbortController()];
+  const button = html("button", { type: "button", "aria-label": `Take ${source}` }, "Take");
+  button.addEventListener("click", () => void take(source));
+  const figure = html("figure", {}, html("div", {}, video, note), html("figcaption", {}, name(source, "b"), state, button));
+  document.getElementById("monitors")?.append(figure);
+  monitors.set(source, { figure, state, over });
+  void preview(source, video, note, over.signal);
+}
+
+/** @type {(routes: Route[]) => Element[]} those of one source */
+function badges(routes) {
+  const best = routes.find((route) => route.state === "active") ?? routes[0];
+  return [badge(best ? shownState(best) : "down"), ...(best?.preferred ? [badge("preferred")] : [])];
+}
+
+/**
+ * Shows a channel's sources, or hides the desk. A monitor keeps its place until another
+ * channel is chosen, so that no button moves under the operator's hand.
+ * @type {(chosen: Channel | undefined) => void}
+ */
+export function drawDesk(chosen) {
+  desk.hidden = !chosen;
+  if (channel !== (chosen?.name ?? "")) {
+    channel = chosen?.name ?? "";
+    for (const { over } of monitors.values()) over.abort();
+    monitors.clear();
+    show("monitors");
+    show("answer");
+  }
+  const sources = Map.groupBy(chosen?.routes ?? [], (route) => route.source);
+  for (const source of [...sources.keys()].sort()) if (!monitors.has(source) && monitors.size < mostMonitors) addMonitor(source);
+  for (const [source, { state }] of monitors) state.replaceChildren(...badges(sources.get(source) ?? []));
+  show("operated", name(channel));
+  show("choice", chosen?.choice ?? "The mesh chooses the source.");
+  automatic.disabled = !chosen?.take;
+}
+
+automatic.addEventListener("click", () => void take(""));

@@ -1,0 +1,22 @@
+package relay
+
+import (
+	"net/http"
+
+	"github.com/hitless/hitless/internal/core/status"
+)
+
+// Audiences counts each channel's viewers. It looks at every session, so that a join need count nothing.
+func (r *Relay) Audiences() map[string]status.Audience {
+	all := map[string]status.Audience{}
+	for channel, sessions := range r.sessions.Audiences() {
+		all[channel] = status.Audience{MoQ: sessions}
+	}
+	for channel, players := range r.hls.Viewers() {
+		all[channel] = status.Audience{MoQ: all[channel].MoQ, HLS: players}
+	}
+	return all
+}
+
+// HLS returns the handler of /hls/.
+func (r *Relay) HLS() http.Handler { return r.hls }
