@@ -49,7 +49,7 @@ func (s *Splicer) toTake(now time.Time) *candidate {
 // headStart is how long a route that is asked to carry may be silent before that counts. A take asks for a group
 // as soon as the other source has finished the last, which is before one that trails has begun it.
 func (s *Splicer) headStart(c *candidate) time.Duration {
-	if c != s.active || s.switchFrom == nil || s.switchCause != causeTake {
+	if c != s.active || s.switchFrom == nil || !c.taken() {
 		return 0
 	}
 	return min(s.edge.Trails(c.Feed)+firstTransit, unknownSkew)
