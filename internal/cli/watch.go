@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/url"
 	"time"
 
@@ -76,7 +77,10 @@ is a line. It waits while the channel is unavailable, and exits when the channel
 		defer w.Close()
 		player.Watcher, player.Channel, player.Log = w, args[0], cfg.Logger
 		player.Out, player.Lines = cmd.OutOrStdout(), player.Lines || isTerminal(cmd.OutOrStdout())
-		if err := <-interruptible(cmd.Context(), time.Second, player.Run); !errors.Is(err, context.Canceled) {
+		switch err := <-interruptible(cmd.Context(), time.Second, player.Run); {
+		case source != "" && errors.Is(err, client.ErrRefused):
+			return fmt.Errorf("%w\n--source needs a token from 'hitless token --operate'", err)
+		case !errors.Is(err, context.Canceled):
 			return advise(cfg.Mesh, err)
 		}
 		return nil

@@ -120,8 +120,8 @@ func (s *Shard) step(now time.Time) {
 		sp := s.woken[i]
 		sp.Queued = false
 		ch := s.watches[sp.Index].channel
-		if !ch.planned {
-			continue // its first plan will wake it
+		if !ch.planned || now.Before(ch.listing.WaitUntil) {
+			continue // a plan or a tick will wake it
 		}
 		before, renumbered := sp.Condition(), ch.shared.Renumbered()
 		sp.Step(now)

@@ -185,3 +185,18 @@ func TestOneRelaysTroubleMovesNobodyElseUnderManualFailback(t *testing.T) {
 		t.Error("an edge's slow link replaced the operator's take")
 	}
 }
+
+func TestARelayThatHasJustStartedWaitsAMomentForTheTakenSource(t *testing.T) {
+	for after, want := range map[time.Duration]string{200 * time.Millisecond: "backup", 3 * time.Second: "main backup"} {
+		m, _, _, _ := onAir(t, lineup.Entry{})
+		m.take("edge", "backup")
+		m.run(time.Second)
+		m.add("new")
+		viewer := m.watch("new", "news", "video")
+		m.link("new", "in1")
+		m.unlink("in1", "edge")
+		m.run(after)
+		m.link("new", "in2")
+		viewer.mustSee(6*time.Second, want)
+	}
+}

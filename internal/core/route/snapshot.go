@@ -38,6 +38,8 @@ type Listing struct {
 	Lost   bool    // see Table.Lost
 	Paired bool    // it has more than one source within reach
 	Plan   []Route // see Table.Plan; only if it was asked for
+	// WaitUntil, if set, is when to stop expecting the preferred source, which the plan lacks.
+	WaitUntil time.Time
 
 	departed *departures
 	sources  []listedSource // only with Plan
@@ -57,6 +59,7 @@ func (t *Table) Listing(channel string, withPlan bool) Listing {
 	}
 	if withPlan && l.Routed {
 		l.Plan, l.sources = t.Plan(channel), t.channels[channel].listed()
+		l.WaitUntil = t.awaitPreferred(t.channels[channel])
 	}
 	return l
 }

@@ -14,6 +14,7 @@
 package route
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -106,6 +107,7 @@ type Table struct {
 
 	flushDebt time.Time // when the flush allowance is whole again
 	nextTidy  time.Time
+	born      time.Time // the first tick
 	started   time.Time // the first tick, or the first after a pause
 	ticked    time.Time
 	ready     bool
@@ -305,7 +307,7 @@ func (t *Table) Tick(now time.Time) {
 	if t.paused(now) {
 		t.started = now
 	}
-	t.now, t.ticked = now, now
+	t.now, t.ticked, t.born = now, now, cmp.Or(t.born, now)
 	t.chaseWanted()
 	if !now.Before(t.nextTidy) {
 		t.nextTidy = now.Add(tidyEvery)

@@ -179,6 +179,18 @@ func (t *Table) Reconsider(name string) {
 	}
 }
 
+// preferredWithin is how much later than another a source may become known to a relay whose links are just coming up.
+const preferredWithin = 500 * time.Millisecond
+
+// awaitPreferred is Listing.WaitUntil. Without it a relay that has just started would
+// give its first viewers a group of the source that the operator has left.
+func (t *Table) awaitPreferred(c *channel) (until time.Time) {
+	if first := c.records[0].listed; c.preferred.source != "" && !c.has(c.preferred.source) && first.Sub(cmp.Or(t.born, first)) < joinWithin {
+		until = first.Add(preferredWithin)
+	}
+	return until
+}
+
 // Preferred returns the source that a take or the line-up puts first, if the channel has any source.
 func (t *Table) Preferred(channel string) string {
 	if c := t.channels[channel]; c != nil {
