@@ -8,12 +8,12 @@ import (
 	"testing"
 )
 
-func TestStatusSaysThatItsCountOfViewersLeavesHLSOut(t *testing.T) {
+func TestStatusCountsHLSPlayersAmongItsViewers(t *testing.T) {
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprint(w, `{"name": "a", "viewers": 0, "matching": 1, "channels": [{"name": "news", "viewers": 1}]}`)
+		fmt.Fprint(w, `{"name": "a", "viewers": 1, "totals": {"hls_players": 8}, "matching": 1, "channels": [{"name": "news", "viewers": 1}]}`)
 	}))
 	defer relay.Close()
-	if _, out := invoke(t, "status --admin "+relay.Listener.Addr().String()); !strings.Contains(out, "0 viewers, HLS aside") {
+	if _, out := invoke(t, "status --admin "+relay.Listener.Addr().String()); !strings.Contains(out, "; 9 viewers;") {
 		t.Error(out)
 	}
 }
