@@ -27,6 +27,7 @@ import (
 var (
 	seed    = flag.Uint64("seed", 0, "the first seed, which is added to the scenario's")
 	seeds   = flag.Uint64("seeds", 1, "how many seeds to run of each scenario")
+	only    = flag.String("only", "", "keep only the fault of this `name`, at the time of the first")
 	workers = flag.Int("workers", min(runtime.GOMAXPROCS(0), 6), "how many to run at once")
 	out     = flag.String("out", "", "keep the logs of a single run in this `directory`")
 	flags   = flag.String("flags", "", "more flags for the relays, such as '--log-level debug'")
@@ -62,7 +63,7 @@ func run() error {
 	if !single {
 		return sweep(ctx, engine)
 	}
-	report, err := engine.Run(ctx, world.Run{Scenario: flag.Arg(0), Seed: *seed, Flags: strings.Fields(*flags), Dir: *out, Profile: *profile}, os.Stderr)
+	report, err := engine.Run(ctx, world.Run{Scenario: flag.Arg(0), Seed: *seed, Only: *only, Flags: strings.Fields(*flags), Dir: *out, Profile: *profile}, os.Stderr)
 	if err != nil {
 		return errors.Unwrap(err) // the engine has said why
 	}
@@ -85,7 +86,7 @@ func sweep(ctx context.Context, engine world.Engine) error {
 		for _, file := range flag.Args() {
 			runs.Go(func() error {
 				began := time.Now()
-				r, err := engine.Run(ctx, world.Run{Scenario: file, Seed: *seed + n, Flags: strings.Fields(*flags)}, io.Discard)
+				r, err := engine.Run(ctx, world.Run{Scenario: file, Seed: *seed + n, Only: *only, Flags: strings.Fields(*flags)}, io.Discard)
 				if err != nil {
 					log.Print(err)
 					return err

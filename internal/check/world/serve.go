@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"syscall"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	drillStarts = time.Hour
 	// leadTime is how long before that the relays start.
 	leadTime = 5 * time.Second
+	// aftermath is how long a run goes on once its only fault is undone.
+	aftermath = 12 * time.Second
 	// firstAdminPort is that of the first relay.
 	firstAdminPort = 1000
 )
@@ -59,7 +62,15 @@ func (r Run) plan() (*plan.Plan, error) {
 	if err := s.CheckWorld(); err != nil {
 		return nil, err
 	}
-	s.Seed += r.Seed
+	if s.Seed += r.Seed; r.Only != "" {
+		i := slices.IndexFunc(s.Faults, func(f scenario.Fault) bool { return f.Name == r.Only })
+		if i < 0 {
+			return nil, s.Errorf("faults", "none is called %q", r.Only)
+		}
+		f := s.Faults[i]
+		f.At = s.Faults[0].At
+		s.Faults, s.Duration = []scenario.Fault{f}, f.At+f.For.Max+aftermath
+	}
 	return plan.New(s)
 }
 

@@ -2,6 +2,8 @@ package world
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -35,7 +37,8 @@ const (
 type server struct {
 	*network.Host
 	scenario.Machine
-	spent time.Duration
+	spent  time.Duration
+	stolen float64 // share of the cores
 }
 
 func (m *machines) addServer() *server {
@@ -47,7 +50,16 @@ func (m *machines) addServer() *server {
 		s.Port = &network.Line{Bits: float64(port), Burst: max(4*time.Millisecond, port.Time(128<<10))}
 		s.Port.Queue = portQueue + s.Port.Burst // as a drill's token bucket has it
 	}
+	go s.shareHost(rand.New(rand.NewPCG(m.plan.Seed, uint64(len(m.relays)))))
 	return s
+}
+
+// shareHost has the machine go without some of its cores: usually few, and now and then nearly Steal.
+func (s *server) shareHost(random *rand.Rand) {
+	for s.Steal > 0 {
+		s.stolen = float64(s.Steal) * math.Pow(random.Float64(), 2)
+		time.Sleep(scenario.Span{Min: time.Second / 2, Max: 4 * time.Second}.Draw(random))
+	}
 }
 
 // StartRelay implements drill.Machines. A twin gets a machine of its own.
@@ -69,7 +81,7 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 		s.OnWork = func(what network.Work, times float64) {
 			cost := time.Duration(times * float64(prices[what]) / float64(s.Speed))
 			s.spent += cost
-			p.occupy(cost / time.Duration(s.Cores))
+			p.occupy(time.Duration(float64(cost) / float64(s.Cores) / (1 - s.stolen)))
 		}
 		return daemon.Run(ctx, &relay.Machine{
 			Cores: s.Cores, Memory: int64(s.Cores) * 4 << 30, Files: s.MaxFiles,

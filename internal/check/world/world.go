@@ -21,7 +21,9 @@ import (
 type Run struct {
 	Scenario string // a file
 	// Seed is added to the scenario's own. It also decides every random choice of the relays, the clients and the network.
-	Seed  uint64
+	Seed uint64
+	// Only, if set, names the one fault to keep. It takes the place of the first, and the run ends soon after.
+	Only  string
 	Flags []string // added to each relay's
 	// Dir, if set, keeps the relays' logs, the clients', and a table of what the machines did in each second.
 	Dir     string

@@ -7,6 +7,8 @@ type Machine struct {
 	Cores int `yaml:"cores,omitempty"`
 	// Speed is a core's, beside one of the test machines'.
 	Speed Share `yaml:"speed,omitempty"`
+	// Steal is the most of its cores that a machine goes without. Each draws its share afresh every few seconds.
+	Steal Share `yaml:"steal,omitempty"`
 	Files int   `yaml:"files,omitempty"`
 	// Packets is how many pass in a second, each way; 0 is unlimited.
 	Packets int `yaml:"packets,omitempty"`
@@ -30,6 +32,7 @@ func (s *Scenario) CheckWorld() error {
 	c, m := s.checkDrill(), s.Mesh.Machine.WithDefaults()
 	c.require(!s.Flat, "flat", "only hitless drill can do this; see docs/drills.md")
 	between(c, "mesh.machine.cores", m.Cores, 1, 256)
+	c.require(m.Steal < 1, "mesh.machine.steal", "must be under 100%%")
 	between(c, "mesh.machine.files", m.Files, 100, 1<<20)
 	between(c, "mesh.machine.packets", m.Packets, 0, 1e9)
 	between(c, "mesh.machine.mtu", m.MTU, 1280, 65535)

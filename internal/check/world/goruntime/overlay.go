@@ -10,6 +10,7 @@ import (
 	"embed"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,9 +20,9 @@ import (
 // Tag is the build tag of files that use what is added to package runtime.
 const Tag = "world"
 
-// added is the new files of package runtime.
+// added is the new files of GOROOT/src, each with .txt after its name.
 //
-//go:embed *.go.txt
+//go:embed added
 var added embed.FS
 
 // edit puts some text after the one place in a file of GOROOT/src that has the anchor.
@@ -61,6 +62,15 @@ var edits = []edit{
 	{"math/rand/v2/rand.go", "\npackage rand", `; import "runtime"`},
 	{"crypto/internal/sysrand/rand.go", "func Read(b []byte) {", "for i := range b { b[i] = byte(runtime.Roll()) }; if true { return }"},
 	{"crypto/internal/sysrand/rand.go", "\npackage sysrand", `; import "runtime"`},
+
+	// The order of maps.
+	{"internal/runtime/maps/runtime.go", "func runtime_mapassign(typ *abi.MapType, m *Map, key unsafe.Pointer) unsafe.Pointer {", "worldAssign(typ, key)"},
+	{"internal/runtime/maps/runtime_fast64.go", "func runtime_mapassign_fast64ptr(typ *abi.MapType, m *Map, key unsafe.Pointer) unsafe.Pointer {", "worldAssign(typ, abi.NoEscape(unsafe.Pointer(&key)))"},
+	{"internal/runtime/maps/table.go", "it.clearSeq = m.clearSeq", "; it.worldInit()"},
+	{"internal/runtime/maps/table.go", "func (it *Iter) Next() {", "if it.dirIdx == worldWalking { it.worldNext(); return }"},
+
+	// A world touches gigabytes at random, so it gains from huge pages.
+	{"runtime/mem.go", "sysMapOS(v, n, vmaName)", "; sysHugePageOS(v, n)"},
 }
 
 // Build builds a main package in dir, and returns the program's path. Its keys are predictable, so it must never touch a real network.
@@ -90,11 +100,12 @@ func goCommand(ctx context.Context, args ...string) (string, error) {
 
 func writeOverlay(src, dir string) (string, error) {
 	texts := map[string]string{}
-	files, _ := added.ReadDir(".") // it is in the program
-	for _, file := range files {
-		text, _ := added.ReadFile(file.Name())
-		texts["runtime/"+strings.TrimSuffix(file.Name(), ".txt")] = string(text)
-	}
+	_ = fs.WalkDir(added, "added", func(path string, _ fs.DirEntry, _ error) error { // they are in the program
+		if text, err := added.ReadFile(path); err == nil {
+			texts[strings.TrimSuffix(strings.TrimPrefix(path, "added/"), ".txt")] = string(text)
+		}
+		return nil
+	})
 	for _, e := range edits {
 		if texts[e.file] == "" {
 			text, err := os.ReadFile(filepath.Join(src, e.file))
