@@ -6,6 +6,7 @@
 
 1. With the retry gate and rationing, but before successors: how far does the region get, and what starts the waves of moves that come with no fault? One machine holds neither 25,000 viewers on each
    of 12 relays nor their heap, and collections are the suspect. The first 100 s are enough, with packets sampled ten times a second beside the collector's trace.
+2. Do successors carry a crash and a pause at full density, and what do 25,000 parked connections cost a relay? Each later run asks the same of the fixes that the one before led to.
 
 ## Runs
 

@@ -16,9 +16,10 @@ import (
 
 // The memory set aside for a process and for each of its viewers, garbage included.
 const (
-	baseMemory = 64 << 20
-	tcpMemory  = 150 << 10
-	quicMemory = 250 << 10
+	baseMemory   = 64 << 20
+	tcpMemory    = 150 << 10
+	quicMemory   = 250 << 10
+	parkedMemory = 150 << 10
 )
 
 // reserveHeap touches the memory that the viewers will need, and keeps it. On a
@@ -34,7 +35,7 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 				each = quicMemory
 			}
 			if spare := v.Audience.Spare; !v.Stock && len(v.Relays) > 1 && (spare == nil || *spare) {
-				each += each / 2
+				each += parkedMemory
 			}
 			// In a burst, up to half of the groups have come and are not yet checked.
 			if len(v.Stays) > 0 {
