@@ -14,6 +14,9 @@
 |---|---|---|
 | A | 2a768fc0 | Void by a mistake: the sources were started on the wrong machines, so there were none. It did show that 300,000 dark viewers make 70,000 dials a second for good, which fills every relay's port. |
 | B | 2a768fc0, with no `egress`; 100 s | Valid. Half of all dials failed during the joins, and 8,000 viewers froze with no fault. The sources' death froze 10, and their return 1,210. The edge's crash collapsed the region: a third were playing 10 s later. |
+| C | 92692224, the first with successors; 140 s | Valid, and worse. It collapsed at 44 s with no fault, recovered by 100 s, and collapsed again at 116 s. Parked connections on quic-go took a relay to 148,000 goroutines and 5.6 GB, and a collection to 5-7 core-seconds. A relay that ran short then sent a tenth of its groups, and spent its cores on small packets. |
+
+From C on, relays had `--egress 790Mbit`, which is the scenario's 750 with headers.
 
 **The waves of moves were one relay's host.** In B it withheld 3 to 4.4 of that relay's 8 cores for the first minute, where other hosts withheld up to 1.3. That relay lost 26,160 viewers, and the others 5,400 to 9,700.
 Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0.5 to 0.9 s, every 4 to 14 s.
