@@ -83,7 +83,7 @@ type account struct {
 
 	written    int64
 	latest     probe
-	unanswered fifo[probe]
+	unanswered []probe
 	from       probe   // the answered one that rate will next be measured from, at its arrival
 	rate       float64 // of arrival, in bytes a second
 }
@@ -98,8 +98,8 @@ type probe struct {
 // or the link would be idle for a round trip after every large frame.
 func (a *account) room(limit int) int {
 	crossing := a.latest
-	if a.unanswered.len() > 0 {
-		crossing = a.unanswered.first()
+	if len(a.unanswered) > 0 {
+		crossing = a.unanswered[0]
 	}
 	return limit - int(min(a.written-crossing.written, int64(limit)))
 }
@@ -112,16 +112,17 @@ func (a *account) wrote(now time.Duration, size, limit int) bool {
 		return false
 	}
 	a.latest = probe{now, a.written, size}
-	a.unanswered.push(a.latest)
+	a.unanswered = append(a.unanswered, a.latest)
 	return true
 }
 
 // answered takes the wait of the oldest Probe, and reports false if there is none.
 func (a *account) answered(now, wait time.Duration) bool {
-	if a.unanswered.len() == 0 {
+	if len(a.unanswered) == 0 {
 		return false
 	}
-	p := a.unanswered.pop()
+	p := a.unanswered[0]
+	a.unanswered = a.unanswered[1:]
 	wait = min(max(wait, 0), now-p.at)
 	roundTrip := now - p.at - wait
 	p.at += wait

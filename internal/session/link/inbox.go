@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/sendqueue"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -46,7 +47,7 @@ type contents struct {
 
 // plain reports whether the items may all go, and the order in which they came is as good as any.
 func (c *contents) plain(now time.Duration) bool {
-	return !c.burst && c.bytes <= plainBytes && !slices.ContainsFunc(c.items, func(it item) bool { return it.expires.passed(now) })
+	return !c.burst && c.bytes <= plainBytes && !slices.ContainsFunc(c.items, func(it item) bool { return it.expires.Passed(now) })
 }
 
 // An item is a feed's message. A frame is held as it is, which saves an allocation.
@@ -54,20 +55,15 @@ type item struct {
 	wire.Frame              // only its ID, if other is set
 	other      wire.Message // any other kind
 	at         time.Duration
-	expires    expiry
+	expires    sendqueue.Expiry
 	spare      bool // its feed is; see wire.Want
 }
 
-// An expiry is the time on the link's clock after which a frame is of no use, or 0 for never.
-type expiry time.Duration
-
-func (e expiry) passed(now time.Duration) bool { return e != 0 && now > time.Duration(e) }
-
-func (it *item) entry() entry {
+func (it *item) entry() sendqueue.Entry {
 	if it.other != nil {
-		return entry{msg: it.other, at: it.at}
+		return sendqueue.NewEntry(it.other, it.at, 0)
 	}
-	return entry{msg: it.Frame, size: len(it.Data), at: it.at, expires: it.expires}
+	return sendqueue.NewEntry(it.Frame, it.at, it.expires)
 }
 
 // put reports false if the item must go to the queue instead.
@@ -108,7 +104,7 @@ func (in *inbox) add(it *item) {
 	}
 	if it.other != nil {
 		in.urgency = max(in.urgency, urgencyOf(it.other))
-	} else if in.run++; in.run > liveFrames {
+	} else if in.run++; in.run > sendqueue.LiveFrames {
 		in.burst = true
 	}
 	it.at, in.spare = in.now, in.spare || it.spare

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/sendqueue"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -102,11 +103,7 @@ func (o *Outbox) Send(peer string, msg wire.Message) bool {
 func (o *Outbox) Outlet(peer string) func(f wire.Frame, expires time.Time) bool {
 	out := o.outlet(peer)
 	return func(f wire.Frame, expires time.Time) bool {
-		it := item{Frame: f}
-		if !expires.IsZero() {
-			it.expires = expiry(max(expires.Sub(o.m.epoch), 1))
-		}
-		return o.add(out, &it)
+		return o.add(out, &item{Frame: f, expires: sendqueue.ExpiryAt(expires, o.m.epoch)})
 	}
 }
 
@@ -141,16 +138,14 @@ func (o *Outbox) revise(peer string, id wire.FeedID, want wire.Want) {
 		return
 	}
 	p := out.feeds[id]
-	b := &out.buffers[p.lane]
-	if useless := want.Sieve(); useless != nil {
-		b.handOver()
-		b.sender.sift(id, useless)
+	if p.spare == want.Spare && want.Sieve() == nil {
+		return
 	}
+	b := &out.buffers[p.lane]
+	b.handOver()
+	b.sender.heed(id, p.spare, want)
 	if p.spare != want.Spare {
-		p.spare = want.Spare
-		out.feeds[id] = p
-		b.handOver()
-		b.sender.reclass(id, p.spare)
+		out.feeds[id] = placing{p.lane, want.Spare}
 	}
 }
 

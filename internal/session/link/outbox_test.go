@@ -8,6 +8,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/hitless/hitless/internal/core/sendqueue"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -77,12 +78,12 @@ func TestOutboxRefusesFramesThatALineHasLongNotTaken(t *testing.T) {
 		outbox, began := NewOutbox(a.Manager), time.Now()
 		outlet := outbox.Outlet("b")
 		for ; outlet(frame(1, 1000), time.Time{}); time.Sleep(time.Millisecond) {
-			if time.Since(began) > 2*maxWait {
+			if time.Since(began) > 2*sendqueue.MaxWait {
 				t.Fatalf("still taking frames with %d bytes queued", a.Links()[0].Queued)
 			}
 			outbox.Post(nil).Flush()
 		}
-		if took := time.Since(began); took < maxWait {
+		if took := time.Since(began); took < sendqueue.MaxWait {
 			t.Errorf("refused a frame after only %v", took)
 		}
 	})

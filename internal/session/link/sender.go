@@ -2,11 +2,11 @@ package link
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/sendqueue"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -36,10 +36,9 @@ type mediaSender struct {
 	holdsSpares atomic.Bool
 
 	mu         sync.Mutex
-	primary    queue
-	spares     queue // what the feeds that are spare have waiting
-	blocks     bool  // it is counted in right.waiting
-	wroteSpare bool  // its latest frames were
+	queue      sendqueue.Queue
+	blocks     bool // it is counted in right.waiting
+	wroteSpare bool // its latest frames were
 	unused     []item
 	window     window
 	account    account
@@ -66,39 +65,25 @@ func (s *mediaSender) send(it *item) (taken bool, err error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queueInbox(); s.primary.unrefusable+s.spares.unrefusable >= maxUnrefusable {
+	if s.queueInbox(); s.queue.Overflows() {
 		return true, errOverflow
 	}
 	s.urgency = max(s.urgency, urgencyOf(it.other))
 	s.inbox.dirty.Store(true) // a flush may have come between
 	it.at = s.lane.clock.now()
-	if it.spare {
-		s.clearOldSpares(it.ID, it.at)
-	}
-	return s.queueOf(it.spare).push(it.ID, it.entry()), nil
+	return s.queue.Push(it.ID, it.spare, it.entry()), nil
 }
-
-func (s *mediaSender) queueOf(spare bool) *queue {
-	if spare {
-		return &s.spares
-	}
-	return &s.primary
-}
-
-// entries and bytes count what waits in both queues. The caller holds s.mu.
-func (s *mediaSender) entries() int { return s.primary.entries + s.spares.entries }
-func (s *mediaSender) bytes() int   { return s.primary.bytes + s.spares.bytes }
 
 // queueInbox moves what is in the inbox to the queue. The caller holds s.mu.
 func (s *mediaSender) queueInbox() { s.enqueue(s.inbox.empty(s.unused)) }
 
 func (s *mediaSender) enqueue(c contents) {
-	if s.entries() == 0 && len(c.items) > 0 {
+	if s.queue.Len() == 0 && len(c.items) > 0 {
 		s.backlogAt = c.items[0].at
 	}
 	for i := range c.items {
 		it := &c.items[i]
-		s.queueOf(it.spare).add(it.ID, it.entry())
+		s.queue.Of(it.spare).Add(it.ID, it.entry())
 	}
 	clear(c.items)
 	s.unused, s.urgency = c.items, max(s.urgency, c.urgency)
@@ -130,7 +115,7 @@ func urgencyOf(m wire.Message) urgency {
 // wait returns how long what is being flushed should wait. The caller holds s.mu.
 func (s *mediaSender) wait(now time.Duration) time.Duration {
 	bytes, pressing := s.inbox.pending(true)
-	switch bytes, pressing = bytes+s.bytes(), max(pressing, s.urgency); {
+	switch bytes, pressing = bytes+s.queue.Bytes(), max(pressing, s.urgency); {
 	case pressing == atOnce || bytes >= writeSize:
 		return 0
 	case pressing == soon || bytes >= worthWriting:
@@ -173,7 +158,7 @@ func (s *mediaSender) tick(beat bool) {
 	}
 	s.wrote = false
 	now := s.lane.clock.now()
-	if bytes, _ := s.inbox.pending(false); s.entries() == 0 && bytes <= plainBytes {
+	if bytes, _ := s.inbox.pending(false); s.queue.Len() == 0 && bytes <= plainBytes {
 		s.window.keep(now)
 	}
 	if s.window.warming(now) {
@@ -182,46 +167,37 @@ func (s *mediaSender) tick(beat bool) {
 }
 
 // remove takes out what a feed has waiting, and returns it behind a Fence for all that has gone.
-func (s *mediaSender) remove(id wire.FeedID) []entry {
+func (s *mediaSender) remove(id wire.FeedID) []sendqueue.Entry {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueInbox()
-	defer s.wakeIfBlocking()
-	entries, fence := append(s.primary.remove(id), s.spares.remove(id)...), entry{msg: wire.Fence{Count: s.taken}, at: s.lane.clock.now()}
+	entries, at := s.queue.Remove(id), s.lane.clock.now()
 	if len(entries) > 0 {
-		fence.at = entries[0].at
+		at = entries[0].At()
 	}
-	return append([]entry{fence}, entries...)
+	if s.blocks {
+		s.wake.raise()
+	}
+	return append([]sendqueue.Entry{sendqueue.NewEntry(wire.Fence{Count: s.taken}, at, 0)}, entries...)
 }
 
-// sift drops some of what a feed has waiting.
-func (s *mediaSender) sift(id wire.FeedID, useless func(wire.Message) bool) {
+// heed applies a request to what its feed has waiting.
+func (s *mediaSender) heed(id wire.FeedID, wasSpare bool, want wire.Want) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueInbox()
-	defer s.wakeIfBlocking()
-	s.primary.sift(id, useless)
-	s.spares.sift(id, useless)
-}
-
-// reclass moves what a feed has waiting to the queue of its new class.
-func (s *mediaSender) reclass(id wire.FeedID, spare bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.queueInbox()
-	for _, e := range s.queueOf(!spare).remove(id) {
-		s.queueOf(spare).add(id, e)
+	if s.queue.Heed(id, wasSpare, want); s.blocks || want.Spare != wasSpare {
+		s.wake.raise()
 	}
-	s.wake.raise()
 }
 
 // adopt queues what remove returned from another sender.
-func (s *mediaSender) adopt(id wire.FeedID, spare bool, entries []entry) {
+func (s *mediaSender) adopt(id wire.FeedID, spare bool, entries []sendqueue.Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queueInbox()
 	for _, e := range entries {
-		s.queueOf(spare).add(id, e)
+		s.queue.Of(spare).Add(id, e)
 	}
 }
 
@@ -229,7 +205,7 @@ func (s *mediaSender) queued() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	bytes, _ := s.inbox.pending(false)
-	return bytes + s.bytes()
+	return bytes + s.queue.Bytes()
 }
 
 // A write is the messages that go to the socket together: the inbox as it came, or else what the queue picks.
@@ -250,33 +226,29 @@ func (s *mediaSender) take(out *write) (more bool) {
 	limit := s.account.gauge.limit(now)
 	room, size := s.account.room(limit), 0
 	c := s.inbox.empty(s.unused)
-	if c.plain(now) && s.entries() == 0 && c.bytes < min(room, limit/writesAhead) && (!c.spare || limit == unlimited && s.right.clear()) {
+	if c.plain(now) && s.queue.Len() == 0 && c.bytes < min(room, limit/writesAhead) && (!c.spare || limit == unlimited && s.right.clear()) {
 		out.plain, s.unused, size = c.items, out.plain, c.bytes
 	} else {
 		s.enqueue(c)
 	}
-	s.holdsSpares.Store(s.spares.entries > 0)
-	q, most, spareLimit := &s.primary, limit/writesAhead, s.right.limit(now, limit)
-	if s.setBlocks(s.blocks && s.primaryWaits(spareLimit)); q.entries == 0 && s.spares.entries > 0 && s.right.clear() {
-		q, limit = &s.spares, spareLimit
+	s.holdsSpares.Store(s.queue.Spare.Len() > 0)
+	spare, most, spareLimit := false, limit/writesAhead, s.right.limit(now, limit)
+	if s.setBlocks(s.blocks && s.primaryWaits(spareLimit)); s.queue.Primary.Len() == 0 && s.queue.Spare.Len() > 0 && s.right.clear() {
+		spare, limit = true, spareLimit
 		room, most = s.account.room(limit), max(limit/writesAhead, worthWriting)
-		q.piece = most
 	}
-	held := false
-	if q.bursts.len() > 0 {
+	q, held := s.queue.Of(spare), false
+	if q.HasBursts() {
 		s.window.burst(now)
 		if held = !s.governor.admit(now); held {
 			s.wakeBy(now, governorPoll)
 		}
 	}
-	out.picked = q.take(out.picked, now, min(writeSize, room, most), !held)
-	if q == &s.primary && slices.ContainsFunc(out.picked, isLarge) {
-		s.spares.cut = 0 // that has cancelled the spare frame which was going in pieces
-	}
+	out.picked = s.queue.Take(out.picked, now, spare, min(writeSize, room, most), most, !held)
 	size += frameBytes(out.picked)
 	count := len(out.plain) + len(out.picked)
 	s.taken += uint64(count)
-	s.inbox.closed.Store(s.entries() > 0 && (now-s.backlogAt > inboxWait || s.entries() >= inboxEntries || s.bytes() >= inboxBytes))
+	s.inbox.closed.Store(s.queue.Len() > 0 && (now-s.backlogAt > inboxWait || s.queue.Len() >= inboxEntries || s.queue.Bytes() >= inboxBytes))
 	warming := s.window.warming(now) && !held && limit == unlimited
 	switch {
 	case count > 0:
@@ -290,17 +262,12 @@ func (s *mediaSender) take(out *write) (more bool) {
 		out.picked = append(out.picked, wire.Probe{Due: s.lane.clock.epoch.Add(now)})
 	}
 	if size > 0 {
-		s.wroteSpare = q == &s.spares
+		s.wroteSpare = spare
 	}
-	s.setBlocks(q == &s.primary && s.primaryWaits(spareLimit))
+	s.setBlocks(!spare && s.primaryWaits(spareLimit))
 	s.urgency, s.idle = mayLinger, false
-	sparesNext := q == &s.primary && s.spares.entries > 0 && s.right.clear()
-	return s.account.room(limit) > 0 && (q.live.len() > 0 || q.entries > 0 && !held) || sparesNext || warming
-}
-
-func isLarge(m wire.Message) bool {
-	_, ok := m.(wire.Large)
-	return ok
+	sparesNext := !spare && s.queue.Spare.Len() > 0 && s.right.clear()
+	return s.account.room(limit) > 0 && (q.HasLive() || q.Len() > 0 && !held) || sparesNext || warming
 }
 
 // frameBytes returns the size of the frames among messages.
@@ -320,7 +287,7 @@ func frameBytes(messages []wire.Message) (bytes int) {
 func (s *mediaSender) answered(wait time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.entries() > 0 || s.blocks {
+	if s.queue.Len() > 0 || s.blocks {
 		s.wake.raise()
 	}
 	now := s.lane.clock.now()

@@ -3,8 +3,6 @@ package link
 import (
 	"sync/atomic"
 	"time"
-
-	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // A link sends the messages of spare feeds only while none of its lanes has a primary one waiting. Each lane
@@ -25,7 +23,7 @@ func (r *rightOfWay) clear() bool { return r.waiting.Load() == 0 }
 // primaryWaits reports whether primary frames wait in the lane's queue or in its socket. Connections
 // share a line as equals, so a spare one would hold those up too. The caller holds s.mu.
 func (s *mediaSender) primaryWaits(spareLimit int) bool {
-	return s.primary.entries > 0 || !s.wroteSpare && s.account.room(spareLimit) == 0
+	return s.queue.Primary.Len() > 0 || !s.wroteSpare && s.account.room(spareLimit) == 0
 }
 
 // setBlocks says whether the lane has primary messages waiting. The last lane to have none wakes the
@@ -45,31 +43,6 @@ func (s *mediaSender) setBlocks(blocks bool) {
 	}
 }
 
-// wakeIfBlocking has the lane look again after messages were taken out of its queues. The caller holds s.mu.
-func (s *mediaSender) wakeIfBlocking() {
-	if s.blocks {
-		s.wake.raise()
-	}
-}
-
-// clearOldSpares keeps a spare feed that gets no room from being refused its fresh groups. What has waited
-// too long makes way: expired frames are dropped, and the reports between them go as primary. The caller holds s.mu.
-func (s *mediaSender) clearOldSpares(id wire.FeedID, now time.Duration) {
-	q := &s.spares
-	for b := q.feeds[id]; b != nil && now-b.entries.first().at > maxWait; b = q.feeds[id] {
-		e := b.entries.first()
-		if e.size > 0 && !e.expires.passed(now) {
-			return
-		}
-		if q.cut > 0 && q.bursts.first() == b {
-			q.cut = 0
-		}
-		if _, isMark := q.pop(b).msg.(wire.Mark); e.size == 0 && !isMark {
-			s.primary.add(id, e)
-		}
-	}
-}
-
 // limit returns how far ahead a lane may write spare frames, given its limit for primary ones.
 func (r *rightOfWay) limit(now time.Duration, primary int) int {
 	if primary != unlimited {
@@ -82,11 +55,11 @@ func (r *rightOfWay) limit(now time.Duration, primary int) int {
 // that heartbeats take, so it overrates a line on which those wait behind frames. This one goes by the least round trip. The caller holds s.mu.
 func (s *mediaSender) gaugeSpares(now time.Duration) {
 	a, roundTrip := &s.account, s.lane.clock.roundTrip()
-	if a.unanswered.len() == 0 || s.right.limit(now, a.gauge.limit(now)) == unlimited {
+	if len(a.unanswered) == 0 || s.right.limit(now, a.gauge.limit(now)) == unlimited {
 		return
 	}
 	rate := a.rate
-	if p := a.unanswered.first(); p.size >= worthWriting {
+	if p := a.unanswered[0]; p.size >= worthWriting {
 		rate = max(rate, float64(p.size)/max(now-p.at-roundTrip-probeNoise, time.Microsecond).Seconds())
 	}
 	s.right.gauge.note(now, int(min(rate*(spareAhead+roundTrip).Seconds(), mostAhead)))

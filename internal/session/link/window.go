@@ -11,6 +11,7 @@ const (
 	// A lane on a long path starts by sending padding, so that its first burst
 	// doesn't spend half a dozen round trips on opening TCP's windows.
 	warmBytes = 2 << 20
+	padSize   = 16 << 10
 	warmTime  = time.Second           // at most, which also spares a slow path
 	longPath  = 10 * time.Millisecond // round trip
 
@@ -50,8 +51,8 @@ func (w *window) warming(now time.Duration) bool {
 }
 
 func (w *window) pad() wire.Message {
-	w.padding -= pieceSize
-	return wire.Idle{Padding: pieceSize}
+	w.padding -= padSize
+	return wire.Idle{Padding: padSize}
 }
 
 // keep is called at ticks when the lane has no backlog.

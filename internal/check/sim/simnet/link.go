@@ -273,8 +273,7 @@ func (e *end) receive(m wire.Message) {
 	}
 	switch m := m.(type) {
 	case wire.Unsubscribe:
-		e.throttle.sift(m.ID, func(wire.Message) bool { return true })
-		delete(e.throttle.spare, m.ID)
+		e.throttle.forget(m.ID)
 	case wire.Subscribe:
 		e.throttle.heed(m.ID, m.Want)
 	case wire.Update:

@@ -1,4 +1,4 @@
-package link
+package sendqueue
 
 import (
 	"bytes"
@@ -12,7 +12,19 @@ import (
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
-func pushAll(q *queue, now time.Duration, messages ...wire.Message) (taken bool) {
+const writeSize, frameGap = 32 << 10, 40 * time.Millisecond
+
+func frame(id wire.FeedID, size int) wire.Frame {
+	return wire.Frame{ID: id, Data: media.AppendFrame(nil, 0, make([]byte, size))}
+}
+
+// group returns the messages of a group of 60 frames.
+func group(id wire.FeedID, frameSize int) []wire.Message {
+	frames := slices.Repeat([]wire.Message{frame(id, frameSize)}, 60)
+	return slices.Concat([]wire.Message{wire.Begin{ID: id}}, frames, []wire.Message{wire.End{ID: id, Frames: 60}})
+}
+
+func pushAll(q *Class, now time.Duration, messages ...wire.Message) (taken bool) {
 	for _, m := range messages {
 		if id, _ := wire.FeedOf(m); !push(q, id, m, now) {
 			return false
@@ -22,7 +34,7 @@ func pushAll(q *queue, now time.Duration, messages ...wire.Message) (taken bool)
 }
 
 func TestHogIsRefusedAndOthersAreNot(t *testing.T) {
-	var q queue
+	var q Class
 	hog, small := frame(1, 4<<20), frame(2, 10_000)
 	refused := false
 	for now := time.Duration(0); now < 10*time.Second; now += 33 * time.Millisecond {
@@ -40,7 +52,7 @@ func TestHogIsRefusedAndOthersAreNot(t *testing.T) {
 }
 
 func TestHogYieldsToOtherBursts(t *testing.T) {
-	var q queue
+	var q Class
 	pushAll(&q, 0, group(1, 1<<20)...)
 	pushAll(&q, 0, group(2, 10_000)...)
 	if q.take(nil, 0, 2*burstTurn, true); q.feeds[2] != nil {
@@ -49,7 +61,7 @@ func TestHogYieldsToOtherBursts(t *testing.T) {
 }
 
 func TestFullQueueRefusesOnlyTheLargerFeeds(t *testing.T) {
-	var q queue
+	var q Class
 	big := frame(0, 4<<20)
 	for ; big.ID < 25; big.ID++ {
 		pushAll(&q, 0, big, big, big)
@@ -60,12 +72,12 @@ func TestFullQueueRefusesOnlyTheLargerFeeds(t *testing.T) {
 }
 
 func TestAbortAfterARefusalDropsThatGroupOnly(t *testing.T) {
-	var q queue
+	var q Class
 	whole, f := group(1, 10), frame(1, 10)
 	f.Tag = 1
 	begin, abort := wire.Begin{ID: 1, Seq: 1}, wire.Abort{ID: 1, Tag: 1}
 	pushAll(&q, 0, append(whole, begin, f, f)...)
-	if pushAll(&q, maxWait+1, f) || !pushAll(&q, maxWait+1, abort) {
+	if pushAll(&q, MaxWait+1, f) || !pushAll(&q, MaxWait+1, abort) {
 		t.Fatal("want the frame refused and the Abort taken")
 	}
 	if got := q.take(nil, 0, 1<<20, true); !reflect.DeepEqual(got, append(whole, begin, abort)) {
@@ -78,7 +90,7 @@ func TestAbortAfterARefusalDropsThatGroupOnly(t *testing.T) {
 func TestFeedsKeepTheirOrder(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var q queue
+		var q Class
 		var stream []byte
 		take := func() {
 			for _, m := range q.take(nil, 0, 1+random.IntN(writeSize), true) {
@@ -129,9 +141,8 @@ func TestFeedsKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func push(q *queue, id wire.FeedID, m wire.Message, now time.Duration) bool {
-	f, _ := m.(wire.Frame)
-	return q.push(id, entry{msg: m, size: len(f.Data), at: now})
+func push(q *Class, id wire.FeedID, m wire.Message, now time.Duration) bool {
+	return q.push(id, NewEntry(m, now, 0))
 }
 
 func TestARequestTakesItsUselessFramesOutOfTheQueue(t *testing.T) {
@@ -148,7 +159,7 @@ func TestARequestTakesItsUselessFramesOutOfTheQueue(t *testing.T) {
 		"withdrawn": {wire.Want{}, report},
 		"omitted":   {wire.Want{Carry: true, Omit: wire.Range{First: 5, Count: 1}}, slices.Concat(omitted[3:], report, kept, sameTag)},
 	} {
-		var q queue
+		var q Class
 		pushAll(&q, 0, slices.Concat(omitted[1:], report, kept, sameTag)...)
 		q.sift(1, c.want.Sieve())
 		if got := q.take(nil, 0, 1<<20, true); !reflect.DeepEqual(got, c.left) || q.entries+q.bytes+q.unrefusable != 0 {
@@ -158,7 +169,7 @@ func TestARequestTakesItsUselessFramesOutOfTheQueue(t *testing.T) {
 }
 
 func TestABurstThatGoesOnWithAGroupGoesFirst(t *testing.T) {
-	var q queue
+	var q Class
 	pushAll(&q, 0, group(1, 10_000)...)
 	pushAll(&q, 0, group(2, 10_000)[40:]...)
 	if q.take(nil, 0, 30*10_000, true); q.feeds[2] != nil {
@@ -167,17 +178,10 @@ func TestABurstThatGoesOnWithAGroupGoesFirst(t *testing.T) {
 }
 
 func TestAGroupsEndGoesWithItsLastFrame(t *testing.T) {
-	var q queue
+	var q Class
 	last, other := frame(1, 2*liveTurn), frame(2, 2*liveTurn)
 	want := []wire.Message{last, wire.Progress{ID: 1}, wire.End{ID: 1}, other, wire.Begin{ID: 1}}
-	for _, m := range want {
-		id, _ := wire.FeedOf(m)
-		e := entry{msg: m}
-		if f, ok := m.(wire.Frame); ok {
-			e.size = len(f.Data)
-		}
-		q.push(id, e)
-	}
+	pushAll(&q, 0, want...)
 	for i, m := range q.take(nil, 0, 1<<20, true) {
 		if !reflect.DeepEqual(m, want[i]) {
 			t.Fatalf("message %d is a %T, want a %T", i, m, want[i])
@@ -188,7 +192,7 @@ func TestAGroupsEndGoesWithItsLastFrame(t *testing.T) {
 func TestLiveFeedsShareSmallWritesEvenly(t *testing.T) {
 	const feeds, size = 8, 1500
 	for _, room := range []int{2000, 10_000, 20_000, writeSize} {
-		var q queue
+		var q Class
 		for now := time.Duration(0); now < 3*time.Second; now += frameGap {
 			for id := range wire.FeedID(feeds) {
 				pushAll(&q, now, frame(id, size))

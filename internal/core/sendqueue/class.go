@@ -1,4 +1,4 @@
-package link
+package sendqueue
 
 import (
 	"cmp"
@@ -11,7 +11,7 @@ import (
 
 // Bounds on a lane's queue. The frames in it are shared with the relay's cache.
 const (
-	maxWait        = media.DefaultBudget // a feed that has waited longer takes no more frames
+	MaxWait        = media.DefaultBudget // a feed that has waited longer takes no more frames
 	maxFeedBytes   = 2 * media.MaxGroup
 	fullBytes      = 256 << 20 // past this, only feeds with less than an even share take frames
 	maxQueueBytes  = 512 << 20
@@ -22,7 +22,7 @@ const (
 // A feed is in a burst when it has queued more than a live source could have
 // made since the oldest of it came: an allowance, plus a rate.
 const (
-	liveFrames, liveFrameRate = 8, 240
+	LiveFrames, liveFrameRate = 8, 240
 	liveBytes, liveByteRate   = 1 << 20, 4 << 20
 
 	liveTurn  = 16 << 10 // bytes that a live feed sends before the next one does
@@ -30,12 +30,12 @@ const (
 	pieceSize = 16 << 10 // a burst's frames are cut to this, so that live ones can pass
 )
 
-// A queue decides the order in which a media lane sends. Only the order within
+// A Class holds the primary feeds' messages, or the spare ones'. Only the order within
 // a feed is fixed. Live feeds take turns, and all go before any burst. Bursts
 // go one at a time, in the order in which they began, because half of every
 // group is of no use to anybody. For the same reason, one that goes on with a
-// group goes first. The queue does no I/O and reads no clock.
-type queue struct {
+// group goes first.
+type Class struct {
 	feeds       map[wire.FeedID]*backlog // those with something to send
 	live        fifo[*backlog]           // may still hold feeds that have moved to bursts
 	bursts      fifo[*backlog]
@@ -51,18 +51,20 @@ type queue struct {
 // A backlog is what one feed has waiting.
 type backlog struct {
 	id            wire.FeedID
-	entries       fifo[entry]
+	entries       fifo[Entry]
 	frames, bytes int
 	burst         bool
 	refused       bool // its next Abort drops frames
 }
 
-type entry struct {
-	msg     wire.Message
-	size    int // of a Frame's data; otherwise 0
-	at      time.Duration
-	expires expiry
-}
+// Len counts the messages that wait.
+func (c *Class) Len() int { return c.entries }
+
+// HasBursts reports whether a feed may be in a burst.
+func (c *Class) HasBursts() bool { return c.bursts.len() > 0 }
+
+// HasLive reports whether a feed that is not in a burst may have something to send.
+func (c *Class) HasLive() bool { return c.live.len() > 0 }
 
 // refusable reports whether m may be turned away.
 func refusable(m wire.Message) bool {
@@ -75,35 +77,35 @@ func refusable(m wire.Message) bool {
 }
 
 // push adds a message of a feed, or reports false if it refuses it.
-func (q *queue) push(id wire.FeedID, e entry) bool {
-	b := q.feeds[id]
+func (c *Class) push(id wire.FeedID, e Entry) bool {
+	b := c.feeds[id]
 	if abort, ok := e.msg.(wire.Abort); ok && b != nil && b.refused {
-		q.dropGroup(b, abort.Tag)
+		c.dropGroup(b, abort.Tag)
 	}
-	if refusable(e.msg) && q.over(b, e.at) {
+	if refusable(e.msg) && c.over(b, e.at) {
 		if b != nil {
 			b.refused = true
 		}
 		return false
 	}
-	q.add(id, e)
+	c.Add(id, e)
 	return true
 }
 
-// add is push without the bounds.
-func (q *queue) add(id wire.FeedID, e entry) {
-	b := q.feeds[id]
+// Add is Queue.Push without the bounds.
+func (c *Class) Add(id wire.FeedID, e Entry) {
+	b := c.feeds[id]
 	if b == nil {
-		b = q.open(id)
+		b = c.open(id)
 	}
 	b.entries.push(e)
-	q.count(b, e, 1)
+	c.count(b, e, 1)
 	waited := (e.at - b.entries.first().at).Seconds()
-	if !b.burst && (b.frames > liveFrames+int(waited*liveFrameRate) || b.bytes > liveBytes+int(waited*liveByteRate)) {
+	if !b.burst && (b.frames > LiveFrames+int(waited*liveFrameRate) || b.bytes > liveBytes+int(waited*liveByteRate)) {
 		if b.burst = true; b.continues() {
-			q.bursts.insert(min(q.cut, 1), b) // but not into the middle of a frame
+			c.bursts.insert(min(c.cut, 1), b) // but not into the middle of a frame
 		} else {
-			q.bursts.push(b)
+			c.bursts.push(b)
 		}
 	}
 }
@@ -111,7 +113,7 @@ func (q *queue) add(id wire.FeedID, e entry) {
 // continues reports whether the peer has the start of the first group that waits.
 func (b *backlog) continues() bool {
 	entries := b.entries.all()
-	i := slices.IndexFunc(entries, func(e entry) bool { return refusable(e.msg) })
+	i := slices.IndexFunc(entries, func(e Entry) bool { return refusable(e.msg) })
 	return i >= 0 && entries[i].size > 0
 }
 
@@ -128,46 +130,46 @@ func (b *backlog) endsGroup() bool {
 }
 
 // over reports whether a feed, whose backlog may be nil, is past the bounds.
-func (q *queue) over(b *backlog, now time.Duration) bool {
-	total := q.bytes + q.entries*entryBytes
+func (c *Class) over(b *backlog, now time.Duration) bool {
+	total := c.bytes + c.entries*entryBytes
 	if b == nil || total >= maxQueueBytes {
 		return total >= maxQueueBytes
 	}
 	own := b.bytes + b.entries.len()*entryBytes
-	return now-b.entries.first().at > maxWait || own >= maxFeedBytes ||
-		total >= fullBytes && own >= total/len(q.feeds)
+	return now-b.entries.first().at > MaxWait || own >= maxFeedBytes ||
+		total >= fullBytes && own >= total/len(c.feeds)
 }
 
-func (q *queue) open(id wire.FeedID) *backlog {
+func (c *Class) open(id wire.FeedID) *backlog {
 	var b *backlog
-	if n := len(q.unused) - 1; n >= 0 {
-		b, q.unused = q.unused[n], q.unused[:n]
+	if n := len(c.unused) - 1; n >= 0 {
+		b, c.unused = c.unused[n], c.unused[:n]
 	} else {
 		b = new(backlog)
 	}
-	if q.feeds == nil {
-		q.feeds = map[wire.FeedID]*backlog{}
+	if c.feeds == nil {
+		c.feeds = map[wire.FeedID]*backlog{}
 	}
 	b.id, b.refused = id, false
-	q.feeds[id] = b
-	q.live.push(b)
+	c.feeds[id] = b
+	c.live.push(b)
 	return b
 }
 
 // count adds an entry to the totals, or with a sign of -1 takes it off.
-func (q *queue) count(b *backlog, e entry, sign int) {
-	q.entries += sign
+func (c *Class) count(b *backlog, e Entry, sign int) {
+	c.entries += sign
 	if e.size > 0 {
 		b.frames += sign
 		b.bytes += sign * e.size
-		q.bytes += sign * e.size
+		c.bytes += sign * e.size
 	} else if !refusable(e.msg) {
-		q.unrefusable += sign
+		c.unrefusable += sign
 	}
 }
 
 // dropGroup drops the waiting frames of the open group with a tag.
-func (q *queue) dropGroup(b *backlog, tag wire.Tag) {
+func (c *Class) dropGroup(b *backlog, tag wire.Tag) {
 	b.refused = false
 	entries := b.entries.all()
 scan:
@@ -183,92 +185,92 @@ scan:
 			}
 		case wire.Frame:
 			if m.Tag == tag {
-				q.discard(b, i)
+				c.discard(b, i)
 			}
 		}
 	}
-	b.entries.deleteFunc(func(e entry) bool { return e.msg == nil })
+	b.entries.deleteFunc(func(e Entry) bool { return e.msg == nil })
 }
 
 // sift drops some of what a feed has waiting.
-func (q *queue) sift(id wire.FeedID, useless func(wire.Message) bool) {
-	b := q.feeds[id]
+func (c *Class) sift(id wire.FeedID, useless func(wire.Message) bool) {
+	b := c.feeds[id]
 	if b == nil {
 		return
 	}
 	for i, e := range b.entries.all() {
 		if useless(e.msg) {
-			q.discard(b, i)
+			c.discard(b, i)
 		}
 	}
-	if b.entries.deleteFunc(func(e entry) bool { return e.msg == nil }); b.entries.len() == 0 {
-		delete(q.feeds, id)
+	if b.entries.deleteFunc(func(e Entry) bool { return e.msg == nil }); b.entries.len() == 0 {
+		delete(c.feeds, id)
 	}
 }
 
 // remove takes out all that a feed has waiting.
-func (q *queue) remove(id wire.FeedID) []entry {
-	b := q.feeds[id]
+func (c *Class) remove(id wire.FeedID) []Entry {
+	b := c.feeds[id]
 	if b == nil {
 		return nil
 	}
 	removed := slices.Clone(b.entries.all())
 	for i := range b.entries.len() {
-		q.discard(b, i)
+		c.discard(b, i)
 	}
-	b.entries = fifo[entry]{}
-	delete(q.feeds, id)
+	b.entries = fifo[Entry]{}
+	delete(c.feeds, id)
 	return removed
 }
 
 // discard blanks a backlog's i'th entry.
-func (q *queue) discard(b *backlog, i int) {
-	if i == 0 && q.cut > 0 && q.bursts.first() == b {
-		q.cut = 0 // the next Large cancels it at the peer
+func (c *Class) discard(b *backlog, i int) {
+	if i == 0 && c.cut > 0 && c.bursts.first() == b {
+		c.cut = 0 // the next Large cancels it at the peer
 	}
 	e := &b.entries.all()[i]
-	q.count(b, *e, -1)
-	*e = entry{}
+	c.count(b, *e, -1)
+	*e = Entry{}
 }
 
 // take appends the next messages to out, until their frames fill room or none is left. It drops
 // frames that have expired, so that a backlog clears in the time that its fresh part needs.
-func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts bool) []wire.Message {
+func (c *Class) take(out []wire.Message, now time.Duration, room int, withBursts bool) []wire.Message {
 	turn := min(liveTurn, room) // whole even for the last feed in a write, or the same ones would always come short
-	for room > 0 && q.live.len() > 0 {
-		b := q.live.pop()
+	for room > 0 && c.live.len() > 0 {
+		b := c.live.pop()
 		if b.burst {
 			continue
 		}
 		sent := 0
-		for b.entries.len() > 0 && (sent < turn || b.endsGroup()) && !q.cuts(b) {
-			if e := q.pop(b); !e.expires.passed(now) {
+		for b.entries.len() > 0 && (sent < turn || b.endsGroup()) && !c.cuts(b) {
+			if e := c.pop(b); !e.expires.Passed(now) {
 				out, sent = append(out, e.msg), sent+weight(e)
 			}
 		}
 		room -= sent
 		switch {
 		case b.entries.len() == 0:
-			q.unused = append(q.unused, b)
-		case q.cuts(b):
+			c.unused = append(c.unused, b)
+		case c.cuts(b):
 			b.burst = true
-			q.bursts.push(b)
+			c.bursts.push(b)
 		default:
-			q.live.push(b)
+			c.live.push(b)
 		}
 	}
-	for withBursts && room > 0 && q.bursts.len() > 0 {
-		b := q.bursts.first()
+	for withBursts && room > 0 && c.bursts.len() > 0 {
+		b := c.bursts.first()
 		if b.entries.len() > 0 {
 			var sent int
-			out, sent = q.takeBurst(out, b, now)
-			room, q.turn = room-sent, q.turn+sent
+			out, sent = c.takeBurst(out, b, now)
+			room, c.turn = room-sent, c.turn+sent
 		}
-		if b.entries.len() == 0 || q.turn >= burstTurn && q.cut == 0 {
-			q.bursts.pop()
-			q.turn = 0
+		if b.entries.len() == 0 || c.turn >= burstTurn && c.cut == 0 {
+			c.bursts.pop()
+			c.turn = 0
 			if b.entries.len() > 0 {
-				q.bursts.push(b)
+				c.bursts.push(b)
 			}
 		}
 	}
@@ -276,40 +278,40 @@ func (q *queue) take(out []wire.Message, now time.Duration, room int, withBursts
 }
 
 // cuts reports whether a feed's next frame is too large to go whole.
-func (q *queue) cuts(b *backlog) bool { return q.piece > 0 && b.entries.first().size > q.piece }
+func (c *Class) cuts(b *backlog) bool { return c.piece > 0 && b.entries.first().size > c.piece }
 
 // takeBurst appends a burst's next message, or the next piece of it.
-func (q *queue) takeBurst(out []wire.Message, b *backlog, now time.Duration) (_ []wire.Message, sent int) {
+func (c *Class) takeBurst(out []wire.Message, b *backlog, now time.Duration) (_ []wire.Message, sent int) {
 	e := b.entries.first()
-	if e.expires.passed(now) {
-		q.cut = 0 // the next Large cancels it at the peer
-		q.pop(b)
+	if e.expires.Passed(now) {
+		c.cut = 0 // the next Large cancels it at the peer
+		c.pop(b)
 		return out, 0
 	}
-	size := min(cmp.Or(q.piece, pieceSize), pieceSize)
-	if e.size <= size && q.cut == 0 {
-		return append(out, q.pop(b).msg), weight(e)
+	size := min(cmp.Or(c.piece, pieceSize), pieceSize)
+	if e.size <= size && c.cut == 0 {
+		return append(out, c.pop(b).msg), weight(e)
 	}
 	f := e.msg.(wire.Frame)
-	if q.cut == 0 {
+	if c.cut == 0 {
 		out = append(out, wire.Large{ID: f.ID, Tag: f.Tag, Size: e.size})
 	}
-	piece := f.Data[q.cut:min(q.cut+size, e.size)]
-	if q.cut += len(piece); q.cut == e.size {
-		q.cut = 0
-		q.pop(b)
+	piece := f.Data[c.cut:min(c.cut+size, e.size)]
+	if c.cut += len(piece); c.cut == e.size {
+		c.cut = 0
+		c.pop(b)
 	}
 	return append(out, wire.Piece{Data: piece}), len(piece)
 }
 
-func (q *queue) pop(b *backlog) entry {
+func (c *Class) pop(b *backlog) Entry {
 	e := b.entries.pop()
-	q.count(b, e, -1)
+	c.count(b, e, -1)
 	if b.entries.len() == 0 {
-		delete(q.feeds, b.id)
+		delete(c.feeds, b.id)
 	}
 	return e
 }
 
 // weight is roughly an entry's size on the wire.
-func weight(e entry) int { return max(e.size, 24) }
+func weight(e Entry) int { return max(e.size, 24) }
