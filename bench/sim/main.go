@@ -173,6 +173,7 @@ type run struct {
 	seed     int
 	faults   []string // their kinds
 	breach   *sim.Breach
+	beyond   bool    // see sim.Result.BeyondAnyMesh
 	aside    [6]bool // by promise
 	lateness time.Duration
 }
@@ -186,7 +187,9 @@ func (r *run) play() error {
 	if err != nil {
 		return err
 	}
-	if r.breach = result.Breach; r.breach != nil {
+	if r.breach, r.beyond = result.Breach, (*narrow || *floor) && result.BeyondAnyMesh(); r.beyond {
+		log.Printf("seed %d, which no mesh could pass: %v", r.seed, r.breach)
+	} else if r.breach != nil {
 		log.Printf("seed %d: %v", r.seed, r.breach)
 	}
 	sums.add(result)
@@ -245,7 +248,7 @@ func many() error {
 		printFailures(rule, failed[rule])
 	}
 	if total > 0 {
-		return fmt.Errorf("%d of %d seeds failed", total, len(runs))
+		return fmt.Errorf("%d of %d seeds failed%s", total, len(runs), countBeyond(runs))
 	}
 	fmt.Printf("\nall %d seeds passed\n", len(runs))
 	return nil
@@ -288,4 +291,12 @@ func printFailures(rule string, runs []run) {
 		again, _ := sim.Run("", text, nil)
 		fmt.Printf("# seed %d: %v\n%s\n", r.seed, again.Breach, text)
 	}
+}
+
+// countBeyond says how many of the runs no mesh could pass, if any.
+func countBeyond(runs []run) string {
+	if n := len(slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return !r.beyond })); n > 0 {
+		return fmt.Sprintf("; no mesh could pass %d of those", n)
+	}
+	return ""
 }

@@ -36,10 +36,9 @@ const (
 
 	// shedAhead is how long before its turn a group is left out. What is in the sockets can't be taken back.
 	shedAhead = time.Second
-	// A group must arrive with this much of its budget left, or a joiner's with more. So must one that
-	// has yet to begin on a link that is losing ground: leaving out the next instead would gain nothing,
-	// and an edge may hold back 500 ms for a source that it can't see. So must the first after a hole, which would hold up the rest.
-	leastMargin, joinMargin, losingMargin = 30 * time.Millisecond, 300 * time.Millisecond, 550 * time.Millisecond
+	// A group must arrive with leastMargin of its budget left, or what the edges ask for. One that has yet to begin on a
+	// link that is losing ground must have losingMargin more, for the viewers' lines: leaving out the next instead would gain nothing.
+	leastMargin, losingMargin = 30 * time.Millisecond, 550 * time.Millisecond
 )
 
 // SparseGap is the gap above which a track's frames are always timed. That costs little, and a whole batch could be waiting before the request came.
@@ -73,7 +72,6 @@ type backlog struct {
 
 	stale    *Copy // see noteStale
 	omit     wire.Range
-	shedAt   time.Time
 	provedAt time.Time // when it last shed at a rate that was believed
 	held     int       // bytes that came of the groups last given up, since the sockets had them already
 	resumes  time.Time // when the group after those begins
@@ -99,19 +97,13 @@ type sample struct {
 	bytes, own int
 }
 
-// measured reports whether a request's marks are read. The wait of spare frames says nothing of the link's rate. They are
-// marked all the same, since they may become primary while they wait.
-func measured(w wire.Want) bool { return w.Timed && !w.Spare }
-
 // marked takes a Mark from upstream.
 func (f *Feed) marked(now time.Time, m wire.Mark) {
-	if f.timed = measured(f.asked); f.timed {
+	if f.timed = f.asked.Timed; f.timed {
 		if m.Due.After(f.backlog.arrived) {
 			f.backlog.since = time.Time{} // the feed had nothing waiting in between, and idle time is no measure of the link
 		}
 		f.backlog.mark, f.backlog.arrived, f.backlog.blind, f.backlog.markLeads = m, now, false, true
-	} else if f.asked.Timed {
-		f.backlog.mark = m
 	}
 }
 
@@ -148,7 +140,9 @@ func (f *Feed) measure(now time.Time, c *Copy, frame wire.Frame) {
 		} else if (wait - b.wait).Abs() >= leastWait { // each change is reported
 			b.wait = wait.Truncate(time.Millisecond)
 		}
-		f.link.setNarrow(now, !b.roomy)
+		if b.roomy || !f.asked.Spare {
+			f.link.setNarrow(now, !b.roomy)
+		}
 		if c != nil {
 			f.shed(now, c)
 			break
@@ -218,28 +212,18 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	proved := now.Sub(b.since) >= budget || now.Sub(b.provedAt) < shedLately
 	resuming := !f.opening() && b.lastSeq+1 < c.Seq
 	doubted := !proved && !f.opening() && !resuming && now.Sub(c.Born) <= budget
-	if !f.upstream.Steady || period <= 0 || b.mark.Size == 0 || b.omit.Has(c.Seq) || now.Sub(b.since) < shortProof || doubted {
+	if !f.upstream.Steady || period <= 0 || b.mark.Size == 0 || b.omit.Has(c.Seq) || c.Seq < f.asked.From || now.Sub(b.since) < shortProof || doubted {
 		return
 	}
-	each := b.takes(b.mark.Size)
-	if budget -= leastMargin; b.lastFrames > 0 {
-		each, budget = min(each, b.takes(b.lastSize)), budget-period/time.Duration(b.lastFrames)
-	} else {
-		budget -= f.upstream.Cover
-	}
-	if f.opening() && f.asked.From == 0 {
-		budget -= joinMargin
-	} else if resuming && each < period {
-		budget -= losingMargin
-	}
-	if each >= budget {
+	each := b.takes(min(b.mark.Size, cmp.Or(b.lastSize, b.mark.Size)))
+	if budget -= max(f.asked.Margin, leastMargin+f.upstream.Cover+f.upstream.Lag); each+f.gap()-f.upstream.Cover >= budget {
 		return // no group fits, so none is worth making room for
 	}
 	ahead := budget
 	if each > period {
-		ahead = max(budget-losingMargin+min(f.upstream.Lag, media.MaxSkew), each) // that source is seen, and counted below
+		ahead = max(budget-losingMargin, each)
 	}
-	born := func(after int) time.Time { return c.Born.Add(time.Duration(after)*period - f.upstream.Lag) }
+	born := func(after int) time.Time { return c.Born.Add(time.Duration(after) * period) }
 	free := now.Add(b.takes(max(b.mark.Size-c.Size, 0))) // when c will have come
 	if live := max(int(now.Sub(c.Born)/period), 1); f.asked.Need > 0 && free.Add(time.Duration(live)*each).Sub(born(live)) <= ahead {
 		return // somebody wants the old groups, and they hold up nobody
@@ -256,7 +240,7 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	omit := wire.Range{First: c.Seq + media.Seq(first), Count: next - first}
 	if omit.Count > 0 && !b.omit.Has(omit.First) {
 		f.table.shed += uint64(omit.Count)
-		b.omit, b.shedAt, b.resumes = omit, now, c.Born.Add(time.Duration(next)*period)
+		b.omit, b.resumes = omit, born(next)
 		if first == 0 {
 			b.held = 0
 		}

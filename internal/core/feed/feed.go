@@ -27,6 +27,7 @@ type Feed struct {
 	resumed  bool      // upstream was asked for less than that
 	carried  time.Time // when it began to ask for frames
 	joined   bool      // a requester has begun to carry since the last request
+	forgone  media.Seq // what one has raised its From to since then, or 0
 	upstream wire.Report
 	lag      lag   // at the ingress
 	stray    stray // likewise
@@ -82,7 +83,7 @@ func (f *Feed) merged() wire.Want {
 		all.Keep, all.Lag, all.Stray = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag), all.Stray || r.want.Stray
 		if r.want.Carry {
 			all.Timed, need = all.Timed || r.want.Timed, min(need, cmp.Or(r.want.Need, r.want.Keep))
-			primary, all.Behind = primary || !r.want.Spare, max(all.Behind, r.want.Behind)
+			primary, all.Behind, all.Margin = primary || !r.want.Spare, max(all.Behind, r.want.Behind), max(all.Margin, r.want.Margin)
 		}
 		if r.want.Carry && (!all.Carry || r.want.From < all.From) {
 			all.Carry, all.From = true, r.want.From
@@ -142,17 +143,17 @@ func (f *Feed) request(now time.Time) {
 	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
 		want.Carry, want.From, want.Timed, want.Spare = true, f.asked.From, f.asked.Timed, f.asked.Spare // until Tick looks again
 	}
-	if was, is := measured(f.asked), measured(want); was && !is {
+	if f.asked.Timed && !want.Timed {
 		f.stopMeasuring()
-	} else if !was && is && f.asked.Timed && f.backlog.mark.Due.After(f.carried) { // its frames were marked while it was spare
-		f.timed, f.backlog.arrived = true, now
-	} else if f.asked.Carry && !was && is {
+	} else if f.asked.Carry && !f.asked.Timed && want.Timed {
 		f.backlog.blind = true
 		f.publish()
 	}
 	want.Omit = f.backlog.omit
 	earlier := want.Carry && (!f.asked.Carry || want.From < f.asked.From)
-	if want.Carry && !earlier {
+	// A sender finds forgone frames by their tags, so a From that another requester gave long ago is not passed on.
+	later := want.Carry && !earlier && want.From > f.asked.From && f.forgone-want.From < wire.MaxOmitted/2
+	if f.forgone = 0; want.Carry && !earlier && !later {
 		want.From = f.asked.From
 	}
 	if f.link != nil && want == f.asked {
@@ -162,8 +163,8 @@ func (f *Feed) request(now time.Time) {
 	if earlier {
 		want = f.resume(now, want)
 		f.resumed = want.From > f.asked.From
-	} else if want.Carry {
-		want.From = maxSeq // an upstream only ever lowers From, so this leaves it alone
+	} else if want.Forgoes = later; want.Carry && !later {
+		want.From = maxSeq // which leaves it alone
 	}
 	if f.link != nil {
 		f.table.cfg.Send(l.peer, wire.Update{ID: f.id, Want: want})

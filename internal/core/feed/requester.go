@@ -40,12 +40,14 @@ func (r *requester) set(now time.Time, want wire.Want) {
 	want.Keep = min(want.Keep, media.MaxBudget)
 	old := r.want
 	r.feed.table.now = now
-	if want.Carry && old.Carry && want.From >= old.From {
+	if want.Forgoes && want.Carry {
+		r.feed.forgone = want.From
+	} else if want.Carry && old.Carry && want.From >= old.From {
 		want.From, want.Skip, want.Life = old.From, old.Skip, old.Life
 	}
 	if r.want = want; want.Carry {
 		r.feed.joined = r.feed.joined || !old.Carry
-		if want.Timed != old.Timed || want.Omit != old.Omit {
+		if want.Timed != old.Timed || want.Omit != old.Omit || want.Forgoes {
 			r.revise()
 		}
 		for _, c := range r.feed.copies {
@@ -73,7 +75,7 @@ func (r *requester) revise() {
 		i := slices.IndexFunc(c.sends, func(t transfer) bool { return t.to == r })
 		switch {
 		case i < 0:
-		case r.want.Omit.Has(c.Seq):
+		case r.want.Omit.Has(c.Seq) || c.Seq < r.want.From:
 			c.sends = slices.Delete(c.sends, i, i+1)
 			r.send(wire.Abort{ID: r.id, Tag: c.tag()})
 		default:

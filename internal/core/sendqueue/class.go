@@ -32,7 +32,7 @@ const (
 
 // A Class holds the primary feeds' messages, or the spare ones'. Only the order within
 // a feed is fixed. Live feeds take turns, and all go before any burst. Bursts
-// go one at a time, in the order in which they began, because half of every
+// go one group at a time, in the order in which they began, because half of every
 // group is of no use to anybody. For the same reason, one that goes on with a
 // group goes first.
 type Class struct {
@@ -223,6 +223,18 @@ func (c *Class) remove(id wire.FeedID) []Entry {
 	return removed
 }
 
+// moveTo gives another class all that a feed has waiting. A frame that is going in pieces goes on from the next.
+func (c *Class) moveTo(other *Class, id wire.FeedID) {
+	if c.cut > 0 && c.bursts.first().id == id && other.cut == 0 && other.feeds[id] == nil {
+		b := other.open(id)
+		b.burst, other.cut = true, c.cut
+		other.bursts.insert(0, b)
+	}
+	for _, e := range c.remove(id) {
+		other.Add(id, e)
+	}
+}
+
 // discard blanks a backlog's i'th entry.
 func (c *Class) discard(b *backlog, i int) {
 	if i == 0 && c.cut > 0 && c.bursts.first() == b {
@@ -261,12 +273,13 @@ func (c *Class) take(out []wire.Message, now time.Duration, room int, withBursts
 	}
 	for withBursts && room > 0 && c.bursts.len() > 0 {
 		b := c.bursts.first()
+		ended := b.entries.len() > 0 && is[wire.End](b.entries.first().msg)
 		if b.entries.len() > 0 {
 			var sent int
 			out, sent = c.takeBurst(out, b, now)
 			room, c.turn = room-sent, c.turn+sent
 		}
-		if b.entries.len() == 0 || c.turn >= burstTurn && c.cut == 0 {
+		if b.entries.len() == 0 || ended || c.turn >= burstTurn && c.cut == 0 {
 			c.bursts.pop()
 			c.turn = 0
 			if b.entries.len() > 0 {

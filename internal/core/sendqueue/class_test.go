@@ -157,6 +157,7 @@ func TestARequestTakesItsUselessFramesOutOfTheQueue(t *testing.T) {
 		left []wire.Message
 	}{
 		"withdrawn": {wire.Want{}, report},
+		"forgone":   {wire.Want{Carry: true, From: 6, Forgoes: true}, slices.Concat(omitted[3:], report, kept, sameTag)},
 		"omitted":   {wire.Want{Carry: true, Omit: wire.Range{First: 5, Count: 1}}, slices.Concat(omitted[3:], report, kept, sameTag)},
 	} {
 		var q Class
@@ -209,5 +210,29 @@ func TestLiveFeedsShareSmallWritesEvenly(t *testing.T) {
 		if slices.Max(sent)-slices.Min(sent) > 2*min(room, liveTurn) {
 			t.Errorf("in writes of %d bytes, the feeds sent %v", room, sent)
 		}
+	}
+}
+
+func TestBurstsTakeTurnsByTheGroup(t *testing.T) {
+	var q Class
+	pushAll(&q, 0, slices.Concat(group(1, 1000), group(1, 1000), group(2, 1000))...)
+	if q.take(nil, 0, 125*1000, true); q.feeds[2] != nil {
+		t.Error("one feed's first group waits behind another's second")
+	}
+}
+
+func TestAFrameInPiecesGoesOnWhenItsFeedBecomesPrimary(t *testing.T) {
+	var q Queue
+	f := frame(1, 10_000)
+	q.Push(1, true, NewEntry(f, 0, 0))
+	sent := q.Take(nil, 0, true, 6000, 2000, true)
+	q.Heed(1, true, wire.Want{Carry: true})
+	var data []byte
+	for _, m := range q.Take(sent, 0, false, 1<<20, 2000, true)[1:] {
+		piece, _ := m.(wire.Piece)
+		data = append(data, piece.Data...)
+	}
+	if !bytes.Equal(data, f.Data) || q.Len() != 0 {
+		t.Errorf("%d bytes of %d came in pieces, and %d messages wait", len(data), len(f.Data), q.Len())
 	}
 }

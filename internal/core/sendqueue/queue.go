@@ -91,9 +91,7 @@ func (q *Queue) clearOldSpares(id wire.FeedID, now time.Duration) {
 // Heed applies a request to all that its feed has waiting: it drops what has become useless, and moves the rest to the request's class.
 func (q *Queue) Heed(id wire.FeedID, wasSpare bool, want wire.Want) {
 	if want.Spare != wasSpare {
-		for _, e := range q.Of(wasSpare).remove(id) {
-			q.Of(want.Spare).Add(id, e)
-		}
+		q.Of(wasSpare).moveTo(q.Of(want.Spare), id)
 	}
 	if useless := want.Sieve(); useless != nil {
 		q.Primary.sift(id, useless)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -85,7 +86,7 @@ func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
 // reports would wait too. A relay of protocol 4 would send the two as equals.
 func (s *Splicer) getsNoRoom(now time.Time, c *candidate) bool {
 	p := s.contest.primary
-	return c != p && (p != nil && p.Usable() && p.queuesWith(c) && now.Sub(p.heard) <= p.tolerated() || s.sharesOverfullLink(now, c))
+	return c != p && (p != nil && p.Usable() && p.queuesWith(c) && (now.Sub(p.heard) <= min(p.tolerated(), swapTakes) || p.Report.Backlog.Shed && p.Source == c.Source) || s.sharesOverfullLink(now, c))
 }
 
 // isNoWider reports whether only a link holds the active route up, and c's would do no better: it is the same link, or c was left for a
@@ -135,20 +136,58 @@ func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 	}
 }
 
-// bringsOld reports whether c has much left to bring of a group that has been settled without it. A route on trial has to bring those.
-func (s *Splicer) bringsOld(now time.Time, c *candidate) bool {
-	if !s.output.Started || !c.Want.Carry || c.Want.From >= s.output.Floor() {
+// needsFrom returns the first group that a carrying route should go on bringing. Those before it would only hold it up on a narrow link.
+func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
+	o, r, from := &s.output, &c.Report, c.Want.From
+	switch {
+	case c == s.failback.successor, !o.Started && (s.resumesAt != nil || from > r.Head), o.Started && from > s.edge.Stride.Next(o.Next):
+		return min(from, o.Floor())
+	case !o.Started && from == 0 && s.edge.Steady && c.Live() && c.queues(): // a joiner who started on an old group would be behind for long
+		if r.Whole {
+			return r.Head
+		}
+		return r.Head - min(r.Head, s.edge.Stride.Step())
+	case !o.Started:
+		return from
+	case s.delaysResumption(now, c):
+		return s.edge.Stride.Next(o.Next)
+	}
+	last := c.Hold.Copy(o.Last.Seq)
+	if bringsOld := (last == nil || !last.Whole) && len(c.Hold.Since(o.Floor())) == 0; r.State == wire.Broken || bringsOld && (c.queues() || c.hedged()) {
+		return max(from, o.Floor())
+	}
+	return from
+}
+
+// resumeWithin is how soon after a fault viewers must have a group that ended after it (P2).
+const resumeWithin = 3 * time.Second
+
+// delaysResumption reports whether c's source finished the next group before the fault, and c is so slow
+// that the group after it would be late unless it is skipped. Viewers would wait about as long for either.
+func (s *Splicer) delaysResumption(now time.Time, c *candidate) bool {
+	next, struck := s.output.Next, s.failover.struck
+	if !c.queues() || !s.edge.Steady || c != s.contest.primary || !c.Finished(next) || struck.Before(s.output.At) || s.finishedAt(c, next).After(struck) {
 		return false
 	}
-	if c.Report.State == wire.Broken {
-		return true // it would be sent them when the path heals
-	}
-	starved := c.Want.Spare && s.duty(c) == hedging // its links measure no backlog
-	if !c.queues() && !starved || now.Sub(c.CouldSend) < answerWithin || c == s.failback.successor {
+	speed := s.speed(c)
+	if speed <= 1 {
 		return false
 	}
-	if g := c.Hold.Copy(s.output.Last.Seq); g != nil {
-		return !g.Whole && !g.Dead && c.PlayTime(g) < s.edge.Period-slowAllowance
+	takes := func(d time.Duration) time.Duration { return time.Duration(float64(d) / speed) }
+	left := struck.Add(resumeWithin).Sub(now) - takes(s.edge.Period)
+	return left > 0 && takes(s.lacks(c, c.Hold.Copy(next))) > left
+}
+
+// margin returns what c's links must leave of the budget. It goes up in steps, so that it is seldom sent.
+func (s *Splicer) margin(c *candidate) time.Duration {
+	const step = 20 * time.Millisecond
+	if !c.queues() || c.Clock == nil {
+		return c.Want.Margin
 	}
-	return starved && len(c.Hold.Since(s.output.Floor())) == 0
+	head := &feed.Copy{Seq: c.Report.Head, Born: c.Report.Born.Add(c.Shift)}
+	margin := min(max(head.Born.Sub(s.bornOf(c, head)), 0)+s.edge.Cover+s.lineMargin(), s.budget)
+	if margin > c.Want.Margin || margin < c.Want.Margin-2*step {
+		return margin.Truncate(step) + step
+	}
+	return c.Want.Margin
 }

@@ -36,7 +36,7 @@ func (s *Splicer) noteBehind(now time.Time) {
 	// Frames that still come without the marks that were asked for have been waiting since before that.
 	backlog := a.Report.Backlog
 	switch waits := backlog.Wait >= behindWait || backlog.Blind || backlog.Wait > 0 && !b.since.IsZero(); {
-	case !waits:
+	case !waits || a.Want.Spare:
 		b.since = time.Time{}
 	case b.since.IsZero():
 		b.since, b.frames = now, a.frames

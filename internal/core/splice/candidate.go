@@ -202,7 +202,7 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 
 // request tells a candidate's feed what is wanted of it.
 func (s *Splicer) request(now time.Time, c *candidate) {
-	want, refetch := wire.Want{Carry: true}, c.refetch
+	want, refetch := wire.Want{Carry: true, Spare: c != s.active && (c.Want.Spare || !c.Want.Carry)}, c.refetch
 	if !s.isState {
 		want = s.mediaWant(now, c)
 	}
@@ -215,7 +215,7 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 		}
 	}
 	if want != c.Want {
-		c.Want = want
+		c.Want, want.Forgoes = want, want.Carry && c.Want.Carry && want.From > c.Want.From
 		c.Hold.Want(now, want, s.viewers)
 	}
 }
@@ -238,7 +238,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	} else if c.role == retired {
 		want.Lag, want.Stray = c.Want.Lag, c.Want.Stray // it is about to be closed, which is not worth an update
 	}
-	if c.refetch = s.wasShed(now, c) || s.bringsOld(now, c); c.refetch {
+	if c.refetch = s.wasShed(now, c); c.refetch {
 		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
 	} else if c.Aligned() && s.duty(c) != watching {
 		// A short budget is one viewer's problem, and must not make a link shed what the others can use.
@@ -247,7 +247,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		}
 		want.Spare, want.Behind = s.contest.primary != nil && c != s.contest.primary, s.slowLink(now, c)
 		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
-			want.From = min(want.From, c.Want.From)
+			want.From, want.Margin = s.needsFrom(now, c), s.margin(c)
 		}
 	}
 	return want

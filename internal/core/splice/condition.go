@@ -235,7 +235,7 @@ func (s *Splicer) waitLimit() time.Duration {
 
 // usualWait is the usual time between groups. Single frames that are far apart have that, but no period.
 func (s *Splicer) usualWait() time.Duration {
-	if c := s.active; s.edge.Period == 0 && c != nil && c.Live() {
+	if c := s.active; s.edge.Period == 0 && c != nil && c.Live() && !s.isState {
 		return min(c.Report.Gap, media.MaxBudget)
 	}
 	return s.edge.Period

@@ -118,7 +118,7 @@ func (s *Splicer) startOn(c *candidate) media.Seq {
 	if s.output.Started {
 		return start
 	}
-	if !s.edge.Steady {
+	if start = max(start, c.Want.From); !s.edge.Steady {
 		return max(start, s.afterUndated(c))
 	}
 	later, copies := false, c.Hold.Copies()

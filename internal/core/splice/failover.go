@@ -165,6 +165,9 @@ func (s *Splicer) unaffordable(now time.Time, c *candidate, deadline time.Time) 
 	}) {
 		return s.passed(now, deadline)
 	}
+	if s.wasBehind(c) {
+		return s.passed(now, deadline)
+	}
 	return s.passed(now, deadline.Add(min(max(s.lastFrame(c).Sub(deadline), 0), patience)))
 }
 

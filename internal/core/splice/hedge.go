@@ -24,6 +24,7 @@ const (
 // failover is the state of the response to trouble.
 type failover struct {
 	since      time.Time // when the present trouble began
+	struck     time.Time // the latest that its fault can have come
 	troubleAt  time.Time // when the active route was last in trouble
 	helpless   time.Time // since when no standby has been hopeful either
 	search     search
@@ -67,7 +68,10 @@ func (s *Splicer) hedge(now time.Time) choice {
 		return choice{}
 	}
 	f.troubleAt, s.failback.successor = now, nil
-	if f.since = cmp.Or(f.since, now); now.Sub(s.condition.since) < unavailableAfter {
+	if f.since.IsZero() {
+		f.since, f.struck = now, now.Add(min(s.active.heard.Add(s.active.Report.Gap).Sub(now), 0))
+	}
+	if now.Sub(s.condition.since) < unavailableAfter {
 		s.passed(now, now.Add(min(now.Sub(f.since)/troubleLooks, longestLook)))
 	}
 	if !s.active.Usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
@@ -92,14 +96,13 @@ func (s *Splicer) hedge(now time.Time) choice {
 // endHedges withdraws those that can bring nothing, or whose time is up.
 func (s *Splicer) endHedges(now time.Time, cause string) {
 	for _, c := range s.candidates {
-		if c.hedged() && (c.Report.State == wire.Broken && s.offered(now, c, true) == nil || s.getsNoRoom(now, c) || s.hedgeIsOver(now, c, cause)) {
+		if c.hedged() && (c.Report.State == wire.Broken && s.offered(now, c, true) == nil || s.hedgeIsOver(now, c, cause)) {
 			c.askedAt = time.Time{}
 		}
 	}
 }
 
-// hedgeIsOver reports whether c has had its time. While the active route is in trouble, one that is bringing the next group has
-// until that is overdue, or for as long as its frames come if the active route has lost the group. The primary route goes on.
+// hedgeIsOver reports whether c has had its time. While the active route is in trouble, it goes on for as long as it brings frames or is primary.
 func (s *Splicer) hedgeIsOver(now time.Time, c *candidate, cause string) bool {
 	age, delivered := now.Sub(c.askedAt), s.output.At.After(c.askedAt)
 	if age <= shortestHedge || age <= longestHedge && !delivered {
@@ -108,11 +111,7 @@ func (s *Splicer) hedgeIsOver(now time.Time, c *candidate, cause string) bool {
 	if c == s.contest.primary && (cause != "" || !delivered && !c.longSilent(now)) {
 		return false
 	}
-	g := s.offered(now, c, false)
-	if cause == "" && s.switchFrom == nil || g == nil || g.Seq != s.output.Next {
-		return true
-	}
-	return s.overdue(now, c, g) && (cause != causeIncomplete || s.silent(now, c))
+	return cause == "" && s.switchFrom == nil || c.longSilent(now)
 }
 
 // repay ends a hedge that has done good. If that was on a detour, so has the search.

@@ -51,17 +51,20 @@ func (w Want) Sieve() func(Message) bool {
 			}
 		}
 	}
-	if w.Omit.Count == 0 {
+	if w.Omit.Count == 0 && !w.Forgoes {
 		return nil
 	}
 	var omitted [1 << 8]bool // by tag
+	for i := range MaxOmitted {
+		omitted[Tag(w.From)-1-Tag(i)] = w.Forgoes
+	}
 	for i := range w.Omit.Count {
 		omitted[Tag(w.Omit.First)+Tag(i)] = true
 	}
 	return func(m Message) bool {
 		switch m := m.(type) {
 		case Begin:
-			omitted[Tag(m.Seq)] = w.Omit.Has(m.Seq)
+			omitted[Tag(m.Seq)] = w.Omit.Has(m.Seq) || w.Forgoes && m.Seq < w.From
 		case Mark:
 			return omitted[m.Tag]
 		case Frame:

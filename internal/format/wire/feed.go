@@ -51,6 +51,8 @@ type Want struct {
 	Skip  int           // frames of group From that the requester has already,
 	Life  Life          // and the life that they came from
 
+	// Forgoes raises From, which otherwise only falls while a feed carries. What waits of earlier groups is dropped.
+	Forgoes bool
 	// Spare asks for the frames as a second copy: each link sends them only while it has no primary frame waiting.
 	Spare bool
 	// Behind names a link that an edge has found too slow for the feed, with no way round. The ingress tells the source.
@@ -58,7 +60,9 @@ type Want struct {
 
 	Timed bool          // send Marks with the frames
 	Need  time.Duration // the shortest budget among the viewers, if that is less than Keep, or else 0; whole ms
-	Omit  Range         // groups that would cross this link too late
+	// Margin is how long before the budget's end, counted from Begin.Born, an edge must have a group whole; whole ms.
+	Margin time.Duration
+	Omit   Range // groups that would cross this link too late
 }
 
 // NoLag is the Lag of a source that is seen to be behind no other.

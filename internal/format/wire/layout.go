@@ -255,19 +255,21 @@ func (m *Unsubscribe) code(c *coder) kind {
 }
 
 func (w *Want) code(c *coder) {
-	c.flags(&w.Carry, &w.Stray, &w.Timed, &w.Spare)
+	c.flags(&w.Carry, &w.Stray, &w.Timed, &w.Spare, &w.Forgoes)
 	c.duration(&w.Keep, time.Millisecond)
 	c.duration(&w.Lag, time.Millisecond)
 	number64(c, &w.From)
 	number(c, &w.Skip, media.MaxGroupFrames)
 	number64(c, &w.Life)
-	if c.optional(w.Need != 0 || w.Omit != Range{} || w.Behind != "") {
+	queued := w.Behind != "" || w.Margin != 0
+	if c.optional(w.Need != 0 || w.Omit != Range{} || queued) {
 		c.duration(&w.Need, time.Millisecond)
 		number64(c, &w.Omit.First)
 		number(c, &w.Omit.Count, MaxOmitted)
 	}
-	if c.optional(w.Behind != "") {
+	if c.optional(queued) {
 		c.text(&w.Behind, 2*media.MaxName+1)
+		c.duration(&w.Margin, time.Millisecond)
 	}
 }
 

@@ -34,11 +34,16 @@ func forVersion4(m Message) Message {
 			return nil
 		}
 	case Subscribe:
-		m.Want.Spare, m.Want.Behind = false, ""
+		m.Want = m.Want.forVersion4()
 		return m
 	case Update:
-		m.Want.Spare, m.Want.Behind = false, ""
+		m.Want = m.Want.forVersion4()
 		return m
 	}
 	return m
+}
+
+func (w Want) forVersion4() Want {
+	w.Spare, w.Forgoes, w.Behind, w.Margin = false, false, "", 0
+	return w
 }

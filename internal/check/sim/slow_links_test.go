@@ -1,15 +1,10 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+import "testing"
 
 // Two paths share a link that carries 90% of the channel.
 func TestALinkThatIsJustTooSlowBringsItsShareOfGroups(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P2 at .*9 of 15 groups came`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -39,7 +34,6 @@ faults:
 // The link carries half of a source of whole groups, for 2 s.
 func TestALinkThatHasHealedShedsNoMoreGroups(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P4 at .*unavailable was signalled`)
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -65,7 +59,6 @@ faults:
 // A link further up carries 5% of the channel, and the only source has restarted twice.
 func TestAJoinerFarBehindAChokedLinkIsToldOfTheCatalogInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P4 at .*catalog: neither a group nor a signal`)
 	if r, err := Run("scenario", `
 mesh:
   links:
