@@ -21,7 +21,7 @@ const (
 	// maxEarlyCost is the share of the process's CPU time that collections which are not
 	// yet needed may take. It is small enough to be lost in what a busy relay varies by.
 	maxEarlyCost = 1.0 / 30
-	// maxEarlyTime is the most CPU time for one of those. A longer one may outlast the lull.
+	// maxEarlyTime is the most CPU time for one of those. A longer one may outlast the lull, so it waits for the raised goal.
 	maxEarlyTime = time.Second
 	// minGain is the share of the live heap that such a collection must free. Each one marks
 	// the whole live heap, however little it frees.
@@ -33,6 +33,7 @@ type heap struct {
 	live, inUse, goal, allocated uint64
 	usualGoal                    uint64 // what the goal would be, if collections are put off; otherwise 0
 	free                         uint64 // and not returned to the system
+	scanned                      uint64 // of live, and the stacks
 	cycles                       uint64 // a count of collections
 	// extraPauses is the collector's pauses less two for each finished collection. So it
 	// is one higher while the collector marks, and it rises for good only now and then.
@@ -44,11 +45,11 @@ func readHeap() heap {
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
-		{Name: "/sched/pauses/total/gc:seconds"},
+		{Name: "/sched/pauses/total/gc:seconds"}, {Name: "/gc/scan/total:bytes"},
 	}
 	metrics.Read(s)
 	n := func(i int) uint64 { return s[i].Value.Uint64() }
-	h := heap{live: n(0), inUse: n(1), goal: n(2), allocated: n(3), free: n(4), cycles: n(5), extraPauses: -2 * int64(n(5))}
+	h := heap{live: n(0), inUse: n(1), goal: n(2), allocated: n(3), free: n(4), cycles: n(5), scanned: n(7), extraPauses: -2 * int64(n(5))}
 	for _, count := range s[6].Value.Float64Histogram().Counts {
 		h.extraPauses += int64(count)
 	}
@@ -165,7 +166,7 @@ func (c *Collector) choose(now heap, spent time.Duration) action {
 	// The runtime would keep it, since it is within the goal.
 	case cheap && now.cycles == c.cycle && now.free > gain:
 		return release
-	case due, now.usualGoal > 0 && now.inUse > now.usualGoal, cheap && now.inUse > now.live+gain:
+	case due, c.cost < maxEarlyTime && now.usualGoal > 0 && now.inUse > now.usualGoal, cheap && now.inUse > now.live+gain:
 		return collect
 	}
 	return leave

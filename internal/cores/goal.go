@@ -13,6 +13,8 @@ const (
 	putOffFor = 5 * time.Second
 	// crowdGarbage is what the handshakes of a dead neighbour's viewers leave.
 	crowdGarbage = 256 << 20
+	// The dearer a collection, the more garbage may wait for it: perScanned times what it scans, up to mostGarbage of the memory limit.
+	perScanned, mostGarbage = 8, 0.3
 )
 
 // heapGoal sets the heap size at which the runtime collects by itself.
@@ -23,10 +25,10 @@ type heapGoal struct {
 	until  atomic.Pointer[time.Time]
 	raised atomic.Bool
 
-	mu      sync.Mutex
-	peak    peak
-	live    float64
-	percent int // the usual GOGC, or 0 before SteadyHeap
+	mu            sync.Mutex
+	peak          peak
+	live, scanned float64
+	percent       int // the usual GOGC, or 0 before SteadyHeap
 }
 
 var goal heapGoal
@@ -34,7 +36,8 @@ var goal heapGoal
 // follow runs after each collection.
 func (g *heapGoal) follow() {
 	g.mu.Lock()
-	g.live = float64(max(readHeap().live, 1))
+	now := readHeap()
+	g.live, g.scanned = float64(max(now.live, 1)), float64(now.scanned)
 	g.percent = g.peak.observe(g.live, time.Now())
 	g.mu.Unlock()
 	g.set()
@@ -47,7 +50,7 @@ func (g *heapGoal) set() {
 	defer g.mu.Unlock()
 	var extra float64
 	if g.raised.Load() {
-		extra = min(g.live+crowdGarbage, float64(debug.SetMemoryLimit(-1))/8)
+		extra = min(perScanned*g.scanned+crowdGarbage, mostGarbage*float64(debug.SetMemoryLimit(-1)))
 	}
 	if g.percent > 0 {
 		debug.SetGCPercent(g.percent + int(100*extra/max(g.live, leastHeap)))

@@ -34,18 +34,20 @@ func TestTheRuntimeCollectsNothingWhileThatIsPutOff(t *testing.T) {
 	})
 }
 
-func TestALullCollectsAtTheUsualGoalUnlessACrowdIsComing(t *testing.T) {
+func TestALullCollectsAtTheUsualGoalUnlessACrowdIsComingOrThatTakesLong(t *testing.T) {
+	const ms = time.Millisecond
 	for _, c := range []struct {
 		inUse    uint64
 		arrivals int
+		cost     time.Duration
 		want     action
-	}{{390, 0, leave}, {410, 0, collect}, {410, crowdSize, leave}, {700, crowdSize, collect}} {
+	}{{390, 0, ms, leave}, {410, 0, ms, collect}, {410, crowdSize, ms, leave}, {410, 0, maxEarlyTime, leave}, {700, crowdSize, maxEarlyTime, collect}} {
 		synctest.Test(t, func(t *testing.T) {
-			collector := Collector{last: heap{allocated: 1000}, cost: 2 * maxEarlyTime}
+			collector := Collector{last: heap{allocated: 1000}, cost: c.cost}
 			for range c.arrivals {
 				collector.crowd.add()
 			}
-			if got := collector.choose(heap{live: 200, inUse: c.inUse, usualGoal: 400, goal: 800, allocated: 1010}, time.Hour); got != c.want {
+			if got := collector.choose(heap{live: 200, inUse: c.inUse, usualGoal: 400, goal: 800, allocated: 1010}, 0); got != c.want {
 				t.Errorf("%+v: action %d", c, got)
 			}
 		})

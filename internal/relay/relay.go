@@ -97,7 +97,7 @@ func Start(cfg Config) (*Relay, error) {
 		Name: cfg.Name, Incarnation: rand.Uint64(), StateTracks: cfg.StateTracks, Lineup: cfg.Lineup,
 		Memory: memory, Directory: directory, OnSwitch: r.switches.add, OnTake: r.noteTakes(cfg.OnTake),
 	}, cmp.Or(cfg.shards, min(m.Cores, maxShards)), m.Memory, r.links)
-	cfg.Viewers.Cores, cfg.Viewers.Files = m.Cores, m.Files
+	cfg.Viewers.Cores, cfg.Viewers.Files, cfg.Viewers.Stolen = m.Cores, m.Files, m.Stolen
 	cfg.Viewers.CPU, cfg.Viewers.Runnable, cfg.Viewers.Lull, cfg.Viewers.Arrived = m.CPU, m.Runnable, m.Lull, m.Arrived
 	cfg.Viewers.Forwarded, cfg.Viewers.Refer = r.forwarded, near.Refer
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)

@@ -57,11 +57,14 @@ func (r *Room) Cut(rate float64, period time.Duration) Cut {
 func (p Price) Thin() bool { return p.Size <= thinGroup }
 
 // InOneWrite reports whether a viewer who could be sent its groups ahead had better get each whole, at price p.
-// That halves the packets of a thin group. It is done until such groups make a burst.
+// That halves the packets of a thin group. It is done until such groups make a burst, and for as long as the cores are fuller than the port.
 func (r *Room) InOneWrite(p Price) bool {
 	const most = 100 * time.Millisecond // journal/errands.md
 	if !p.Thin() {
 		return false
+	}
+	if r.portUsed(newcomerLimits, false) < r.coresUsed(newcomerLimits) && r.cores.covered > 0 {
+		return true
 	}
 	before := r.uncut.needs(most).bits
 	r.uncut.add(p, 1)

@@ -18,6 +18,8 @@ type Reading struct {
 	// CPU is the process's time, less that of handshakes. Those pass, and a crowd that is
 	// turned away for its own handshakes only comes back.
 	CPU time.Duration
+	// Stolen is the time that the cores waited for their host, for each second that they ran.
+	Stolen float64
 	// Forwarded is the bits that went to other relays.
 	Forwarded float64
 }
@@ -32,6 +34,8 @@ type cores struct {
 	// These are smoothed over a few readings.
 	busy    float64 // share of the cores
 	covered float64 // the work a second that they did for that
+
+	stolen, lastStolen float64 // the lower of the last two readings, and the last
 
 	sprint sprint
 	packed time.Time // when slow cores would have packed what Pack has let through
@@ -48,13 +52,16 @@ func (r *Room) Read(m Reading, now time.Time) {
 		return
 	}
 	weight := min(span/(2*ReadEvery).Seconds(), 1)
-	c.busy += weight * (max(m.CPU.Seconds(), 0)/span/c.count - c.busy)
+	const usuallyStolen = 0.2 // the limits leave room for this
+	c.stolen, c.lastStolen = max(min(c.lastStolen, m.Stolen)-usuallyStolen, 0), m.Stolen
+	c.busy += weight * (max(m.CPU.Seconds(), 0)*(1+c.stolen)/span/c.count - c.busy)
 	c.covered += weight * (c.done/span - c.covered)
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
 	r.readCalm(c.readAt)
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
 	r.egress.Relax(now)
+	_, r.usualWait = r.waits.read(now)
 	r.stale = true
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
@@ -66,7 +73,7 @@ func (c *cores) rate() float64 {
 	const leastBusy = 0.02 // below this the clock's grain would decide
 	// Batches cost more for each bit than whole groups, and a burst leaves its acknowledgements for later.
 	const lasting = 0.65
-	return max(c.covered/max(c.busy, leastBusy), lasting*c.sprint.rate(), slowCore*c.count)
+	return max(c.covered/max(c.busy, leastBusy), lasting*c.sprint.rate(), slowCore*c.count/(1+c.stolen))
 }
 
 // burstRate is that in a burst of whole groups.

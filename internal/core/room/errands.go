@@ -48,15 +48,17 @@ const (
 var shares = [...]struct {
 	// Handshakes have idle of the port, or contended while whole groups are waiting for it.
 	idle, contended float64
+	// While groups are late they have only this of the cores.
+	late float64
 	// Those who are refused are told to come back at a pace that takes refusals of the port or the cores, but
 	// no sooner than soonest.
 	refusals float64
 	soonest  time.Duration
 }{
-	Mover:    {idle: 3.0 / 4, contended: 1.0 / 4, refusals: 0.1, soonest: 500 * time.Millisecond}, // they stretch a burst by a third at most
-	Newcomer: {idle: 1.0 / 2, contended: 1.0 / 8, refusals: 0.04, soonest: time.Second},
-	Unwanted: {idle: 1.0 / 2, contended: 1.0 / 8},
-	Spare:    {idle: 1.0 / 2, contended: 1.0 / 16},
+	Mover:    {idle: 3.0 / 4, contended: 1.0 / 4, late: 1.0 / 16, refusals: 0.1, soonest: 500 * time.Millisecond}, // they stretch a burst by a third at most
+	Newcomer: {idle: 1.0 / 2, contended: 1.0 / 8, late: 1.0 / 200, refusals: 0.04, soonest: time.Second},
+	Unwanted: {idle: 1.0 / 2, contended: 1.0 / 8, late: 1.0 / 200},
+	Spare:    {idle: 1.0 / 2, contended: 1.0 / 16, late: 1.0 / 200},
 }
 
 const (
@@ -91,6 +93,11 @@ func (r *Room) timeFor(e errand) time.Duration {
 
 func over(d time.Duration, share float64) time.Duration { return time.Duration(float64(d) / share) }
 
+// Late reports whether a whole group that has waited for lag is clearly later than the bursts usually make one.
+func (r *Room) Late(lag time.Duration) bool {
+	return lag > min(r.usualWait, newcomerLimits.burst)+slack
+}
+
 // Handshake books one, and returns how long it must wait. lag is how long the most urgent whole group has waited.
 func (r *Room) Handshake(rank Rank, lag time.Duration, now time.Time) (wait time.Duration) {
 	next, s := &r.errands.handshakes[rank], &shares[rank]
@@ -99,6 +106,9 @@ func (r *Room) Handshake(rank Rank, lag time.Duration, now time.Time) (wait time
 		share = s.contended
 	}
 	step := over(r.portTime(handshakeErrand.packets), share)
+	if r.Late(lag) {
+		step = max(step, over(handshakeErrand.cpu, s.late*r.cores.count))
+	}
 	if rank == Unwanted { // these have only the cores' spare time, and the queue refuses the excess at its first packet
 		const cost, usable, least = 2500 * time.Microsecond, 0.85, 0.1 // a browser's, on WebTransport
 		step = max(step, over(cost, max(usable-r.cores.use(r.mean.work), least)*r.cores.count*share/s.idle))

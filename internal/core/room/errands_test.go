@@ -19,7 +19,7 @@ func TestHandshakesTakeABoundedShareOfThePort(t *testing.T) {
 		share float64
 	}{
 		{room.Mover, 0, 0.75}, {room.Mover, 100 * ms, 0.25}, {room.Mover, time.Second, 0.25},
-		{room.Newcomer, 0, 0.5}, {room.Newcomer, 100 * ms, 0.125}, {room.Newcomer, time.Second, 0.125},
+		{room.Newcomer, 0, 0.5}, {room.Newcomer, 100 * ms, 0.125}, {room.Newcomer, time.Second, 0.03},
 		{room.Spare, 0, 0.5}, {room.Spare, 100 * ms, 1.0 / 16},
 	} {
 		start := time.Unix(0, 0)
@@ -146,5 +146,20 @@ func TestLinksThatCatchUpInAStormLeaveViewersThePort(t *testing.T) {
 	}
 	if got := r.Figures(now).Port / bitrate; math.Abs(got-90) > 1 {
 		t.Errorf("the port has room for %.0f viewers", got)
+	}
+}
+
+func TestHandshakesLeaveTheCoresToGroupsThatAreLaterThanUsual(t *testing.T) {
+	for lag, want := range map[time.Duration]time.Duration{700 * ms: 0, time.Second: 16 * 1500 * time.Microsecond / 8} {
+		now := time.Unix(0, 0)
+		r := room.New(room.Config{Cores: 8}, now)
+		for range 3 {
+			r.Waited(600*ms, now, now)
+			now = now.Add(room.ReadEvery)
+			r.Read(room.Reading{}, now)
+		}
+		if r.Handshake(room.Mover, lag, now); r.Handshake(room.Mover, lag, now) != want {
+			t.Errorf("with a lag of %v, handshakes are not %v apart", lag, want)
+		}
 	}
 }

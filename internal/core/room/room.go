@@ -141,7 +141,8 @@ type Room struct {
 	resuming              float64 // bits in the groups on which a promise to resume rests
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
-	uncut                 bursts // the part of those that is groups in one write
+	uncut                 bursts        // the part of those that is groups in one write
+	usualWait             time.Duration // of whole groups, burst after burst, at the last reading
 	errands               errands
 	storm                 storm
 	calm                  calm

@@ -3,6 +3,8 @@ package room_test
 import (
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
 )
 
 func TestFullCoresThatLoseAThirdOfTheirSpeedKeepThePromises(t *testing.T) {
@@ -32,6 +34,23 @@ func TestFullCoresThatLoseAThirdOfTheirSpeedKeepThePromises(t *testing.T) {
 			check("when the hottest source stalled")
 			w.offer(len(w.viewers)/10, viewer{whole: whole, mover: true}, 300*ms)
 			check("when a neighbour died")
+		}
+	}
+}
+
+func TestCoresThatTheHostKeepsWithholdingAreNotCountedOn(t *testing.T) {
+	for _, c := range []struct {
+		stolen [2]float64
+		full   bool
+	}{{[2]float64{0.1, 0.1}, false}, {[2]float64{0, 1}, false}, {[2]float64{1, 1}, true}} {
+		now := time.Unix(0, 0)
+		r := room.New(room.Config{Cores: 1}, now)
+		for i := range 10 {
+			now = now.Add(room.ReadEvery)
+			r.Read(room.Reading{CPU: room.ReadEvery * 2 / 5, Stolen: c.stolen[i%2]}, now)
+		}
+		if r.Full(false, now) != c.full {
+			t.Errorf("%+v: %+v", c, r.Figures(now))
 		}
 	}
 }

@@ -19,6 +19,8 @@ type Config struct {
 	room.Config
 	// CPU, if set, returns the CPU time that the process has used.
 	CPU func() time.Duration
+	// Stolen, if set with CPU, returns room.Reading.Stolen since its last call.
+	Stolen func() float64
 	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
 	Forwarded func() uint64
 	// Arrived, if set, is called for each new session. It must not block.
@@ -69,7 +71,7 @@ func NewGate(ctx context.Context, cfg Config, sends Sends) *Gate {
 		cores:  cfg.Cores, crowded: int64(cmp.Or(cfg.Crowded, defaultCrowded)), started: time.Now(),
 	}
 	if cfg.CPU != nil {
-		go g.Meter.read(ctx, cfg.CPU(), cfg.CPU, cfg.Forwarded)
+		go g.Meter.read(ctx, cfg.CPU(), cfg)
 	}
 	return g
 }

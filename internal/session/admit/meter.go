@@ -87,7 +87,7 @@ func (m *Meter) arrived(kind transport.Kind, cost, onQUIC time.Duration) {
 }
 
 // read gives the Room its readings, until ctx ends. The process had used spent at the start.
-func (m *Meter) read(ctx context.Context, spent time.Duration, cpu func() time.Duration, forwarded func() uint64) {
+func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 	ticker := time.NewTicker(room.ReadEvery)
 	defer ticker.Stop()
 	var sent uint64
@@ -98,11 +98,14 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cpu func() time.D
 		case <-ticker.C:
 		}
 		spentBefore, sentBefore := spent, sent
-		spent = cpu() - time.Duration(m.arrivals.Load())
-		if forwarded != nil {
-			sent = forwarded() // it falls when a link goes
+		spent = cfg.CPU() - time.Duration(m.arrivals.Load())
+		if cfg.Forwarded != nil {
+			sent = cfg.Forwarded() // it falls when a link goes
 		}
 		reading := room.Reading{CPU: spent - spentBefore, Forwarded: 8 * float64(sent-min(sentBefore, sent))}
+		if cfg.Stolen != nil {
+			reading.Stolen = cfg.Stolen()
+		}
 		m.Locked(func(r *room.Room, now time.Time) { r.Read(reading, now) })
 	}
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Arrived func()
 	// CPU, if set, returns the CPU time that the process has used.
 	CPU func() time.Duration
+	// Stolen, if set with CPU, returns room.Reading.Stolen since its last call.
+	Stolen func() float64
 	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
 	Forwarded func() uint64
 	// Horizon, if set, returns the age past which the relay has no memory for groups.
@@ -108,7 +110,8 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	sender := send.NewSender(ctx, send.Config{
 		Gate: admit.Config{
 			Config: room.Config{Cores: opts.Cores, Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)},
-			CPU:    opts.CPU, Forwarded: opts.Forwarded, Arrived: opts.Arrived, Memory: opts.Memory, Held: opts.Held, Collect: opts.Collect, Crowded: opts.Crowded,
+			CPU:    opts.CPU, Stolen: opts.Stolen, Forwarded: opts.Forwarded,
+			Arrived: opts.Arrived, Memory: opts.Memory, Held: opts.Held, Collect: opts.Collect, Crowded: opts.Crowded,
 		},
 		Tracks: fanout.Config{Edge: edge, Horizon: opts.Horizon, Live: directory.has, Outages: &directory.outages},
 		Lull:   opts.Lull, Runnable: opts.Runnable,

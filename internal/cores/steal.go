@@ -1,0 +1,25 @@
+package cores
+
+import "github.com/prometheus/procfs"
+
+// Steal follows the time that a virtual machine's host withholds from it. The zero value is ready.
+type Steal struct{ stolen, ran float64 }
+
+// Ratio returns the time that the cores have waited for the host since the last call, for each second that they ran.
+func (s *Steal) Ratio() float64 {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat() // one that fails has no time in it
+	return s.next(stat.CPUTotal)
+}
+
+func (s *Steal) next(t procfs.CPUStat) float64 {
+	before := *s
+	*s = Steal{t.Steal, t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ}
+	if before.ran == 0 || s.ran <= before.ran {
+		return 0
+	}
+	return (s.stolen - before.stolen) / (s.ran - before.ran)
+}
