@@ -42,11 +42,15 @@ func (s *Seat) Whole() bool { return s.tariff.whole }
 func (s *Seat) HoldsEnds() bool { return s.holdsEnds }
 
 // Ask takes the seat, or returns how long after firstAsked it is worth asking again.
-// resumes says that the subscription names the group to start from.
-func (s *Seat) Ask(v *fanout.View, resumes bool, firstAsked time.Time) (patience time.Duration) {
+// resumes says that the subscription names the group to start from, and idle that it has none to be sent yet.
+// An idle one is not counted as having asked if its session should save its seats for those that it can read at once.
+func (s *Seat) Ask(v *fanout.View, resumes, idle bool, firstAsked time.Time) (patience time.Duration, asked bool) {
 	p := s.party
 	p.seating.Lock()
 	defer p.seating.Unlock()
+	if idle && p.savesSeats() {
+		return 0, false
+	}
 	// Sound is no ticket for a picture. A session that has just come is still a newcomer for that, and any waits for the slow start.
 	const newFor = 10 * time.Second
 	grows := !resumes && !p.Mover && v.Rate > 2*float64(p.largest.Load()) // far beyond any track that it has had
@@ -59,14 +63,14 @@ func (s *Seat) Ask(v *fanout.View, resumes bool, firstAsked time.Time) (patience
 	}
 	if !s.taken {
 		s.CountUnread(0)
-		return patience
+		return patience, true
 	}
 	if !p.admitted.Swap(true) {
 		p.gate.noteOutcome(false)
 	}
 	p.largest.Store(max(p.largest.Load(), int64(v.Rate)))
 	s.takenAt = time.Now()
-	return patience
+	return patience, true
 }
 
 // take takes the seat if there is room. One that is paced by the slow start may instead be told how long it is

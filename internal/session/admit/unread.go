@@ -35,8 +35,8 @@ func (s *Seat) mayAsk(rate float64) bool {
 	return s.CountUnread(rate) < maxUnread || s.party.gate.Room() > ampleRoom
 }
 
-// SavesSeats reports whether the session should ask only for seats that it can read at once. Half its allowance is kept for those.
-func (p *Party) SavesSeats() bool {
+// savesSeats reports whether the session should ask only for seats that it can read at once. Half its allowance is kept for those.
+func (p *Party) savesSeats() bool {
 	return p.unread.Load() >= maxUnread/2 && p.gate.Room() <= ampleRoom
 }
 

@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -49,13 +50,12 @@ func (s *Subscription) isMover() bool {
 
 // askForSeat admits the subscription, or returns how long it may keep asking. One that waits for a group leaves firstAsked unset.
 func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
-	if s.firstAsked.IsZero() {
-		if s.waitsForAGroup(v) {
-			return 0
-		}
-		s.firstAsked = time.Now()
+	firstAsked := cmp.Or(s.firstAsked, time.Now())
+	patience, asked := s.seat.Ask(v, s.terms.Start != 0, s.firstAsked.IsZero() && !s.hasAGroup(v), firstAsked)
+	if asked {
+		s.firstAsked = firstAsked
 	}
-	if patience = s.seat.Ask(v, s.terms.Start != 0, s.firstAsked); s.seat.Taken() {
+	if s.seat.Taken() {
 		s.holdsEnds = s.seat.HoldsEnds()
 		s.unbatched.Store(s.seat.Whole())
 		s.offset = room.Turn(s.seat.Slot(), 0, !s.holdsEnds)
@@ -63,11 +63,10 @@ func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
 	return patience
 }
 
-// waitsForAGroup reports whether the subscription had better ask for its seat once it has something to be sent.
-func (s *Subscription) waitsForAGroup(v *fanout.View) bool {
+// hasAGroup reports whether the subscription has something to be sent.
+func (s *Subscription) hasAGroup(v *fanout.View) bool {
 	g := v.Latest()
-	ready := g.Seq >= s.cursor.next && (v.WholeAt.After(s.since) || time.Now().Before(s.deadline(g.Born)))
-	return !ready && s.peer.SavesSeats()
+	return g.Seq >= s.cursor.next && (v.WholeAt.After(s.since) || time.Now().Before(s.deadline(g.Born)))
 }
 
 // noteUnread follows a group that was given up. One who has long taken none must ask for its seat again,

@@ -278,7 +278,7 @@ func (s *Subscription) step() (more bool) {
 		} else if more = s.send(&v); !more {
 			s.judge(&v)
 		}
-	case s.firstAsked.IsZero(): // see waitsForAGroup
+	case s.firstAsked.IsZero(): // see askForSeat
 		s.advise(&v)
 		s.judge(&v)
 	}
