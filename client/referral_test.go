@@ -150,3 +150,34 @@ func TestAViewerThatCannotParkIsToldLessAndLessOften(t *testing.T) {
 		w.expectSpares(12*time.Minute, w.relays[1], 1)
 	})
 }
+
+func TestASuccessorThatWasOnlyPausedIsKept(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.watch()
+		go w.nameSuccessors(1, w.relays[1])
+		w.until(5 * time.Second)
+		w.relays[0].hub.Expect(site.Member{Name: "b", Address: "b:1"})
+		w.until(6 * time.Second)
+		w.relays[0].hub.Regain(site.Member{Name: "b", Address: "b:1"})
+		w.expectDials(time.Minute, 2)
+	})
+}
+
+func TestARelayHandsSomeViewersToTheirSuccessorWithoutAHandshake(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		var all []*viewing
+		for range 5 {
+			all = append(all, w.watch())
+		}
+		go w.nameSuccessors(5, w.relays[1])
+		w.until(10 * time.Second)
+		w.relays[0].hub.HandOver(slices.Values([]lite.Referral{w.referral(false), w.referral(false)}))
+		w.expectDials(16*time.Second, 10)
+		if left, came := w.relays[0].hub.Stats().Viewers, w.relays[1].hub.Stats().Viewers; left != 3 || came != 2 {
+			t.Errorf("the relays have %d and %d viewers", left, came)
+		}
+		for _, v := range all {
+			v.expectLateness(3 * oneWay)
+		}
+	})
+}

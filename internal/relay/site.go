@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ func (r *Relay) newSite(name string) *site.Site {
 	return site.New(site.Config{
 		Name:      name,
 		Send:      func(peer string, report []byte) { r.links.Report(peer, report) },
+		Life:      rand.Uint32(),
+		OnReturn:  func(neighbour site.Member) { go r.hub.Regain(neighbour) },
 		OnSilence: func(neighbour site.Member) { go r.hub.Expect(neighbour) },
 	})
 }
@@ -27,7 +30,6 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 	defer ticker.Stop()
 	sides := time.NewTicker(notice.SideEvery)
 	defer sides.Stop()
-	var arrivals tickRate
 	for {
 		select {
 		case <-ctx.Done():
@@ -39,9 +41,10 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		}
 		stats, open := r.hub.Stats(), r.Ready()
 		moverFiles, spareFiles, fewFiles := r.sessions.FileUse()
-		intake := r.hub.Intake(stats.Pace)
+		intake, parking, busy := r.hub.Intake(stats.Pace)
 		self := site.Member{
-			Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(max(intake-arrivals.next(r.hub.Arrivals()), 0)),
+			Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(parking),
+			Busy:    busy >= site.Busy,
 			Viewers: stats.Viewers, Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
 			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1, FewFiles: fewFiles,
 			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
@@ -55,19 +58,10 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		s.Tick(time.Now(), self, links, r.hub.Popular)
 		r.hub.Park(s.Successors)
 		r.sessions.Shed(s.Shed())
+		if busy >= site.Saturated && r.hub.Crowded() {
+			r.hub.HandOver(s.Relief())
+		}
 	}
-}
-
-// tickRate turns a count that is read at each tick into its rate over about the last second.
-type tickRate struct {
-	count uint64
-	rate  float64
-}
-
-func (t *tickRate) next(count uint64) float64 {
-	t.rate += float64(count-t.count) - t.rate*site.TickEvery.Seconds()
-	t.count = count
-	return t.rate
 }
 
 // updateSide says which part of the mesh the relay reaches. One that hears no peer does not wait until its links are

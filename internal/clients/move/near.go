@@ -8,6 +8,7 @@ func (p *Policy) referred(c *conn, e Event) {
 	near := slices.DeleteFunc(slices.Clone(e.Near), func(n Neighbour) bool {
 		return !n.Public && (p.cfg.InOrder || !p.roster.lists(n.Relay))
 	})
+	crossed := c.guarded() && !c.toldParked // the relay has yet to hear of the spare
 	if c.name, c.toldParked = e.Name, c.toldParked && !e.Park; len(near) == 0 {
 		return // a relay that has lost its links is just when the last word matters
 	}
@@ -21,7 +22,7 @@ func (p *Policy) referred(c *conn, e Event) {
 	if e.Shed && near[0].Relay == e.Near[0].Relay {
 		p.plan(near[0].Relay, ToJoin)
 	}
-	if e.Park {
+	if e.Park && !crossed {
 		p.toldToPark()
 	}
 }

@@ -173,7 +173,7 @@ func (p *Policy) step() Time {
 		if len(p.subs) == 0 && c != p.spares.conn && c.usable() && (p.home == nil || !p.home.usable()) {
 			p.home = c // a change of channel in the middle of a move keeps the move's dial
 		}
-		if len(c.legs) > 0 || p.keeps(c) && c.usable() {
+		if len(c.legs) > 0 || p.keeps(c) && c.usable() || p.awaitsSpare(c) {
 			again = min(again, c.check()) // the subscriptions may have asked it something
 			continue
 		}

@@ -283,7 +283,14 @@ func (s *subscription) pick() (*conn, Time) {
 		}
 		return p.gate.dialAt(relay)
 	}
-	for _, turn := range []func(string) Time{p.dialAt, replaceAt} {
+	nearAt := s.nearAt()
+	for _, allowed := range []func(string) Time{p.dialAt, replaceAt} {
+		turn := func(relay string) Time {
+			if p.isNear(relay) {
+				return max(allowed(relay), nearAt)
+			}
+			return allowed(relay)
+		}
 		// After silence or a cut, every other try goes to another site, since this one may have failed whole.
 		for _, relays := range p.candidates(s.sweep || s.urgent && s.tries%2 == 1) {
 			relay, at := p.roster.takeFrom(relays, p.now, turn)
@@ -293,6 +300,21 @@ func (s *subscription) pick() (*conn, Time) {
 		}
 	}
 	return nil, again
+}
+
+// nearAt returns when another relay of the viewer's site may be dialled. If two of them are heard, and neither brings the group, the
+// whole site is likely late. Each of its relays' crowds would then dial, so they spread that over the time that one crowd's handshakes take.
+func (s *subscription) nearAt() Time {
+	p, heard := s.p, 0
+	for _, l := range s.legs {
+		if (l.conn == p.home || p.isNear(l.conn.relay)) && l.answered != Never && l.conn.usable() {
+			heard++
+		}
+	}
+	if !p.gate.inCrowd() || p.gate.newcomer() || heard == 0 || heard == 1 && !p.gate.full(p.now) {
+		return longAgo
+	}
+	return s.lastTry + s.jittered(p.gate.crowd) - p.gate.crowd/2
 }
 
 // dial opens a connection for the search, in place of any that has expired.

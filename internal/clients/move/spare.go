@@ -41,6 +41,11 @@ func (c *conn) guarded() bool {
 // witnessed reports whether that successor is in c's site, and so will say if c's relay dies.
 func (c *conn) witnessed() bool { return c.guarded() && len(c.near) > 0 }
 
+// awaitsSpare reports whether c is a crowd's spare that is worth keeping through a silence. Its relay is more likely late than dead.
+func (p *Policy) awaitsSpare(c *conn) bool {
+	return c == p.spares.conn && !c.draining && p.gate.inCrowd() && p.known() > 2
+}
+
 // toldToPark replaces the spare with one where home says. Home may know that the old one's relay is dead.
 func (p *Policy) toldToPark() {
 	if p.cfg.Spare == SpareNever || !p.settled() || !slices.ContainsFunc(p.home.near, Neighbour.takesSpare) {
@@ -143,9 +148,9 @@ func (p *Policy) pickSuccessor() {
 // One that is heard has until the group is about to be lost. A silent one may have failed with the whole site.
 func (s *subscription) successorPatience(l *leg) Time {
 	switch p := s.p; {
-	case l.conn != p.spares.conn || !p.gate.inCrowd() || s.cut:
+	case l.conn != p.spares.conn || !p.gate.inCrowd():
 		return longAgo
-	case l.answered != Never:
+	case l.answered != Never && (l.spoken || !s.cut): // a browser hears nothing of a track that its relay cannot reach
 		return s.lastChance()
 	default:
 		return min(l.opened+p.gate.crowd/firstSpacing, s.lastHeard()+p.timeToLeave())

@@ -169,3 +169,37 @@ func TestAStalledSourceDrawsNoQuestionFromAViewerWithASuccessor(t *testing.T) {
 	}
 	w.share("successor-stall")
 }
+
+func TestACrowdWhoseWholeSiteIsCutOffForAMomentHardlyDialsThere(t *testing.T) {
+	const site, viewers = "abcdefghijkl", 100
+	dials := 0
+	for seed := range uint32(viewers) {
+		w := newWorld(t, site, site, move.Config{InOrder: true, Seed: 1 + seed*40_503})
+		w.site(site)
+		w.each(site, func(r *relay) { r.viewers, r.parks = 25_000, r.name == "a" })
+		w.watch()
+		w.until(9000)
+		w.dials = nil
+		w.each(site, func(r *relay) { r.cutOff = true })
+		w.until(12_000)
+		w.each(site, func(r *relay) { r.cutOff = false })
+		if took := w.resumed(); took > 100 {
+			t.Fatalf("took %d ms", took)
+		}
+		if dials += len(w.dials); seed < 2 {
+			w.share(fmt.Sprint("successor-site-late-", seed))
+		}
+	}
+	if dials > viewers/4 {
+		t.Errorf("%d viewers made %d dials", viewers, dials)
+	}
+}
+
+func TestACrowdsSpareOutlastsItsRelaysPause(t *testing.T) {
+	w := parked(t, 25_000)
+	w.until(24_000)
+	w.pause("b", 10_000)
+	w.until(60_000)
+	w.expect("dials", w.dials, "a b:spare:quic")
+	w.share("successor-pauses")
+}

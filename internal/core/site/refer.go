@@ -19,6 +19,12 @@ const (
 	// A relay sheds viewers only to a neighbour with this many fewer, and with a tenth less
 	// of both viewers and load. Smaller differences are not worth a handshake.
 	leastExcess, leastGap = 100, 0.1
+	// A relay with over gatewayLinks times the usual number of links feeds many others, which are all late when it is. It is named as no successor.
+	gatewayLinks = 4
+	// Busy is the share of a relay's cores from which it is sent no viewers.
+	Busy = 0.6
+	// Saturated is that from which it sends away reliefShare of its own each second.
+	Saturated, reliefShare = 0.85, 0.05
 	// A site closes two thirds of a gap in the time evening, but sends one relay no more than maxIntake
 	// viewers a second. An empty one of 25,000 is then within a tenth of the others in about 35 s.
 	evening, maxIntake = 10 * time.Second, 1000
@@ -30,11 +36,27 @@ func (s *Site) Refer(newcomer bool) (lite.Referral, bool) {
 	v := s.heard.Load()
 	near, target := v.shuffled(), -1
 	if newcomer {
-		target = slices.IndexFunc(near, v.sheds)
+		target = slices.IndexFunc(near, func(m *Member) bool { return v.sheds(m) && s.sendOn(m.Name, v.part(m.intake())) })
 	}
 	referral := v.referral(near, target)
 	referral.Shed = target >= 0
 	return referral, len(near) > 0
+}
+
+// sendOn counts a newcomer who is sent to a relay, unless so many have been in this tick. A whole site's would swamp it.
+func (s *Site) sendOn(relay string, most float64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sentOn[relay]++
+	return float64(s.sentOn[relay]-1) < most
+}
+
+// intake takes a relay that does not say to be idle.
+func (m *Member) intake() float64 { return float64(min(cmp.Or(m.Intake, maxIntake), maxIntake)) }
+
+// part returns this relay's share, in one tick, of a rate for the whole site. Every other member is taken to use as much.
+func (v *view) part(rate float64) float64 {
+	return rate * TickEvery.Seconds() / float64(len(v.members))
 }
 
 // Shed returns a referral for each viewer that should leave in this tick, to even the load.
@@ -44,7 +66,7 @@ func (s *Site) Shed() (referrals []lite.Referral) {
 		if !v.sheds(m) {
 			return 0
 		}
-		return min(float64(v.self.Viewers-m.Viewers)/evening.Seconds(), float64(cmp.Or(m.Intake, maxIntake)), maxIntake)
+		return min(float64(v.self.Viewers-m.Viewers)/evening.Seconds(), m.intake())
 	}) {
 		referral.Shed = true
 		referrals = append(referrals, referral)
@@ -52,10 +74,23 @@ func (s *Site) Shed() (referrals []lite.Referral) {
 	return referrals
 }
 
+// Relief yields a referral for each viewer that a saturated relay should hand to its successor in this tick. Otherwise all would be late, and leave at once.
+func (s *Site) Relief() iter.Seq[lite.Referral] {
+	v := s.heard.Load()
+	return v.paced(func(m *Member) float64 {
+		if !m.takesViewers() {
+			return 0
+		}
+		return reliefShare * float64(v.self.Viewers)
+	})
+}
+
 // Successors yields a referral for each viewer that may be told where to park in this tick.
 func (s *Site) Successors(yield func(lite.Referral) bool) {
-	for referral := range s.heard.Load().paced(func(m *Member) float64 {
-		if !m.Spares || m.Address == "" {
+	v := s.heard.Load()
+	gateway := gatewayLinks * v.usualLinks()
+	for referral := range v.paced(func(m *Member) float64 {
+		if !m.takesSpares() || m.Links > gateway {
 			return 0
 		}
 		return float64(m.Parking)
@@ -66,14 +101,34 @@ func (s *Site) Successors(yield func(lite.Referral) bool) {
 	}
 }
 
+func (m *Member) takesViewers() bool {
+	return m.Address != "" && m.Newcomers && m.MoverFiles && !m.Busy
+}
+
+func (m *Member) takesSpares() bool { return m.Spares && m.Address != "" }
+
+// usualLinks returns the median number of links among the members that take spares.
+func (v *view) usualLinks() int {
+	var links []int
+	for _, m := range v.members {
+		if m.takesSpares() {
+			links = append(links, m.Links)
+		}
+	}
+	if slices.Sort(links); len(links) == 0 {
+		return 0
+	}
+	return max(links[len(links)/2], 2)
+}
+
 // paced yields one tick's referrals, each of which asks for a handshake at the first relay that it names. rate is how
-// many a second a relay takes from the whole site. Every other member is taken to send it as many as this one.
+// many a second a relay takes from the whole site.
 func (v *view) paced(rate func(*Member) float64) iter.Seq[lite.Referral] {
 	return func(yield func(lite.Referral) bool) {
 		left := make(map[*Member]int, len(v.members))
 		for i := range v.members {
 			m := &v.members[i]
-			left[m] = int(rate(m)*TickEvery.Seconds()/float64(len(v.members)) + rand.Float64())
+			left[m] = int(v.part(rate(m)) + rand.Float64())
 		}
 		for {
 			near := v.shuffled()
@@ -123,6 +178,6 @@ func (v *view) referral(near []*Member, target int) lite.Referral {
 // sheds reports whether this relay is so much fuller than other that some viewers should move there. Both
 // counts must agree: the load is measured, and so wobbles, and the number of viewers ignores the relays' sizes.
 func (v *view) sheds(other *Member) bool {
-	return other.Address != "" && other.Newcomers && other.MoverFiles && v.self.Viewers-other.Viewers >= leastExcess &&
+	return other.takesViewers() && v.self.Viewers-other.Viewers >= leastExcess &&
 		float64(other.Viewers) < (1-leastGap)*float64(v.self.Viewers) && float64(other.Load) < (1-leastGap)*float64(v.self.Load)
 }

@@ -35,10 +35,14 @@ const (
 // Member is one relay's state.
 type Member struct {
 	Name    string `json:"name"`
+	Life    uint32 `json:"life,omitempty"`    // differs after a restart
 	Address string `json:"address,omitempty"` // HOST:PORT for viewers
 	Public  bool   `json:"public,omitempty"`  // viewers may go there though they don't list it
+	Links   int    `json:"links,omitempty"`
 	Viewers int    `json:"viewers,omitempty"`
 	Load    int    `json:"load,omitempty"` // thousandths of its room that are in use
+
+	Busy bool `json:"busy,omitempty"` // its cores are, so it should be sent no viewers
 
 	Newcomers  bool `json:"newcomers,omitempty"`  // it has room for them,
 	Movers     bool `json:"movers,omitempty"`     // for a dead relay's viewers,
@@ -63,13 +67,16 @@ type Track struct {
 	Viewers int    `json:"n"`
 }
 
-// Config takes a Site's actions. Neither function may block or call the Site.
+// Config takes a Site's actions. No function may block or call the Site.
 type Config struct {
 	Name string
+	Life uint32
 	Send func(peer string, report []byte)
 	// OnSilence is called when every witness has stopped hearing a relay, with those of its
 	// tracks that are likely to be asked for here.
 	OnSilence func(Member)
+	// OnReturn is called when one is heard again that has not restarted, and so may still have its connections.
+	OnReturn func(Member)
 }
 
 // Site is safe for concurrent use. It keeps no time of its own.
@@ -82,6 +89,8 @@ type Site struct {
 	tracksAt time.Time
 	peers    map[string]*peer
 	counts   [reportLag]int // of its viewers at the last ticks, the latest first
+	sentOn   map[string]int // newcomers in this tick, by the relay that they were sent to
+	missed   []Member       // those that have fallen silent, the latest last
 	changed  bool           // since the last report
 }
 
@@ -101,7 +110,7 @@ type peer struct {
 
 // New returns a Site that knows nobody.
 func New(cfg Config) *Site {
-	s := &Site{cfg: cfg, self: Member{Name: cfg.Name}, peers: map[string]*peer{}}
+	s := &Site{cfg: cfg, self: Member{Name: cfg.Name, Life: cfg.Life}, peers: map[string]*peer{}, sentOn: map[string]int{}}
 	s.heard.Store(&view{self: s.self})
 	return s
 }
@@ -178,9 +187,10 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 			s.changed = s.changed || p.near && !p.greeted
 		}
 	}
+	clear(s.sentOn)
 	copy(s.counts[1:], s.counts[:])
 	s.counts[0] = self.Viewers
-	if self.Name = s.cfg.Name; differs(s.self, self) {
+	if self.Name, self.Life, self.Links = s.cfg.Name, s.cfg.Life, len(links); differs(s.self, self) {
 		s.self, s.changed = self, true
 	}
 	if s.changed || len(list) > 0 {
@@ -192,8 +202,8 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 // differs reports whether a change is worth telling. Counts wobble, and a steady site should be quiet.
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y)/50 }
-	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles ||
+	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
+		far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 
@@ -259,6 +269,13 @@ func (s *Site) review() {
 		}
 	}
 	members := slices.SortedFunc(maps.Values(heard), func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	s.missed = slices.DeleteFunc(s.missed, func(was Member) bool {
+		m, back := heard[was.Name]
+		if back && m.Life == was.Life {
+			s.cfg.OnReturn(m)
+		}
+		return back
+	})
 	self := s.self
 	self.Viewers = slices.Min(s.counts[:]) // or relays that fill together would each seem the fullest
 	for _, before := range s.heard.Swap(&view{self, members}).members {
@@ -267,6 +284,7 @@ func (s *Site) review() {
 			// Its viewers spread over the whole site, and a track that brings none here would be fetched in vain.
 			m.Tracks = slices.DeleteFunc(slices.Clone(m.Tracks), func(t Track) bool { return t.Viewers <= len(members) })
 			s.cfg.OnSilence(m)
+			s.missed = append(s.missed[max(len(s.missed)-maxMembers, 0):], before)
 		}
 	}
 }

@@ -40,6 +40,7 @@ func newMesh(t *testing.T, edges string) *mesh {
 					}
 				})
 			},
+			OnReturn: func(back site.Member) { m.alarms = append(m.alarms, name+" regains "+back.Name) },
 			OnSilence: func(gone site.Member) {
 				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", gone.Name, gone.Tracks))
 			},
@@ -264,5 +265,74 @@ func TestRelaysThatFillTogetherSendNobodyOn(t *testing.T) {
 		if referral, _ := m.sites["a"].Refer(true); referral.Shed {
 			t.Fatalf("a newcomer was sent on at %d viewers", viewers)
 		}
+	}
+}
+
+func TestOnlyASmallSiteParksAtItsGateways(t *testing.T) {
+	for edges, want := range map[string]string{"abc": "bcgh", "abcdefij": "bcdefij"} {
+		m := newMesh(t, edges)
+		for _, state := range m.states {
+			state.Spares, state.Parking = true, 1000
+		}
+		m.run(time.Second)
+		var got []string
+		for referral := range m.sites["a"].Successors {
+			got = append(got, referral.Near[0].Address[:1])
+		}
+		slices.Sort(got)
+		if got = slices.Compact(got); strings.Join(got, "") != want {
+			t.Errorf("named %v, want %s", got, want)
+		}
+	}
+}
+
+func TestNewcomersAreSentOnNoFasterThanTheEmptyRelayAsks(t *testing.T) {
+	m := newMesh(t, "abc")
+	for name := range strings.SplitSeq("ghab", "") {
+		m.fill(name, 10_000)
+	}
+	m.states["c"].Intake = 160
+	m.run(2 * time.Second)
+	sent := 0
+	for range 1000 {
+		if referral, _ := m.sites["a"].Refer(true); referral.Shed {
+			sent++
+		}
+	}
+	if sent != 10 {
+		t.Errorf("one relay of four sent on %d in a quarter of a second", sent)
+	}
+}
+
+func TestOnlyARelayThatHasNotRestartedIsRegained(t *testing.T) {
+	for life, want := range []string{"a misses g[], a regains g", "a misses g[]"} {
+		m := newMesh(t, "a")
+		m.quiet("h", "g")
+		m.quiet("a", "g")
+		m.sites["a"].Down(m.now, "g")
+		if err := m.sites["a"].Receive("g", fmt.Appendf(nil, `[{"name":"g","life":%d}]`, life)); err != nil {
+			t.Fatal(err)
+		}
+		m.sites["a"].Tick(m.now, site.Member{}, m.links["a"], nil)
+		m.alarms = slices.DeleteFunc(m.alarms, func(alarm string) bool { return alarm[0] != 'a' })
+		m.expectAlarms(want)
+	}
+}
+
+func TestNoViewerIsSentToARelayWhoseCoresAreBusy(t *testing.T) {
+	m := newMesh(t, "abc")
+	m.fill("a", 16_000)
+	for name := range strings.SplitSeq("ghb", "") {
+		m.states[name].Busy = true
+	}
+	m.run(2 * time.Second)
+	relief := slices.Collect(m.sites["a"].Relief())
+	for _, referral := range append(m.sites["a"].Shed(), relief...) {
+		if to := referral.Near[0].Address; to != "c:1" {
+			t.Fatalf("one was sent to %s", to)
+		}
+	}
+	if len(relief) != 50 {
+		t.Errorf("%d would be handed over in a tick", len(relief))
 	}
 }

@@ -54,6 +54,7 @@ type Gate struct {
 	sends   Sends
 	memory  memory
 	spares  spares
+	intake  intake
 	cores   int
 	crowded int64
 	started time.Time
@@ -67,6 +68,7 @@ func NewGate(ctx context.Context, cfg Config, sends Sends) *Gate {
 	g := &Gate{
 		Meter:  &Meter{room: room.New(cfg.Config, time.Now())},
 		sends:  sends,
+		intake: intake{cpu: cfg.CPU},
 		memory: memory{limit: float64(cfg.Memory), held: cfg.Held, collect: cfg.Collect, arrived: cfg.Arrived},
 		cores:  cfg.Cores, crowded: int64(cmp.Or(cfg.Crowded, defaultCrowded)), started: time.Now(),
 	}

@@ -48,7 +48,7 @@ func (g *Gate) NewParty(session transport.Session, notices *notice.Stream, a Arr
 		g.spares.note(p, true)
 		context.AfterFunc(session.Context(), func() { g.spares.note(p, false) })
 	} else {
-		g.spares.passedBy.Add(1)
+		g.intake.arrivals.Add(1)
 	}
 	return p
 }

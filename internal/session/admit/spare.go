@@ -3,7 +3,6 @@ package admit
 import (
 	"container/list"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
@@ -29,8 +28,6 @@ const (
 // spares are the sessions that other relays' viewers keep for a move, while they watch
 // nothing here. They have only room that nobody else wants.
 type spares struct {
-	passedBy atomic.Uint64 // the other sessions so far, whose handshakes come first
-
 	mu           sync.Mutex
 	onTCP, onUDP list.List      // of *Party, longest idle first
 	weight       float64        // of those
@@ -82,19 +79,6 @@ func (g *Gate) WantsSpares() bool {
 	g.spares.mu.Unlock()
 	return !full && g.memory.used() < spareMemory && !g.Busy(true)
 }
-
-// Intake is how many handshakes a second the relay invites, if its port has that rate or 0 for no limit.
-// They take about a third of the cores, or of the packets that the port's rate vouches for.
-func (g *Gate) Intake(port float64) float64 {
-	const perCore, bitsEach, least = 150, 3 * 12 * 8 * 1500, 50
-	if port == 0 {
-		return float64(perCore * g.cores)
-	}
-	return min(float64(perCore*g.cores), max(port/bitsEach, least))
-}
-
-// Arrivals counts the sessions so far that were no spares.
-func (g *Gate) Arrivals() uint64 { return g.spares.passedBy.Load() }
 
 // NeedsSparesMemory reports whether spares should be closed for the sake of newcomers.
 func (g *Gate) NeedsSparesMemory() bool { return g.memory.used() > evictionMemory }

@@ -22,7 +22,7 @@ const (
 	parkRetry, parkDoublings = 6 * time.Second, 4
 )
 
-// successors follows which viewers have parked, and where.
+// successors follows which viewers have parked, and where. Its lock is taken under a Viewer's.
 type successors struct {
 	mu      sync.Mutex
 	waiting list.List                       // of *Viewer, who are to be told next
@@ -33,8 +33,8 @@ type successors struct {
 type parking struct {
 	watching  bool
 	parked    bool      // by its own word
-	successor string    // the last that it was given, until that falls silent
-	orphaned  bool      // it has, which the viewer may not know
+	successor string    // the last that it was given
+	orphaned  bool      // that has fallen silent, which the viewer may not know
 	told      time.Time // when it was given that
 	tries     int       // since a spare of its last lasted
 
@@ -166,9 +166,47 @@ func (s *successors) lose(gone site.Member) {
 	defer s.mu.Unlock()
 	for v := range s.named[gone.Address] {
 		v.parking.orphaned, v.parking.tries = true, 0
-		s.file(v, "")
 		s.review(v)
 	}
+}
+
+// Regain keeps the viewers of a successor that was only paused, as far as they have not been given another.
+func (h *Hub) Regain(back site.Member) {
+	s := &h.successors
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for v := range s.named[back.Address] {
+		v.parking.orphaned = false
+		s.review(v)
+	}
+}
+
+// HandOver asks a viewer to move for each referral: one that has parked at the first relay named, and so needs no handshake.
+func (h *Hub) HandOver(referrals iter.Seq[lite.Referral]) {
+	for referral := range referrals {
+		referral.Shed = true
+		for _, v := range h.successors.some(referral.Near[0].Address) {
+			if v.Shed(referral) {
+				break
+			}
+		}
+	}
+}
+
+// some returns a few of the viewers that have parked at successor, at random.
+func (s *successors) some(successor string) (viewers []*Viewer) {
+	const few = 10
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for v := range s.named[successor] {
+		if len(viewers) == few {
+			break
+		}
+		if v.parking.parked {
+			viewers = append(viewers, v)
+		}
+	}
+	return viewers
 }
 
 // spread counts the successors: the one with most viewers as 1, and the others in proportion.

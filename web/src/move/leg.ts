@@ -218,7 +218,7 @@ export class Leg {
 
   #over(cause: Verdict | Failure, retry: Time): void {
     const { sub, request } = this;
-    if (cause === "full" && this.conn.borrowed && !this.conn.legs.some(playing)) {
+    if (cause === "full" && this.conn.borrowed && sub.legs.length === 1 && !this.conn.legs.some(playing)) {
       this.conn.fail(cause, retry);
       return;
     }

@@ -3,19 +3,20 @@ import type { Event } from "./event.ts";
 import { plan } from "./plan.ts";
 import type { Policy } from "./policy.ts";
 import { without } from "./roster.ts";
-import { toldToPark } from "./spare.ts";
+import { guarded, toldToPark } from "./spare.ts";
 
 /** Takes in what a relay says of its neighbours. */
 export function referred(p: Policy, conn: Conn, { name = "", near: named = [], shed, park }: Event): void {
   const near = named.filter((n) => n.public === true || (!p.config.inOrder && p.roster.queue.includes(n.relay)));
   const [first] = near;
+  const crossed = guarded(p, conn) && !conn.toldParked;
   [conn.name, conn.toldParked] = [name, conn.toldParked && !park];
   if (!first) return;
   conn.near = near;
   if (conn === p.home || !p.home) adoptNeighbours(p, conn);
   if (conn !== p.home) return;
   if (shed && first.relay === named[0]?.relay) plan(p, first.relay, "join");
-  if (park) toldToPark(p, conn);
+  if (park && !crossed) toldToPark(p, conn);
 }
 
 /** Keeps the connection's own relay too, which does not name itself and may not be listed. */

@@ -7,7 +7,7 @@ import { Gate } from "./gate.ts";
 import { Jam, offTheLine } from "./line.ts";
 import { followPlans, Plans } from "./plan.ts";
 import { Random, Roster, without } from "./roster.ts";
-import { keepSpare, Spares } from "./spare.ts";
+import { awaitsSpare, keepSpare, Spares } from "./spare.ts";
 import { Subscription } from "./subscription.ts";
 
 const overslept = 50;
@@ -142,7 +142,7 @@ export class Policy {
     for (const conn of this.conns) {
       // A change of channel in the middle of a move keeps the move's dial.
       if (this.subs.length === 0 && conn !== this.spares.conn && conn.usable && !this.home?.usable) this.home = conn;
-      if (conn.legs.length > 0 || (this.keeps(conn) && conn.usable)) {
+      if (conn.legs.length > 0 || (this.keeps(conn) && conn.usable) || awaitsSpare(this, conn)) {
         again = Math.min(again, conn.check());
         continue;
       }

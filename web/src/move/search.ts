@@ -188,7 +188,9 @@ function pick(sub: Subscription): Conn | Time {
     again = Math.min(again, until);
   }
   const replaceAt = (relay: string): Time => (p.connTo(relay)?.expired ? p.gate.dialAt(relay) : never);
-  for (const turn of [(relay: string) => p.dialAt(relay), replaceAt]) {
+  const held = nearAt(sub);
+  for (const allowed of [(relay: string) => p.dialAt(relay), replaceAt]) {
+    const turn = (relay: string): Time => Math.max(allowed(relay), isNear(p, relay) ? held : longAgo);
     for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
       const [relay, at] = p.roster.take(relays, p.now, turn);
       again = Math.min(again, at);
@@ -196,6 +198,14 @@ function pick(sub: Subscription): Conn | Time {
     }
   }
   return again;
+}
+
+/** When another relay of the site may be dialled. If two are heard and neither brings the group, the whole site is likely late. */
+function nearAt(sub: Subscription): Time {
+  const [{ p }, { gate }] = [sub, sub.p];
+  const heard = sub.legs.filter(({ conn, answered }) => (conn === p.home || isNear(p, conn.relay)) && answered !== never && conn.usable).length;
+  if (!gate.inCrowd || gate.newcomer || heard === 0 || (heard === 1 && !gate.full(p.now))) return longAgo;
+  return sub.search.lastTry + sub.jittered(gate.crowd) - share(gate.crowd, 1, 2);
 }
 
 /** Opens a connection for the search, in place of any that has expired. */

@@ -36,6 +36,11 @@ export function witnessed(p: Policy, conn: Conn): boolean {
   return guarded(p, conn) && conn.near.length > 0;
 }
 
+/** Whether a connection is a crowd's spare that is worth keeping through a silence. */
+export function awaitsSpare(p: Policy, conn: Conn): boolean {
+  return conn === p.spares.conn && !conn.draining && p.gate.inCrowd && known(p) > 2;
+}
+
 /** Replaces the spare with one where home says. */
 export function toldToPark(p: Policy, home: Conn): void {
   const { conn } = p.spares;
@@ -105,8 +110,9 @@ function pickSuccessor(p: Policy, home: Conn): void {
 }
 
 /** Until when a crowd waits for its successor before it dials. */
-export function successorPatience({ sub, conn, answered, opened }: Leg): Time {
+export function successorPatience({ sub, conn, answered, opened, request }: Leg): Time {
   const { p } = sub;
-  if (conn !== p.spares.conn || !p.gate.inCrowd || sub.search.cut) return longAgo;
-  return answered === never ? Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p)) : lastChance(sub);
+  if (conn !== p.spares.conn || !p.gate.inCrowd) return longAgo;
+  if (answered !== never && (request.spoken || !sub.search.cut)) return lastChance(sub);
+  return Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p));
 }

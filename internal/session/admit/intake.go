@@ -1,0 +1,61 @@
+package admit
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Parking and evening out can wait, so a relay invites their handshakes only as far as they leave it
+// the cores for a fault. With its collections, one on QUIC can cost three times what it seems to.
+
+const (
+	// mostPerCore is the rate with up to easyUse of the cores in use. It falls to leastShare of that at hardUse.
+	mostPerCore, easyUse, hardUse, leastShare = 150, 0.3, 0.6, 1.0 / 8
+	// portEach is the bits of a port's rate for each, so that their packets are a third of the full ones that it carries.
+	// Any port takes leastOnPort.
+	portEach, leastOnPort = 3 * 12 * 8 * 1500, 50
+	// intakeMemory spans a burst and the lull after it.
+	intakeMemory = 2 * time.Second
+)
+
+// intake has moving averages of what else the relay is doing.
+type intake struct {
+	cpu      func() time.Duration // nil if nothing measures
+	arrivals atomic.Int64         // sessions that were no spares, since readAt
+
+	readAt time.Time
+	spent  time.Duration
+	use    float64 // of the cores
+	queued float64 // the share of readings at which goroutines waited for them, as they do when a host withholds some
+	rate   float64 // of arrivals
+}
+
+// Intake returns how many handshakes a second the relay invites to even the load, and how many to park spares,
+// which wait for all others; and the share of its cores that is busy.
+// port is its rate, or 0 for no limit. One goroutine should call it several times a second.
+func (g *Gate) Intake(port float64) (viewers, spares, busy float64) {
+	in := &g.intake
+	in.read(g.cores, g.sends.Runnable())
+	most := float64(mostPerCore * g.cores)
+	busy = max(in.use, in.queued)
+	viewers = most * min(max((hardUse-busy)/(hardUse-easyUse), leastShare), 1)
+	if port > 0 {
+		most = min(most, max(port/portEach, leastOnPort))
+	}
+	return min(viewers, most), min(viewers, max(most-in.rate, 0)), busy
+}
+
+func (in *intake) read(cores, runnable int) {
+	before, spentBefore := in.readAt, in.spent
+	if in.readAt = time.Now(); in.cpu != nil {
+		in.spent = in.cpu()
+	}
+	took := in.readAt.Sub(before).Seconds()
+	if took <= 0 {
+		return
+	}
+	weight := min(took/intakeMemory.Seconds(), 1)
+	in.use += weight * ((in.spent-spentBefore).Seconds()/took/float64(cores) - in.use)
+	in.queued += weight * (float64(min(runnable/(2*cores), 1)) - in.queued)
+	in.rate += weight * (float64(in.arrivals.Swap(0))/took - in.rate)
+}
