@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -31,7 +32,16 @@ func TestShippedScenariosExpand(t *testing.T) {
 		t.Fatal("found no scenarios")
 	}
 	for _, path := range slices.Concat(top, nested) {
-		if _, err := plan.Read(path); err != nil {
+		s, err := scenario.Read(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		check := s.CheckReal
+		if filepath.Base(filepath.Dir(path)) == "successors" { // some need a simulated world
+			check = s.CheckWorld
+		}
+		_, err = plan.New(s)
+		if err := errors.Join(err, check()); err != nil {
 			t.Error(err)
 		}
 	}
