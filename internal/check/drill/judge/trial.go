@@ -198,7 +198,7 @@ func (t *trial) transfer() time.Duration {
 // owed reports whether a group could reach the viewer within its budget.
 func (t *trial) owed(group int) bool {
 	birth, due := t.world.born(t.Channel, t.track, group), t.possible(group)
-	return due < birth+t.Viewer.Audience.Budget && !t.hindered(birth-settleTime, due+playerMargin) &&
+	return due < birth+t.Viewer.Audience.Budget && !t.hindered(birth-settleTime, due+playerMargin) && !t.stranded(birth) &&
 		slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 			return t.reaches(s, s.Nominal(group, 0), end(s, group)+inFlight)
 		})
