@@ -7,7 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"syscall"
@@ -38,7 +38,7 @@ func Serve(simulate func(seed uint64, f func()), newThreads func() Threads) {
 		check(err)
 		check(pprof.StartCPUProfile(file))
 	}
-	debug.SetGCPercent(200)
+	defer runtime.KeepAlive(make([]byte, 128<<20)) // which spares a small world most collections
 	// Relays ask for this signal, and the goroutine that waits for it must not be born in the bubble.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	simulate(r.Seed, func() {

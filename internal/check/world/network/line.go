@@ -29,21 +29,14 @@ func (l *Line) pass(p *packet, at time.Duration) (time.Duration, bool) {
 	if l == nil {
 		return at, true
 	}
-	random := p.from.n.random
-	if l.Cuts > 0 || l.free-at > l.Queue || l.Loss > 0 && random.Float64() < l.Loss {
+	random, takes := p.from.n.random, l.timeFor(p)
+	if l.Cuts > 0 || l.free > at && l.free+takes-at > l.Queue || l.Loss > 0 && random.Float64() < l.Loss {
 		l.Dropped += p.weight
 		return 0, false
 	}
 	l.Passed += p.weight
-	l.Payload += int64(len(p.data))
-	var seconds float64
-	if l.Bits > 0 {
-		seconds = 8 * float64(len(p.data)+headers) / l.Bits
-	} else if l.Packets > 0 {
-		seconds = p.weight / l.Packets
-	}
-	if seconds > 0 {
-		l.free = max(l.free, at-l.Burst) + time.Duration(seconds*float64(time.Second))
+	if l.Payload += int64(len(p.data)); takes > 0 {
+		l.free = max(l.free, at-l.Burst) + takes
 	}
 	if at = max(at, l.free) + l.Delay; l.Jitter > 0 {
 		at += time.Duration(random.Int64N(int64(l.Jitter)))
@@ -53,6 +46,16 @@ func (l *Line) pass(p *packet, at time.Duration) (time.Duration, bool) {
 	}
 	l.last = at
 	return at, true
+}
+
+func (l *Line) timeFor(p *packet) time.Duration {
+	var seconds float64
+	if l.Bits > 0 {
+		seconds = 8 * float64(len(p.data)+headers) / l.Bits
+	} else if l.Packets > 0 {
+		seconds = p.weight / l.Packets
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // headers is the bytes of Ethernet, IP and TCP in a packet. UDP's are taken to be the same.

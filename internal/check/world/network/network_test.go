@@ -130,7 +130,7 @@ func TestPacketsBeyondTheQueueAreDropped(t *testing.T) {
 		for range 100 {
 			must(far.WriteTo([]byte("x"), near.LocalAddr()))
 		}
-		if got := len(drain(near)); got != 21 {
+		if got := len(drain(near)); got != 20 {
 			t.Errorf("%d of a burst of 100 came", got)
 		}
 	})

@@ -162,6 +162,7 @@ func (c *Conn) loseBefore(serial int64) {
 			s.lost, c.repairUntil = true, c.next
 			c.lost++
 			c.flying -= len(s.data)
+			c.cwnd = max(c.cwnd-len(s.data), c.mss) // acknowledgements win it back
 		}
 	}
 }
@@ -203,8 +204,8 @@ func (c *Conn) timedOut(now time.Duration) {
 		c.send(c.flight[len(c.flight)-1], now)
 	default:
 		c.timeouts++
-		c.loseBefore(c.segments + 1)
 		c.collapse()
+		c.loseBefore(c.segments + 1)
 	}
 	c.push(now)
 }
