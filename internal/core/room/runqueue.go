@@ -12,19 +12,19 @@ import (
 const (
 	// packingPoll is a small part of the time that a core needs for a group of video.
 	packingPoll = 200 * time.Microsecond
-	// packingCredit makes up for timers that fire late.
-	packingCredit = 2 * egress.TimerGrain
+	// packingCredit makes up for timers that fire late. The wait for a core is made up for too, within mostPackingCredit.
+	packingCredit, mostPackingCredit = 2 * egress.TimerGrain, 10 * time.Millisecond
 )
 
 // Pack books the work of a send over QUIC, or returns how long to wait before asking again.
-// waiting counts the goroutines that wait for a core.
+// waiting counts the goroutines that wait for a core, and waited is how long the caller did.
 //
 // That work is done later, on the connections' own goroutines. Unpaced, every viewer would be
 // started at once, and its acknowledgements would wait for a core as if the network were full.
 // Sends go at least as fast as slow cores do them, so that other work cannot starve them.
-func (r *Room) Pack(work float64, waiting func() int, now time.Time) (wait time.Duration) {
+func (r *Room) Pack(work float64, waiting func() int, waited time.Duration, now time.Time) (wait time.Duration) {
 	c := &r.cores
-	ahead := max(c.packed.Sub(now), -packingCredit)
+	ahead := max(c.packed.Sub(now), -min(packingCredit+waited, mostPackingCredit))
 	if ahead > 0 && waiting() > r.cfg.Cores/2 {
 		return packingPoll
 	}

@@ -17,7 +17,7 @@ func TestQUICSendsFollowTheCores(t *testing.T) {
 		began := time.Now()
 		r, now, waiting := room.New(room.Config{Cores: 2}, began), began, func() int { return c.waiting }
 		for range sends {
-			for wait := r.Pack(work, waiting, now); wait > 0; wait = r.Pack(work, waiting, now) {
+			for wait := r.Pack(work, waiting, 0, now); wait > 0; wait = r.Pack(work, waiting, 0, now) {
 				now = now.Add(wait + ms) // a late timer
 			}
 		}

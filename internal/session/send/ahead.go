@@ -176,7 +176,7 @@ type heldEnd struct {
 	awaited atomic.Bool // by a batch
 
 	mu       sync.Mutex // held while the end is written, so that no later one overtakes it
-	timer    *time.Timer
+	over     alarm
 	stream   transport.SendStream // nil if nothing is held
 	group    *media.Group
 	deadline time.Time
@@ -200,11 +200,7 @@ func (s *Subscription) holdEnd(g *media.Group, at, nextDue time.Time) {
 	s.mu.Lock()
 	s.heldGroup = h.stream
 	s.mu.Unlock()
-	if h.timer == nil {
-		h.timer = time.AfterFunc(time.Until(at), s.endHold)
-	} else {
-		h.timer.Reset(time.Until(at))
-	}
+	s.peer.sender.scheduler.setAlarm(&h.over, time.Until(at))
 }
 
 // endHold releases the end once the port has time for its packet. The holds of many viewers are over at the same moment.
@@ -213,7 +209,7 @@ func (s *Subscription) endHold() {
 	h.mu.Lock()
 	if h.stream != nil && !h.booked {
 		if h.booked, wait = true, s.peer.sender.Gate.Meter.Packet(); wait > 0 {
-			h.timer.Reset(wait)
+			s.peer.sender.scheduler.setAlarm(&h.over, wait)
 		}
 	}
 	h.mu.Unlock()
@@ -235,7 +231,7 @@ func (s *Subscription) releaseEnd() {
 		return
 	}
 	h.stream, h.group = nil, nil
-	h.timer.Stop()
+	s.peer.sender.scheduler.stopAlarm(&h.over)
 	if code, over := s.stopped(); over {
 		stream.Reset(transport.Code(code))
 		return

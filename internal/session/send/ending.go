@@ -32,7 +32,7 @@ func (s *Subscription) judge(v *fanout.View) {
 		s.finish(v)
 	case v.Condition == port.Unavailable:
 		if wait := HoldUnavailable - time.Since(s.since); s.joining && wait > 0 {
-			s.cursor.recheck(wait, s)
+			s.recheck(wait)
 			return
 		}
 		s.track.CountOutage(budget)
@@ -44,7 +44,7 @@ func (s *Subscription) judge(v *fanout.View) {
 	case v.Condition == port.TooLong:
 		// The core says nothing more if a larger budget is still too short.
 		if wait := HoldUnavailable - time.Since(s.since); budget > v.TooLongAt && wait > 0 {
-			s.cursor.recheck(wait, s)
+			s.recheck(wait)
 			return
 		}
 		s.fail(lite.CodeTooLong, v.Detail)
@@ -68,7 +68,7 @@ func (s *Subscription) judgeLateness(v *fanout.View) {
 	const backlog = 500 * time.Millisecond
 	c, now := &s.cursor, time.Now()
 	if wait := s.longestWait() - now.Sub(s.served); wait > 0 {
-		c.recheck(wait, s)
+		s.recheck(wait)
 		return
 	}
 	if v.Open.Attempt != 0 && v.Open.Seq >= c.next && now.After(s.deadline(v.Open.Born)) {
@@ -77,9 +77,9 @@ func (s *Subscription) judgeLateness(v *fanout.View) {
 	switch {
 	case c.unfit.IsZero() && v.Open.Attempt == 0:
 	case c.unfit.IsZero():
-		c.recheck(backlog, s)
+		s.recheck(backlog)
 	case now.Sub(c.unfit) < backlog:
-		c.recheck(backlog-now.Sub(c.unfit), s)
+		s.recheck(backlog - now.Sub(c.unfit))
 	case v.Latest() == nil || s.terms.MaxLatency >= min(v.Period, fanout.Span(v.Latest(), v.Info))+s.rtt/2+2*lastMile:
 		s.failAlone(fmt.Sprintf("no group has come within the latency budget of %v", s.terms.MaxLatency))
 	case v.Unstamped: // the source may only be running slow
@@ -170,7 +170,7 @@ func (s *Subscription) awaitReader() bool {
 // awaitFinish sends the FIN when it is due. A library leaves before that, once it has read all that the notices name.
 func (s *Subscription) awaitFinish() {
 	if wait := time.Until(s.finishAt); wait > 0 {
-		s.cursor.recheck(wait, s)
+		s.recheck(wait)
 		return
 	}
 	s.request.Finish()

@@ -171,7 +171,7 @@ func (s *Subscription) trustsLine(g *media.Group) bool {
 	if s.resumesWith(g.Seq) || s.joining && g.Size <= fanout.SmallGroup {
 		took = untried
 	}
-	return s.peer.Notices.Taken() && took > 0 && took < time.Until(s.deadline(g.Born))/4
+	return s.peer.Notices.Taken() && (took > 0 && took < time.Until(s.deadline(g.Born))/4 || s.sparesCores())
 }
 
 // resumesWith reports whether seq is a mover's first group. Its first bytes may have gone ahead while this relay fetched it.

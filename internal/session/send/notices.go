@@ -55,12 +55,8 @@ func (s *Subscription) speakBy(due time.Time) time.Time {
 func (s *Subscription) setPulse(wait time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch {
-	case s.over:
-	case s.pulse == nil:
-		s.pulse = time.AfterFunc(wait, s.speakInstead)
-	default:
-		s.pulse.Reset(wait)
+	if !s.over {
+		s.peer.sender.scheduler.setAlarm(&s.pulse, wait)
 	}
 }
 
@@ -69,6 +65,10 @@ func (s *Subscription) setPulse(wait time.Duration) {
 func (s *Subscription) speakInstead() {
 	s.peer.sender.beat()
 	s.overdue.Store(true)
+	if s.turn.Load() != idle && s.sparesCores() {
+		s.setPulse(maxOverdueInterval)
+		return
+	}
 	s.peer.sender.Gate.Meter.Sign()
 	if !s.adviseStarved() {
 		s.signOfLife()

@@ -5,71 +5,95 @@ import (
 	"time"
 )
 
-// Runners are the goroutines that take the scheduler's turns. One for each core waits behind
-// all other runnable goroutines. One that gets a core starts its successor and then sends;
-// the successor runs when that send finishes or blocks, or another core is idle.
+// Runners are the goroutines that take the scheduler's turns and ring its alarms. One for each core waits
+// behind all other runnable goroutines. One that gets a core starts its successor and then works for a stint;
+// the successor runs when that is over, or a send blocks, or another core is idle.
 // So the window is as long as the work takes, sends that wait for the network
 // hold no place, and links and sources never queue behind thousands of sends.
 
-// startRunner reuses a goroutine whose stack has already grown, if one is resting.
-func (s *scheduler) startRunner() {
-	if last := len(s.resting) - 1; last >= 0 {
-		s.resting[last] <- true
-		s.resting = s.resting[:last]
+const (
+	// A stint lasts stintShare times as long as the runner waited for its core, so sends
+	// get most of the cores however much else is runnable (journal/short-of-cpu.md).
+	stintShare = 3
+	// shortestStint makes a hand-over a small part of it. After longestStint the runtime would take the core anyway.
+	shortestStint, longestStint = 250 * time.Microsecond, 10 * time.Millisecond
+)
+
+// A job is a subscription's turn, or an alarm that is due.
+type job interface{ run() }
+
+func (a *alarm) run() { a.ring() }
+
+// wakeBy sees to it that runners look for work at a time since the scheduler started, or before.
+func (s *scheduler) wakeBy(at, now time.Duration) {
+	switch {
+	case s.timer == nil:
+		s.timer = time.AfterFunc(at-now, s.wakeUp)
+	case at < s.timerAt:
+		s.timer.Reset(at - now)
+	default:
 		return
 	}
-	go s.run()
+	s.timerAt = at
 }
 
-func (s *scheduler) stopRunner() {
-	if s.runners--; s.runners == 0 {
-		for _, call := range s.resting {
-			call <- false
+func (s *scheduler) wakeUp() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.timerAt = never
+	s.addRunners(1)
+}
+
+// addRunners starts runners until there are n, or one for each core. It reuses goroutines whose stacks have grown.
+func (s *scheduler) addRunners(n int) {
+	for ; s.runners < min(n, s.maxRunners); s.runners++ {
+		if last := len(s.resting) - 1; last >= 0 {
+			s.resting[last] <- struct{}{}
+			s.resting = s.resting[:last]
+		} else {
+			go s.run()
 		}
-		s.resting = s.resting[:0]
 	}
 }
 
 func (s *scheduler) run() {
-	call := make(chan bool, 1)
-	for {
-		s.yield()
-		sub := s.take()
-		if sub == nil {
-			return
+	for call := make(chan struct{}, 1); ; {
+		asked := time.Since(s.started)
+		runtime.Gosched()
+		began := time.Since(s.started)
+		waited := began - asked
+		end := began + min(max(stintShare*waited, shortestStint), longestStint)
+		for j := s.take(true, waited); j != nil; j = s.take(false, waited) {
+			if j.run(); time.Since(s.started) >= end {
+				break
+			}
 		}
-		sub.run()
-		if !s.rest(call) || !<-call {
+		if !s.rest(call) {
 			return
 		}
 	}
 }
 
-// yield lets everything else that is runnable go first. A storm of handshakes can
-// make that a long wait for each send, so runners make up for time spent here by
-// not yielding for as long again.
-func (s *scheduler) yield() {
-	const (
-		long    = 2 * time.Millisecond
-		maxRush = 100 * time.Millisecond
-	)
-	before := time.Since(s.started)
-	if int64(before) < s.rushUntil.Load() {
-		return
+// rest waits to be called again, unless enough goroutines do, and reports whether it was.
+func (s *scheduler) rest(call chan struct{}) bool {
+	s.mu.Lock()
+	wanted := !s.closed && len(s.resting) <= 2*s.maxRunners
+	if wanted {
+		s.resting = append(s.resting, call)
 	}
-	runtime.Gosched()
-	if now := time.Since(s.started); now-before > long {
-		s.rushUntil.Store(int64(now + min(now-before, maxRush)))
+	s.mu.Unlock()
+	if wanted {
+		_, wanted = <-call
 	}
+	return wanted
 }
 
-// rest reports whether a goroutine that has sent should wait to be called again in this burst.
-func (s *scheduler) rest(call chan bool) bool {
+// close ends the goroutines that rest. Subscriptions still get the turns in which they clean up.
+func (s *scheduler) close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.runners == 0 || len(s.resting) > 2*s.maxRunners {
-		return false
+	for _, call := range s.resting {
+		close(call)
 	}
-	s.resting = append(s.resting, call)
-	return true
+	s.closed, s.resting = true, nil
 }

@@ -3,6 +3,7 @@ package send
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ import (
 )
 
 const (
+	never = time.Duration(math.MaxInt64)
+	// saturatedAfter is how long the runners must have had no rest for the cores to count as short.
+	saturatedAfter = 100 * time.Millisecond
 	// shortestBurst is the least time for which turns must have been waiting to count as a burst.
 	shortestBurst = 25 * time.Millisecond
 	// pausedAfter is how late a runner must be to show that the process wasn't running.
@@ -48,15 +52,19 @@ type scheduler struct {
 	lull       func()     // Config.Lull
 	runnable   func() int // counts the goroutines that wait for a core
 	started    time.Time
-	rushUntil  atomic.Int64 // since started; see yield
 	longest    atomic.Int64 // of the recent waits of whole groups
+	saturated  atomic.Bool  // turns have waited for the cores alone for saturatedAfter
 
 	mu sync.Mutex
 	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
 	tcp, quic queue
-	runners   int
-	resting   []chan bool
-	paused    *time.Timer   // of the last runner that had to wait
+	runners   int // that wait for a core
+	resting   []chan struct{}
+	closed    bool
+	alarms    alarms
+	timer     *time.Timer   // for the first alarm, or the end of a wait for the port or the cores
+	timerAt   time.Duration // since started
+	caughtUp  time.Time     // when a runner last found nothing that it could send
 	burst     time.Duration // the longest wait of a whole group since no turn was last waiting
 	expected  time.Time     // when a runner should next look at the queues
 	resumed   time.Time     // when one last came far too late
@@ -70,7 +78,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting() == 0 {
-		s.expected, s.burst = now, 0
+		s.expected, s.caughtUp, s.burst = now, now, 0
 	}
 	for _, sub := range subs {
 		from, offset := sub.urgency(v, now)
@@ -81,9 +89,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		}
 		heap.Push(q, waiter{from.Sub(s.started) + offset, sub.peer.rank, sub})
 	}
-	for ; s.runners < min(s.maxRunners, s.waiting()); s.runners++ {
-		s.startRunner()
-	}
+	s.addRunners(s.waiting())
 }
 
 // urgency returns the deadline of the subscription's next turn, in two parts.
@@ -144,12 +150,35 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	return lag
 }
 
-// take returns the next subscription to send, if any, and hands on the runner's place.
-func (s *scheduler) take() (sub *Subscription) {
+// take returns the next job, if one is ready, to a runner that has waited so long for its core.
+// For its first, the runner hands on its place.
+func (s *scheduler) take(first bool, waited time.Duration) (j job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	now := time.Since(s.started)
+	if s.alarms.due(now) {
+		j, _ = heap.Pop(&s.alarms).(*alarm)
+	} else if sub := s.takeTurn(waited); sub != nil {
+		j = sub
+	}
+	if first {
+		s.runners--
+	}
+	switch more := s.alarms.due(now) || j != nil && s.waiting() > 0; {
+	case more && first:
+		s.addRunners(s.runners + 2)
+	case more:
+		s.addRunners(1)
+	}
+	if len(s.alarms) > 0 && !s.alarms.due(now) {
+		s.wakeBy(s.alarms[0].at, now)
+	}
+	return j
+}
+
+// takeTurn returns the next subscription to send, unless there is none or it has to wait.
+func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription) {
 	if s.waiting() == 0 {
-		s.stopRunner()
 		return nil
 	}
 	s.meter.Locked(func(r *room.Room, now time.Time) {
@@ -158,10 +187,13 @@ func (s *scheduler) take() (sub *Subscription) {
 		}
 		wait := r.Wait(now)
 		if wait == 0 {
-			sub, wait = s.pop(r, now)
+			sub, wait = s.pop(r, waited, now)
+		} else {
+			s.caughtUp = now
 		}
+		s.saturated.Store(s.waiting() > 0 && now.Sub(s.caughtUp) > saturatedAfter)
 		if s.expected = now.Add(wait); sub == nil {
-			s.paused = time.AfterFunc(wait, s.run)
+			s.wakeBy(s.expected.Sub(s.started), now.Sub(s.started))
 			return
 		}
 		// The successor starts before this send does, so the port's time is booked now.
@@ -174,15 +206,8 @@ func (s *scheduler) take() (sub *Subscription) {
 			s.longest.Store(int64(r.Figures(now).Window))
 		}
 	})
-	switch {
-	case sub == nil:
-	case s.waiting() > 0:
-		s.startRunner()
-	default:
-		s.stopRunner()
-		if s.lull != nil && s.burst > max(shortestBurst, time.Duration(s.longest.Load())/2) {
-			s.lull()
-		}
+	if s.waiting() == 0 && s.lull != nil && s.burst > max(shortestBurst, time.Duration(s.longest.Load())/2) {
+		s.lull()
 	}
 	return sub
 }
@@ -198,16 +223,14 @@ func (s *scheduler) refund(sub *Subscription) {
 			r.Unpack(packing(sub.prepaid))
 		}
 	})
-	if s.paused != nil && s.paused.Stop() {
-		s.startRunner()
-	}
+	s.addRunners(min(s.waiting(), 1))
 }
 
 // pop returns the most urgent turn that the cores are ready for, or how long to wait for one.
-func (s *scheduler) pop(r *room.Room, now time.Time) (*Subscription, time.Duration) {
+func (s *scheduler) pop(r *room.Room, waited time.Duration, now time.Time) (*Subscription, time.Duration) {
 	q := &s.tcp
 	if len(s.quic) > 0 && (len(s.tcp) == 0 || s.quic[0].before(s.tcp[0])) {
-		wait := r.Pack(packing(s.quic[0].sub.nextWrite()), s.runnable, now)
+		wait := r.Pack(packing(s.quic[0].sub.nextWrite()), s.runnable, waited, now)
 		if wait == 0 {
 			q = &s.quic
 		} else if len(s.tcp) == 0 {

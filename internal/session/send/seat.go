@@ -21,7 +21,7 @@ func (s *Subscription) admit(v *fanout.View) bool {
 	switch patience := s.askForSeat(v); {
 	case s.seat.Taken(), s.firstAsked.IsZero():
 	case time.Since(s.firstAsked) < patience:
-		s.cursor.recheck(suddenWait/2+rand.N(suddenWait), s)
+		s.recheck(suddenWait/2 + rand.N(suddenWait))
 	default:
 		s.refuse()
 	}
@@ -36,7 +36,7 @@ func (s *Subscription) refuse() {
 		s.roomBy = time.Now().Add(overtaking)
 	}
 	if wait := time.Until(s.roomBy); wait > 0 {
-		s.cursor.recheck(min(wait, overtaking/10), s)
+		s.recheck(min(wait, overtaking/10))
 		return
 	}
 	s.peer.CountRefusal()

@@ -57,17 +57,11 @@ type cursor struct {
 	cleared   func() bool   // if a group was given up: whether its bytes have left the line
 	unfit     time.Time     // since when groups have been too old to send, with none finished since
 	quick     [2]bool       // whether the last two whole groups took less than leastHeadStart, while the relay was not starved
-	timer     *time.Timer
 	head      [20]byte
 }
 
-func (c *cursor) recheck(wait time.Duration, s *Subscription) {
-	if c.timer == nil {
-		c.timer = time.AfterFunc(wait, s.wake)
-	} else {
-		c.timer.Reset(wait)
-	}
-}
+// recheck gets the subscription a turn after wait.
+func (s *Subscription) recheck(wait time.Duration) { s.peer.sender.scheduler.setAlarm(&s.again, wait) }
 
 func (c *cursor) noteUnfit(now time.Time) {
 	if c.unfit.IsZero() {

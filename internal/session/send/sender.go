@@ -56,6 +56,7 @@ func NewSender(ctx context.Context, cfg Config) *Sender {
 	s := &Sender{cores: cfg.Gate.Cores}
 	s.Gate = admit.NewGate(ctx, cfg.Gate, s)
 	s.scheduler = &scheduler{maxRunners: s.cores, meter: s.Gate.Meter, lull: cfg.Lull, runnable: cfg.Runnable, started: time.Now()}
+	context.AfterFunc(ctx, s.scheduler.close)
 	cfg.Tracks.NewAudience = s.newAudience
 	s.Tracks = fanout.NewHub(cfg.Tracks)
 	if cpu := cfg.Gate.CPU; cpu != nil {

@@ -82,11 +82,12 @@ type Subscription struct {
 
 	held heldEnd
 
+	pulse, again alarm // for a sign of life, and for a turn
+
 	mu        sync.Mutex
 	updated   *lite.Terms
 	group     transport.SendStream // the group being sent, for stop to reset
 	heldGroup transport.SendStream // and the last whose end was held
-	pulse     *time.Timer
 	over      bool
 	code      lite.Code // why it is over
 }
@@ -105,6 +106,7 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 	case v.Ahead:
 		s.delivery = fanout.Ahead
 	}
+	s.pulse.ring, s.again.ring, s.held.over.ring = s.speakInstead, s.wake, s.endHold
 	s.turn.Store(busy)
 	s.seat = v.NewSeat(audienceOf(s.track).Prices, s.delivery)
 	s.setTerms(terms)
@@ -170,9 +172,7 @@ func (s *Subscription) Stop(code lite.Code) {
 	}
 	s.over, s.code = true, code
 	group, held := s.group, s.heldGroup
-	if s.pulse != nil {
-		s.pulse.Stop()
-	}
+	s.peer.sender.scheduler.stopAlarm(&s.pulse)
 	s.mu.Unlock()
 	for _, stream := range [...]transport.SendStream{held, group} {
 		if stream != nil {
@@ -225,9 +225,7 @@ func (s *Subscription) stopped() (lite.Code, bool) {
 func (s *Subscription) cleanUp() {
 	s.releaseEnd()
 	s.abandon(s.code)
-	if s.cursor.timer != nil {
-		s.cursor.timer.Stop()
-	}
+	s.peer.sender.scheduler.stopAlarm(&s.again)
 	audienceOf(s.track).remove(s)
 	s.seat.Leave(!s.joining)
 	s.seat.CountUnread(0)
@@ -274,7 +272,7 @@ func (s *Subscription) step() (more bool) {
 	case s.admit(&v):
 		s.advise(&v)
 		if wait := s.untilNewest(&v); wait > 0 {
-			s.cursor.recheck(wait, s)
+			s.recheck(wait)
 		} else if more = s.send(&v); !more {
 			s.judge(&v)
 		}
