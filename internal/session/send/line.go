@@ -171,7 +171,8 @@ func (s *Subscription) trustsLine(g *media.Group) bool {
 	if s.resumesWith(g.Seq) || s.joining && g.Size <= fanout.SmallGroup {
 		took = untried
 	}
-	return s.peer.Notices.Taken() && (took > 0 && took < time.Until(s.deadline(g.Born))/4 || s.sparesCores())
+	short := g.Size <= fanout.SmallGroup && s.peer.sender.scheduler.saturated.Load() // of CPU, and the round trip would treble the cost
+	return s.peer.Notices.Taken() && (took > 0 && took < time.Until(s.deadline(g.Born))/4 || short)
 }
 
 // resumesWith reports whether seq is a mover's first group. Its first bytes may have gone ahead while this relay fetched it.

@@ -60,15 +60,18 @@ func (s *Subscription) setPulse(wait time.Duration) {
 	}
 }
 
-// speakInstead speaks in place of a group. It needs no turn: it has to be on time just
-// when the turns are late.
-func (s *Subscription) speakInstead() {
-	s.peer.sender.beat()
+// missPulse follows the time by which the viewer was to be spoken to.
+func (s *Subscription) missPulse() {
 	s.overdue.Store(true)
-	if s.turn.Load() != idle && s.sparesCores() {
-		s.setPulse(maxOverdueInterval)
+	s.peer.sender.scheduler.oweSign(s)
+}
+
+// speakInstead speaks in place of a group.
+func (s *Subscription) speakInstead() {
+	if _, over := s.stopped(); over {
 		return
 	}
+	s.peer.sender.beat()
 	s.peer.sender.Gate.Meter.Sign()
 	if !s.adviseStarved() {
 		s.signOfLife()

@@ -19,7 +19,7 @@ const (
 	shortestStint, longestStint = 250 * time.Microsecond, 10 * time.Millisecond
 )
 
-// A job is a subscription's turn, or an alarm that is due.
+// A job is a subscription's turn, an alarm that is due, or a sign of life.
 type job interface{ run() }
 
 func (a *alarm) run() { a.ring() }
@@ -64,6 +64,9 @@ func (s *scheduler) run() {
 		waited := began - asked
 		end := began + min(max(stintShare*waited, shortestStint), longestStint)
 		for j := s.take(true, waited); j != nil; j = s.take(false, waited) {
+			if _, ok := j.(*sign); ok && !s.saturated.Load() {
+				end = min(end, began+shortestStint) // the groups may be waiting in a link or the engine
+			}
 			if j.run(); time.Since(s.started) >= end {
 				break
 			}

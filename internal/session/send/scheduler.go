@@ -62,6 +62,7 @@ type scheduler struct {
 	resting   []chan struct{}
 	closed    bool
 	alarms    alarms
+	signs     signs
 	timer     *time.Timer   // for the first alarm, or the end of a wait for the port or the cores
 	timerAt   time.Duration // since started
 	caughtUp  time.Time     // when a runner last found nothing that it could send
@@ -87,7 +88,8 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		if sub.overQUIC() {
 			q = &s.quic
 		}
-		heap.Push(q, waiter{from.Sub(s.started) + offset, sub.peer.rank, sub})
+		*q = append(*q, waiter{from.Sub(s.started) + offset, sub.peer.rank, sub}) // heap.Push would allocate
+		heap.Fix(q, len(*q)-1)
 	}
 	s.addRunners(s.waiting())
 }
@@ -156,15 +158,11 @@ func (s *scheduler) take(first bool, waited time.Duration) (j job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Since(s.started)
-	if s.alarms.due(now) {
-		j, _ = heap.Pop(&s.alarms).(*alarm)
-	} else if sub := s.takeTurn(waited); sub != nil {
-		j = sub
-	}
+	j = s.next(waited, now)
 	if first {
 		s.runners--
 	}
-	switch more := s.alarms.due(now) || j != nil && s.waiting() > 0; {
+	switch more := s.alarms.due(now) || j != nil && s.waiting()+len(s.signs.owed) > 0; {
 	case more && first:
 		s.addRunners(s.runners + 2)
 	case more:
@@ -176,10 +174,30 @@ func (s *scheduler) take(first bool, waited time.Duration) (j job) {
 	return j
 }
 
+func (s *scheduler) next(waited, now time.Duration) job {
+	if s.alarms.due(now) {
+		a, _ := heap.Pop(&s.alarms).(*alarm)
+		return a
+	}
+	if s.signs.earned >= 1 {
+		if sign := s.signs.pop(); sign != nil {
+			return sign
+		}
+	}
+	switch sub, coresFree := s.takeTurn(waited); {
+	case sub != nil:
+		s.signs.earn(sub.track.Size())
+		return sub
+	case coresFree:
+		return s.signs.pop()
+	}
+	return nil
+}
+
 // takeTurn returns the next subscription to send, unless there is none or it has to wait.
-func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription) {
+func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree bool) {
 	if s.waiting() == 0 {
-		return nil
+		return nil, true
 	}
 	s.meter.Locked(func(r *room.Room, now time.Time) {
 		if now.Sub(s.expected) > pausedAfter {
@@ -189,7 +207,7 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription) {
 		if wait == 0 {
 			sub, wait = s.pop(r, waited, now)
 		} else {
-			s.caughtUp = now
+			s.caughtUp, coresFree = now, true
 		}
 		s.saturated.Store(s.waiting() > 0 && now.Sub(s.caughtUp) > saturatedAfter)
 		if s.expected = now.Add(wait); sub == nil {
@@ -209,7 +227,7 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription) {
 	if s.waiting() == 0 && s.lull != nil && s.burst > max(shortestBurst, time.Duration(s.longest.Load())/2) {
 		s.lull()
 	}
-	return sub
+	return sub, coresFree
 }
 
 // refund gives back the time that was booked for sub's turn, which sent nothing. A runner may be

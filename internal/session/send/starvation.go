@@ -58,14 +58,6 @@ func (p *pauses) since(t time.Time) bool {
 
 func (s *Subscription) relayStarved() bool { return s.peer.sender.pauses.starved.Load() }
 
-// sparesCores reports whether the viewer should get its groups and nothing else: a crowd's turns are
-// waiting for the cores, and a sign of life or a round trip would cost about as much as one of these groups.
-func (s *Subscription) sparesCores() bool {
-	const crowd = 1000
-	sender := s.peer.sender
-	return sender.scheduler.saturated.Load() && sender.subscriptions.Load() >= crowd && s.track.Size() <= fanout.SmallGroup
-}
-
 // relayToBlame reports whether the relay may itself be why the viewer has had no group since its last: it is
 // starved, was paused, or has been through a storm of requests.
 func (s *Subscription) relayToBlame() bool {

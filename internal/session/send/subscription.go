@@ -83,6 +83,7 @@ type Subscription struct {
 	held heldEnd
 
 	pulse, again alarm // for a sign of life, and for a turn
+	awaitsSign   bool  // guarded by the scheduler's lock
 
 	mu        sync.Mutex
 	updated   *lite.Terms
@@ -106,7 +107,7 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 	case v.Ahead:
 		s.delivery = fanout.Ahead
 	}
-	s.pulse.ring, s.again.ring, s.held.over.ring = s.speakInstead, s.wake, s.endHold
+	s.pulse.ring, s.again.ring, s.held.over.ring = s.missPulse, s.wake, s.endHold
 	s.turn.Store(busy)
 	s.seat = v.NewSeat(audienceOf(s.track).Prices, s.delivery)
 	s.setTerms(terms)

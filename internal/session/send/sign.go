@@ -1,0 +1,48 @@
+package send
+
+// A sign of life costs as much as a thin group, and a relay that is short of CPU owes one to every viewer.
+// So signs wait in a queue of their own, and while turns wait for the cores they get only a share of those.
+// A viewer whose group comes first gets no sign.
+
+// A turn earns signs an eighth of its cost, which is that of a sign and one more for each signBytes.
+const signShare, signBytes = 1.0 / 8, 16 << 10
+
+// signs is the subscriptions that are owed one, in order. The scheduler's lock guards it.
+type signs struct {
+	owed   []*Subscription
+	earned float64
+}
+
+// A sign is the job of speaking to a viewer in place of a group.
+type sign Subscription
+
+func (s *sign) run() { (*Subscription)(s).speakInstead() }
+
+// oweSign is for a subscription whose pulse has rung.
+func (s *scheduler) oweSign(sub *Subscription) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !sub.awaitsSign {
+		sub.awaitsSign, s.signs.owed = true, append(s.signs.owed, sub)
+	}
+	s.addRunners(1)
+}
+
+// earn follows a turn that sends size bytes.
+func (q *signs) earn(size int) {
+	q.earned = min(q.earned+signShare*(1+float64(size)/signBytes), float64(len(q.owed)))
+}
+
+// pop returns the next sign that is still owed, or nil.
+func (q *signs) pop() job {
+	for len(q.owed) > 0 {
+		sub := q.owed[0]
+		q.owed[0], q.owed, sub.awaitsSign = nil, q.owed[1:], false
+		if sub.pulse.place == 0 { // every notice sets it again
+			q.earned = max(q.earned-1, 0)
+			return (*sign)(sub)
+		}
+	}
+	q.earned = 0
+	return nil
+}
