@@ -243,7 +243,7 @@ func (w *world) targets(r *record.Record) (list []Target) {
 	quantile("join to a carried channel, p99 ms", r.WarmJoin, 0.99, 1000)
 	quantile("join to an unwatched channel, max ms", r.ColdJoin, 1, 2200)
 	add("needless source switches, summed over viewers", float64(r.Needless), 0)
-	if len(w.Faults) == 0 && r.Links.Bytes > 0 {
+	if len(w.Faults)+len(w.Takes) == 0 && r.Links.Bytes > 0 {
 		if need := w.oneCopy(r.Links.From); need > 0 {
 			add("bytes between relays, in copies", float64(r.Links.Bytes)/need, 1.15)
 		}
