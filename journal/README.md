@@ -78,6 +78,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [feed-times](feed-times.md) | A publisher exits when its times go back, and asks the mesh after a wrap |
 | [encoder-headers](encoder-headers.md) | The encoder's own header travels whole, with each group |
 | [access](access.md) | Who may link, publish and watch, and how that is revoked |
+| [master-control](master-control.md) | Takes, manual failback and previews |
 | [line-up](line-up.md) | The operator states a channel's sources, relays and tracks |
 | [configuration](configuration.md) | One mesh file, and how it is reloaded |
 

@@ -76,6 +76,11 @@ func requireNoSkip(t *testing.T, victim, class string) {
 	}
 }
 
+func TestDrillTakes(t *testing.T) {
+	t.Parallel()
+	requireHeld(t, runDrill(t, ciScenarios+"take.yaml"))
+}
+
 func TestDrillFaultsOfSources(t *testing.T) {
 	t.Parallel()
 	requireHeld(t, runDrill(t, ciScenarios+"sources.yaml"))

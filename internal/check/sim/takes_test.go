@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestSeedsWithTakes(t *testing.T) {
@@ -67,4 +68,41 @@ func TestATakeGoesRoundARelayOfTheLastVersionAndNamesIt(t *testing.T) {
 	if got := w.relays[w.Host("left").Index].node.Routes.Unconfirmed("news/one"); fmt.Sprint(got) != "[right]" {
 		t.Errorf("%v have not confirmed it", got)
 	}
+}
+
+func TestATakeNeedsNoRoomForASecondCopy(t *testing.T) {
+	for at := 20100; at < 22000; at += 400 {
+		r := pass(t, narrowLink{percent: 130}.with(fmt.Sprintf("do: take, sources: {name: spare}, to: edge, at: %dms", at)))
+		if r.Record.Switches != 1 {
+			t.Errorf("a take at %d ms changed the source %d times", at, r.Record.Switches)
+		}
+	}
+}
+
+func TestATakeWhileAJoinerCatchesUpOnANarrowLink(t *testing.T) {
+	knownbug.Sometimes(t, "no group that ended after the fault")
+	pass(t, `
+mesh:
+  links:
+    - {between: [r4, r0], rtt: 8ms}
+    - {between: [r5, r4], rtt: 12ms}
+    - {between: [r6, r5], rtt: 2ms}
+    - {between: [r7, r3], rtt: 2ms, jitter: 10ms}
+    - {between: [r4, r3], rtt: 2ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0]}
+      - {name: spare, at: [r5], skew: 265ms}
+viewers:
+  - {at: [r7], join: 9.594s, leave: 26.068s, budget: 10s}
+faults:
+  - {do: slow, links: [[r7, r3]], at: 492ms, rate: 67.706kbit}
+  - {do: take, sources: {name: main}, at: 12.652s, to: r3}
+`)
 }

@@ -20,7 +20,7 @@ func (t *Track) noteGap(groups []*media.Group, previous *media.Group) {
 	if previous == nil || t.interrupted {
 		t.interrupted = false
 		if missed, ended := t.hub.cfg.Outages.end(t.Key, latest, time.Now()); ended {
-			t.hub.skipped.Add(missed)
+			t.countSkips(missed)
 			return
 		}
 	}
@@ -28,7 +28,7 @@ func (t *Track) noteGap(groups []*media.Group, previous *media.Group) {
 	case previous == nil || seq <= previous.Seq || stride.Follows(previous.Seq, seq):
 	case t.source.Basis == media.Events: // their numbers may leap
 	case t.taps.Load() > 0:
-		t.hub.skipped.Add(stride.Groups(previous.Seq, seq) - 1)
+		t.countSkips(stride.Groups(previous.Seq, seq) - 1)
 	default:
 		t.gaps[seq] = stride.Next(previous.Seq)
 	}
@@ -40,7 +40,7 @@ func (t *Track) CountGaps(awaited, sent media.Seq) {
 	defer t.mu.Unlock()
 	for after, first := range t.gaps {
 		if awaited < after && after <= sent {
-			t.hub.skipped.Add(t.source.Stride.Groups(max(first, awaited), after))
+			t.countSkips(t.source.Stride.Groups(max(first, awaited), after))
 			delete(t.gaps, after)
 		}
 	}
@@ -48,5 +48,12 @@ func (t *Track) CountGaps(awaited, sent media.Seq) {
 
 // CountOutage is for a viewer with some budget who is told that the track is unavailable.
 func (t *Track) CountOutage(budget time.Duration) {
-	t.hub.skipped.Add(t.hub.cfg.Outages.tell(t.Key, budget, time.Now()))
+	t.countSkips(t.hub.cfg.Outages.tell(t.Key, budget, time.Now()))
+}
+
+// countSkips leaves out a preview's, which has no failover and no audience.
+func (t *Track) countSkips(groups uint64) {
+	if media.ChannelOf(t.Key.Channel) == t.Key.Channel {
+		t.hub.skipped.Add(groups)
+	}
 }

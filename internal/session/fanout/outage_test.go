@@ -92,3 +92,21 @@ func TestTheLeapsInEventsNumbersAreNoSkips(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatAPreviewLacksIsNoSkip(t *testing.T) {
+	for source, want := range map[string]uint64{"": 3, "backup": 0} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			tap, err := r.Hub.Tracks.Tap(media.Preview("news", source), "video", 0)
+			if err != nil {
+				r.Fatal(err)
+			}
+			defer tap.Close()
+			r.Sinks["video"].Info(media.Info{Timescale: 1000})
+			hubtest.Play(r.Sinks["video"], 0, 1)
+			hubtest.Play(r.Sinks["video"], 5, 6)
+			if got := r.Hub.Tracks.Skipped(); got != want {
+				r.Errorf("with source %q, %d groups count as skipped", source, got)
+			}
+		})
+	}
+}
