@@ -25,11 +25,13 @@ Rank alone gives a failback: a hold of 3 s, and a trial of 3 s. So the splicer m
 | Any healthy route, however far it trails | 53 of 6,000 |
 | Its silence counts only from when its source would begin the group | 23 of 6,000 |
 | No waiting for other tracks' complaints, which the take's own new path had raised | 2 of 6,000 |
-| Not in the middle of a joiner's cached groups | That seed passes |
+| Not in the middle of a joiner's cached groups | One of those passes |
+| An old group that is sent again for a joiner further on no longer makes a source that batches seem slow | So does the other |
 
-The third step also let the standby's old path serve, and excused slow links in the judge. The seed that is left, 1912, takes a source 5 s after it starts. It sends half a group at a time, and seems late. The likely cause is that its gaps are not yet known. Other random faults begin at 10 s.
+The third step also let the standby's old path serve, and excused slow links in the judge. The last applies without takes too: 20 of 3,000 `-narrow` seeds from 600000 fail with it, with 84 skips, and 22 without, with 76.
+Holding a take back while a link queues was tried and left out, since a link that always queues would never obey.
 
-The judge gives a take no allowance for skips or cut groups. After a fault of the mesh or of the taken source it allows a failback's hold and trial, and it demands no source while a slow link, a starved relay or a drain lasts. [Narrow links](bugs/take-on-a-narrow-link-is-late.md) still fail.
+The judge gives a take no allowance for skips or cut groups. After a fault of the mesh or of the taken source it allows a failback's hold and trial, and it demands no source while a slow link, a starved relay or a drain lasts.
 
 ## Manual failback
 

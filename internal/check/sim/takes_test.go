@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestSeedsWithTakes(t *testing.T) {
@@ -80,7 +79,6 @@ func TestATakeNeedsNoRoomForASecondCopy(t *testing.T) {
 }
 
 func TestATakeWhileAJoinerCatchesUpOnANarrowLink(t *testing.T) {
-	knownbug.Sometimes(t, "no group that ended after the fault")
 	pass(t, `
 mesh:
   links:
@@ -105,4 +103,12 @@ faults:
   - {do: slow, links: [[r7, r3]], at: 492ms, rate: 67.706kbit}
   - {do: take, sources: {name: main}, at: 12.652s, to: r3}
 `)
+}
+
+// In the first a joiner further on has an old group sent again, between two of the taken source's batches. In the second the
+// take comes while a joiner is given cached groups. In the third it meets a failover to the same source, which trails by a group.
+func TestSeedsInWhichATakeWasUndone(t *testing.T) {
+	pass(t, Declaring(WithTakes(Random(1912), 1912)).String())
+	pass(t, Declaring(WithTakes(Random(1299), 1299)).String())
+	pass(t, Mixed(WithTakes(Random(204324), 204324), 204324).String())
 }

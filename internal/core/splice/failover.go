@@ -154,8 +154,11 @@ func (s *Splicer) slow(now time.Time, c *candidate) bool {
 	return c.paced() && g != nil && s.passed(now, deadline.Add(max(c.CouldSend.Sub(c.Birth(g)), 0)))
 }
 
-// wasBehind reports whether a carrying route's latest frame was already late when it came.
-func (s *Splicer) wasBehind(c *candidate) bool { return c.heard.Sub(s.reached(c)) > slowAllowance }
+// wasBehind reports whether the latest frame of the next group was already late when it came. An older group may have come since, for a joiner.
+func (s *Splicer) wasBehind(c *candidate) bool {
+	g := c.Hold.Copy(s.output.Next)
+	return g != nil && g.Grew.Sub(s.reached(c)) > slowAllowance
+}
 
 // unaffordable reports whether a deadline for c's next frame has passed. It is
 // put off while the group's end is far away, unless another source has the group to give already.
