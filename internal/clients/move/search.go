@@ -192,6 +192,8 @@ func (s *subscription) patience(l *leg, pending int) Time {
 	switch {
 	case l.proven || l.verdict != "" || l.bytes > 0 || l.conn.answers > 0 && !l.asking:
 		return Never
+	case l.answered == Never && l.conn == p.spares.conn && len(p.near) > 0 && s.urgent && !s.cut:
+		from, wait = l.opened, 0 // it has raised no alarm, so it may be out of reach too
 	case l.answered == Never:
 		from = max(l.opened, l.sent)
 	case s.sweep:

@@ -153,6 +153,6 @@ func (s *subscription) successorPatience(l *leg) Time {
 	case l.answered != Never && (l.spoken || !s.cut): // a browser hears nothing of a track that its relay cannot reach
 		return s.lastChance()
 	default:
-		return min(l.opened+p.gate.crowd/firstSpacing, s.lastHeard()+p.timeToLeave())
+		return max(min(l.opened+p.gate.crowd/firstSpacing, s.lastHeard()+p.timeToLeave()), l.opened+urgentPatience)
 	}
 }

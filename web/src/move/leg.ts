@@ -6,13 +6,14 @@ import { lineFreeAt } from "./line.ts";
 import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
 import { mayBeCutOff } from "./search.ts";
-import { witnessed } from "./spare.ts";
+import { guarded, witnessed } from "./spare.ts";
 import type { Subscription } from "./subscription.ts";
 
 export const retryInterval = 1000;
 const relayGivesUp = 6000;
 export const lineGap = 500;
 const leastOverdue = 600;
+const stayingPerMilli = 15;
 const sendWindow = 1600;
 const noticeablyLate = 50;
 const unpunctual = 150;
@@ -248,7 +249,8 @@ export class Leg {
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
       limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
-      if (this.conn.crowd >= leastCrowd) limit = Math.max(limit, leaveBy(this.conn));
+      if (guarded(p, this.conn)) limit = Math.max(limit, Math.min(leaveBy(this.conn), limit + share(this.conn.crowd, 1, stayingPerMilli)));
+      else if (this.conn.crowd >= leastCrowd) limit = Math.max(limit, leaveBy(this.conn));
     }
     limit = Math.max(limit, this.conn.fed + lineGap, p.awake);
     this.overdue = p.now >= limit;

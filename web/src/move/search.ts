@@ -132,7 +132,9 @@ function patience(sub: Subscription, leg: Leg, pending: number): Time {
   else if (search.urgent) wait = doubled(Math.max(urgentPatience, share(p.handshake, 5, 4)), pending - 1, maxPatience);
 
   let from = Math.max(leg.answered, due);
-  if (leg.answered === never) {
+  if (leg.answered === never && leg.conn === p.spares.conn && p.near.length > 0 && search.urgent && !search.cut) {
+    [from, wait] = [leg.opened, 0];
+  } else if (leg.answered === never) {
     from = Math.max(leg.opened, request.sent);
   } else if (!search.sweep) {
     if (due === longAgo && !search.urgent && legs.length === 1) wait = joinPatience;

@@ -7,7 +7,7 @@ import type { Leg } from "./leg.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
-import { lastHeard } from "./search.ts";
+import { lastHeard, urgentPatience } from "./search.ts";
 
 export const spareKeepAlive = 25_000;
 const spareSpread = 10_000;
@@ -114,5 +114,5 @@ export function successorPatience({ sub, conn, answered, opened, request }: Leg)
   const { p } = sub;
   if (conn !== p.spares.conn || !p.gate.inCrowd) return longAgo;
   if (answered !== never && (request.spoken || !sub.search.cut)) return lastChance(sub);
-  return Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p));
+  return Math.max(Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p)), opened + urgentPatience);
 }
