@@ -134,10 +134,10 @@ func Start(cfg Config) (*Relay, error) {
 	return r, nil
 }
 
-// forwarded returns the bytes that the links which are up have sent.
+// forwarded returns the bytes that the links which are up have sent. Padding is left out, since it does not recur.
 func (r *Relay) forwarded() (sent uint64) {
 	for _, l := range r.links.Links() {
-		sent += l.Sent
+		sent += l.Sent - l.Padding
 	}
 	return sent
 }

@@ -35,8 +35,9 @@ type lane struct {
 	early  []wire.Message // read during the handshake, and not yet taken
 
 	sent, received atomic.Uint64
-	listening      atomic.Bool // the reader is waiting for the peer, not for the Handler
-	counted        uint64      // received, at the last tick
+	padding        atomic.Uint64 // is counted just before it is sent
+	listening      atomic.Bool   // the reader is waiting for the peer, not for the Handler
+	counted        uint64        // received, at the last tick
 }
 
 func newLane(conn *tls.Conn, c *clock) *lane {

@@ -198,7 +198,9 @@ func (l *link) status() Status {
 		RTT: l.clock.roundTrip(), Queued: l.control.queued(),
 	}
 	for _, n := range l.lanes {
-		s.Sent += n.sent.Load()
+		sent := n.sent.Load()
+		s.Sent += sent
+		s.Padding += min(n.padding.Load(), sent)
 		s.Received += n.received.Load()
 	}
 	for _, sender := range l.media.senders {

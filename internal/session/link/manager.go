@@ -70,6 +70,7 @@ type Status struct {
 	Up, Quiet      bool
 	RTT            time.Duration // the path's own, without queues
 	Sent, Received uint64        // bytes of messages since the link came up
+	Padding        uint64        // the part of Sent that only opened TCP's windows
 	Queued         int           // bytes waiting to be sent
 	Error          string        // why a listed peer has no link
 }

@@ -255,6 +255,7 @@ func (s *mediaSender) take(out *write) (more bool) {
 		s.wrote, s.wroteAt = true, now
 	case warming:
 		out.picked = append(out.picked, s.window.pad())
+		s.lane.padding.Add(padSize)
 	case s.idle:
 		out.picked = append(out.picked, wire.Idle{})
 	}
