@@ -22,7 +22,7 @@ type delivery struct {
 // It leaves out BBR's pauses to measure the round trip.
 type congestion struct {
 	delivery
-	cwnd, cwndBefore int // bytes; the second is what a timeout took away
+	cwnd, cwndBefore int // bytes; the second is from before a repair
 	minRTT           time.Duration
 	idleUntil        int64 // until so much is delivered, rates say more of the sender than of the path
 
@@ -61,7 +61,7 @@ func (c *congestion) adjust(s *segment, bytes, mss int, now time.Duration) {
 		gain = startupGain
 	}
 	target := int(gain*c.rate()*(c.minRTT+time.Millisecond).Seconds()) + firstWindow*mss
-	c.cwnd, c.cwndBefore = min(max(c.cwnd, c.cwndBefore)+bytes, target), 0
+	c.cwnd = min(c.cwnd+bytes, target)
 }
 
 func (c *congestion) endRound() {
@@ -71,6 +71,3 @@ func (c *congestion) endRound() {
 	c.round++
 	c.roundEnds, c.rates[c.round%len(c.rates)] = c.delivered, 0
 }
-
-// collapse allows one segment, until that is acknowledged.
-func (c *congestion) collapse() { c.cwnd, c.cwndBefore = 1, max(c.cwnd, c.cwndBefore) }

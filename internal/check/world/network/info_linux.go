@@ -23,7 +23,7 @@ func (c *Conn) Info() unix.TCPInfo {
 		Data_segs_out: uint32(c.segments), Total_retrans: uint32(c.resent),
 		Bytes_sent: uint64(c.next + c.resentBytes), Bytes_retrans: uint64(c.resentBytes), Bytes_acked: uint64(c.acked),
 	}
-	if c.acked < c.repairUntil {
+	if c.repairing() {
 		info.Ca_state = recovery
 	}
 	return info

@@ -149,6 +149,9 @@ func (c *Conn) takeAck(h *tcpHeader, now time.Duration) {
 		if (h.sack > 0 || newest.resent) && now-newest.sentAt >= c.minRTT {
 			c.loseBefore(newest.serial)
 		}
+		if !c.repairing() {
+			c.cwnd, c.cwndBefore = max(c.cwnd, c.cwndBefore), 0
+		}
 		c.adjust(newest, int(c.delivered-before), c.mss, now)
 		c.timeouts, c.probed, c.timeout.due = 0, false, 0
 	}
@@ -159,12 +162,22 @@ func (c *Conn) takeAck(h *tcpHeader, now time.Duration) {
 func (c *Conn) loseBefore(serial int64) {
 	for _, s := range c.flight {
 		if s.serial < serial && !s.sacked && !s.lost {
-			s.lost, c.repairUntil = true, c.next
+			s.lost = true
 			c.lost++
 			c.flying -= len(s.data)
+			if !c.repairing() {
+				c.beginRepair(c.flying + len(s.data))
+			}
 			c.cwnd = max(c.cwnd-len(s.data), c.mss) // acknowledgements win it back
 		}
 	}
+}
+
+func (c *Conn) repairing() bool { return c.acked < c.repairUntil }
+
+// beginRepair cuts the window, until all that has been sent so far is acknowledged.
+func (c *Conn) beginRepair(cwnd int) {
+	c.repairUntil, c.cwnd, c.cwndBefore = c.next, cwnd, max(c.cwnd, c.cwndBefore)
 }
 
 func (c *Conn) timeTrip(trip time.Duration) {
@@ -176,7 +189,7 @@ func (c *Conn) timeTrip(trip time.Duration) {
 	c.minRTT = min(cmp.Or(c.minRTT, trip), trip)
 }
 
-func (c *Conn) mayProbe() bool { return !c.probed && c.timeouts == 0 && c.acked >= c.repairUntil }
+func (c *Conn) mayProbe() bool { return !c.probed && c.timeouts == 0 && !c.repairing() }
 
 func (c *Conn) armTimeout(now time.Duration) {
 	wait := (c.rtt + max(4*c.rttSpread, minTimeout)) << c.timeouts
@@ -204,7 +217,7 @@ func (c *Conn) timedOut(now time.Duration) {
 		c.send(c.flight[len(c.flight)-1], now)
 	default:
 		c.timeouts++
-		c.collapse()
+		c.beginRepair(1)
 		c.loseBefore(c.segments + 1)
 	}
 	c.push(now)
