@@ -26,7 +26,8 @@ func (e *Edge) Lag(now time.Time, k *Clock, told time.Duration) time.Duration {
 			at := other.Born.Add(e.Stride.Span(other.Seq, k.Seq, other.Period))
 			if k.Steady {
 				at = other.Born.Add(max(at.Sub(other.Born), e.Stride.Span(other.Seq, k.Seq, k.Period)))
-			} else if k.Born.Sub(at) < 2*other.Period {
+			}
+			if trails := k.Born.Sub(at); !k.dated() && trails < 2*other.Period && (!k.Steady || trails > UnknownSkew) {
 				continue // its first dates are rough, and show only a lag of whole groups
 			}
 			if !k.covered && k.Shift < other.Shift {
