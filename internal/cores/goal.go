@@ -15,6 +15,8 @@ const (
 	crowdGarbage = 256 << 20
 	// The dearer a collection, the more garbage may wait for it: perScanned times what it scans, up to mostGarbage of the memory limit.
 	perScanned, mostGarbage = 8, 0.3
+	// From dearScan, which takes most of a second of CPU time, the goal stays raised. A relay that is behind has no lulls.
+	dearScan = 128 << 20
 )
 
 // heapGoal sets the heap size at which the runtime collects by itself.
@@ -49,7 +51,7 @@ func (g *heapGoal) set() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var extra float64
-	if g.raised.Load() {
+	if g.raised.Load() || g.scanned > dearScan {
 		extra = min(perScanned*g.scanned+crowdGarbage, mostGarbage*float64(debug.SetMemoryLimit(-1)))
 	}
 	if g.percent > 0 {

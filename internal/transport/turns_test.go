@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
 )
 
 func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
@@ -93,4 +95,27 @@ func TestABurstOfSendsTurnsNoNewcomerAway(t *testing.T) {
 			t.Errorf("%d were refused by a queue that keeps up", refused.Load())
 		}
 	})
+}
+
+// Only a session can be told overloaded. So its handshake does not give way as a newcomer's does, though the core is behind.
+func TestEveryStockViewerOfARefusedCrowdGetsAHandshake(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var refused atomic.Int64
+	synctest.Test(t, func(t *testing.T) {
+		h := &HandshakeQueue{Pause: func(p Purpose) time.Duration { return room.HandshakeRest(450*time.Millisecond, 0, p == Join) }}
+		h.Guard(new(tls.Config))
+		var all sync.WaitGroup
+		for range 2000 {
+			all.Go(func() {
+				if h.enter(t.Context(), Unstated, nil) != nil {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(2500 * time.Microsecond)
+		}
+		all.Wait()
+	})
+	if n := refused.Load(); n > 0 {
+		t.Errorf("%d were refused before it", n)
+	}
 }

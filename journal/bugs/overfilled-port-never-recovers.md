@@ -19,3 +19,5 @@ until the rest fit (`room/collapse.go`). In five drills at 50 and 100 Mbit/s, on
 
 **What is left.** The guess is rough, so the port may stay too full for a failover, or even without one. From 28 to 42 s after that crowd came, 31 to 49% of the groups were still skipped in four drills on QUIC,
 and 0 to 11% in four on TLS. Without [the second condition on a trial](passing-outage-turns-viewers-out.md) it was 19 to 71% and 2 to 49%. The machine was busy. Behind lines of 40 ms no probe was late, trials raised the rate again, and the collapse repeated every 6 to 10 s.
+
+**Open again.** [The trial was removed](../one-measure.md), since it withheld groups from admitted viewers. The first test is marked as expected to fail. `hitless init` now writes `egress`, and `hitless check` warns without it.

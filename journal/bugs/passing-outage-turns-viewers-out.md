@@ -21,3 +21,5 @@ and to send to those who are left out is to end the trial. A trial can also stil
 
 **What failed.** Cutting the rate only if two of those who had played again then lose groups. On a port that really is overfilled the lucky keep playing on QUIC,
 so it settled about 15 s later, and carried 133 to 160 groups in three drills in place of 177 to 221.
+
+**Fixed since.** [The trial is gone](../one-measure.md), so nobody is left out. The test is now `TestALineThatHealsPlaysAtOnce`, unmarked.

@@ -1,7 +1,5 @@
 # A few viewers on slow lines shut a nearly empty relay to everybody
 
-**Partly open.**
-
 **How it showed.** 14 viewers on lines of 800 kbit/s asked for 2 Mbit/s, at a relay on loopback where two others played. All 14 were ended with `overloaded`, and so were 30 newcomers on perfect lines,
 for the remaining 20 s of the drill. One session of twelve screens on a slow line was turned out in the same way, and made the others' groups 0.75 s late. The released relay served all who could play.
 
@@ -22,3 +20,5 @@ so losses are remembered for the session, and a group that is given up as hopele
 **Open: not reached.** Without `egress`, if a relay's whole audience is behind one slow line, that line is taken for its port, and newcomers on other lines are refused until [the rate has risen again](low-port-rate-stays-low.md).
 `TestALineThatTheWholeAudienceSharesKeepsNobodyElseOut` is expected to fail: 7 of 10 are refused, and none if one other viewer was playing. It has been shown only in virtual time.
 Every send, answer and loss is the same as behind a port of that rate, where those newcomers must be refused. Only sending to one would tell, and on a full port that is at the others' cost. That was not tried.
+
+**Fixed since.** [The trial is gone](../one-measure.md), and that test is unmarked. Probes can still find the rate of a line that the whole audience shares, as they would a port's.

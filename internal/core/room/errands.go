@@ -39,9 +39,7 @@ type Rank uint8
 const (
 	Mover    Rank = iota // or a source
 	Newcomer             // who has no picture to lose
-	// Unwanted is a client that doesn't say what it is, at a relay that is full. It is most likely a viewer, whose handshake ends in a refusal.
-	Unwanted
-	Spare // a connection that is to be parked
+	Spare                // a connection that is to be parked
 )
 
 // shares are the parts of a relay's time that errands for each rank may take.
@@ -57,7 +55,6 @@ var shares = [...]struct {
 }{
 	Mover:    {idle: 3.0 / 4, contended: 1.0 / 4, late: 1.0 / 16, refusals: 0.1, soonest: 500 * time.Millisecond}, // they stretch a burst by a third at most
 	Newcomer: {idle: 1.0 / 2, contended: 1.0 / 8, late: 1.0 / 200, refusals: 0.04, soonest: time.Second},
-	Unwanted: {idle: 1.0 / 2, contended: 1.0 / 8, late: 1.0 / 200},
 	Spare:    {idle: 1.0 / 2, contended: 1.0 / 16, late: 1.0 / 200},
 }
 
@@ -76,6 +73,7 @@ const (
 type errands struct {
 	handshakes, retries [len(shares)]time.Time
 	packets             time.Time
+	closedAt            time.Time // when newcomers were first refused, since one was admitted
 }
 
 // portTime is how long the port needs for so many packets, or 0 if it has no known limit.
@@ -109,10 +107,6 @@ func (r *Room) Handshake(rank Rank, lag time.Duration, now time.Time) (wait time
 	if r.Late(lag) {
 		step = max(step, over(handshakeErrand.cpu, s.late*r.cores.count))
 	}
-	if rank == Unwanted { // these have only the cores' spare time, and the queue refuses the excess at its first packet
-		const cost, usable, least = 2500 * time.Microsecond, 0.85, 0.1 // a browser's, on WebTransport
-		step = max(step, over(cost, max(usable-r.cores.use(r.mean.work), least)*r.cores.count*share/s.idle))
-	}
 	start := now
 	for _, free := range r.errands.handshakes[:rank+1] {
 		if free.After(start) {
@@ -137,7 +131,15 @@ func (r *Room) Retry(mover, full bool, now time.Time) time.Duration {
 	if !full {
 		step = min(step, over(r.timeFor(handshakeErrand), s.idle))
 	}
-	wait := min(max(next.Sub(now)+step, s.soonest), longestRetry)
+	soonest := s.soonest
+	if !mover { // the longer nobody has got in, the less likely a seat is to be free soon
+		const slowest = 6 * time.Second // which still gives a signal within 10 s
+		if r.errands.closedAt.IsZero() || !full {
+			r.errands.closedAt = now
+		}
+		soonest = max(soonest, min(now.Sub(r.errands.closedAt)/2, slowest))
+	}
+	wait := min(max(next.Sub(now)+step, soonest), longestRetry)
 	*next = now.Add(wait)
 	return wait
 }

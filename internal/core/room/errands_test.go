@@ -163,3 +163,14 @@ func TestHandshakesLeaveTheCoresToGroupsThatAreLaterThanUsual(t *testing.T) {
 		}
 	}
 }
+
+func TestNewcomersAskLessOftenAtARelayThatStaysFull(t *testing.T) {
+	now := time.Unix(0, 0)
+	r, asks := room.New(tenThousandPackets, now), 0
+	for ; now.Unix() < 60; asks++ {
+		now = now.Add(r.Retry(false, true, now))
+	}
+	if fill(r, now, 0); asks > 15 || r.Retry(false, true, now) != time.Second {
+		t.Errorf("one asked %d times in a minute, or is kept away though others have got in", asks)
+	}
+}

@@ -206,8 +206,8 @@ func (r *Room) portUsed(l limits, mover bool) float64 {
 	case !mover:
 		rate = p.Trusted()
 	// A rate that was found may be far too low, and a mover who is refused skips.
-	case set > 0 && l == keptLimits:
-		rate = set
+	case set > 0 && l == keptLimits && r.mean.bits > 0:
+		rate = min(max(rate, r.leastPort(l, r.cores.forwarded)*kept*r.filled/r.mean.bits), set)
 	case r.lastingLoad < egress.TestedShare*p.Found():
 		rate = egress.Lowest(untestedGain*p.Found(), set)
 	}
@@ -293,6 +293,9 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	}
 	if !mover && (r.mean.bits > r.filled || !r.Stormed(now)) {
 		r.filled = r.mean.bits
+	}
+	if !mover {
+		r.errands.closedAt = time.Time{}
 	}
 	c.viewers++
 	r.viewers++

@@ -16,33 +16,15 @@ func (g *Gate) HandshakePause(newcomer bool) time.Duration {
 // BookHandshake books one on the port, and returns how long it must wait for that and for the cores.
 func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
 	rank := room.Mover
-	switch {
-	case p == transport.Join:
+	switch p { //nolint:exhaustive // the rest are movers, or may be sources
+	case transport.Join:
 		rank = room.Newcomer
-	case p == transport.Spare:
+	case transport.Spare:
 		rank = room.Spare
-	case p == transport.Unstated && g.refusesMost():
-		rank = room.Unwanted
 	}
 	wait, lag := g.HandshakePause(rank != room.Mover), g.sends.Lag()
 	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = max(wait, r.Handshake(rank, lag, now)) })
 	return wait
-}
-
-// refusesMost reports whether the relay is full, and most sessions have lately been refused after their handshakes.
-// A dead neighbour's browsers state no purpose either, but they are let in.
-func (g *Gate) refusesMost() bool { return g.inVain.Load() > mostInVain/2 && g.Busy(false) }
-
-// mostInVain is how many sessions Gate.inVain remembers.
-const mostInVain = 32
-
-// noteOutcome takes the answer to a session's first request.
-func (g *Gate) noteOutcome(refused bool) {
-	if n := g.inVain.Load(); refused && n < mostInVain {
-		g.inVain.Add(1)
-	} else if !refused && n > 0 {
-		g.inVain.Add(-1)
-	}
 }
 
 // Retry books a refusal, and returns how long that client should stay away.

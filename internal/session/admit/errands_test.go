@@ -70,3 +70,18 @@ func TestHandshakesThatEndInRefusalsHaveOnlySpareTime(t *testing.T) {
 		}
 	})
 }
+
+func TestAStockViewerOfARefusedCrowdWaitsForItsNextRefusal(t *testing.T) {
+	hubtest.Run(t, viewer.Options{Capacity: 3.5 * hubtest.Bitrate}, func(r *hubtest.Rig) {
+		hubtest.Play(r.Sink("video"), 0, 0)
+		for range 3 {
+			r.ConnectAs(0, viewer.Config{Mover: true}).Watch("video", lite.Terms{})
+		}
+		var last *hubtest.Client
+		for range 50 {
+			last = r.Connect(0, false)
+			last.Watch("video", lite.Terms{}).ExpectEnd("overloaded", 2*time.Second)
+		}
+		last.Watch("video", lite.Terms{}).ExpectEnd("overloaded", 5*time.Second)
+	})
+}

@@ -60,7 +60,6 @@ type Gate struct {
 	started time.Time
 	viewers atomic.Int64 // sessions with a subscription
 	refused atomic.Uint64
-	inVain  atomic.Int64 // recent sessions that were refused, less those that were admitted
 }
 
 // NewGate returns a Gate that measures until ctx ends.

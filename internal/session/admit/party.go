@@ -33,7 +33,8 @@ type Party struct {
 	unread    atomic.Int64              // bit/s; see maxUnread
 	largest   atomic.Int64              // bit/s, of any seat that it has had
 	paidUntil atomic.Pointer[time.Time] // see Seat.Leave
-	keptSeats sync.Map                  // of *keptSeat, by fanout.Key
+	refusedAt atomic.Pointer[time.Time]
+	keptSeats sync.Map // of *keptSeat, by fanout.Key
 
 	idleAt    *list.Element // this and the next by spares.mu
 	idleSince time.Time
@@ -68,6 +69,17 @@ func (p *Party) SetWatching(watching bool) {
 
 // CountRefusal counts a subscription that was refused.
 func (p *Party) CountRefusal() {
-	p.gate.noteOutcome(true)
+	p.refusedAt.Store(new(time.Now()))
 	p.gate.countRefusal(p.Session.Kind())
+}
+
+// AwaitRetry holds the next request of a stock viewer that has just been refused. Only our libraries can be told when to come back.
+func (p *Party) AwaitRetry() {
+	const spacing = 3 * time.Second // with the wait for a seat, that leaves a signal in every 10 s
+	if refused := p.refusedAt.Load(); refused != nil && !p.Admitted() && !p.Notices.Taken() && p.gate.Busy(false) {
+		select {
+		case <-time.After(time.Until(refused.Add(spacing))):
+		case <-p.Session.Context().Done():
+		}
+	}
 }

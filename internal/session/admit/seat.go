@@ -65,9 +65,7 @@ func (s *Seat) Ask(v *fanout.View, resumes, idle bool, firstAsked time.Time) (pa
 		s.CountUnread(0)
 		return patience, true
 	}
-	if !p.admitted.Swap(true) {
-		p.gate.noteOutcome(false)
-	}
+	p.admitted.Store(true)
 	p.largest.Store(max(p.largest.Load(), int64(v.Rate)))
 	s.takenAt = time.Now()
 	return patience, true
