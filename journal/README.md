@@ -515,3 +515,5 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)
 - [Playback resumes late after faults of both sources](bugs/both-sources-fail-and-playback-resumes-late.md)
 - [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)
+- [A moved source's first date becomes a lag](bugs/rough-first-date-becomes-a-lag.md)
+- [A punctual source of two frames a group is left as late](bugs/punctual-source-of-long-frames-is-left.md)
