@@ -8,7 +8,6 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
-	"github.com/hitless/hitless/internal/transport"
 )
 
 func TestARefusalSaysWhenToComeBack(t *testing.T) {
@@ -49,28 +48,6 @@ func TestViewersWhoGetNothingDuringAStormKeepTheirSeats(t *testing.T) {
 	}
 }
 
-func TestHandshakesThatEndInRefusalsHaveOnlySpareTime(t *testing.T) {
-	hubtest.Run(t, viewer.Options{Cores: 1, Capacity: 3.5 * hubtest.Bitrate}, func(r *hubtest.Rig) {
-		hubtest.Play(r.Sink("video"), 0, 0)
-		perSecond := func(p transport.Purpose) (n int) {
-			for began := time.Now(); n < 2000 && time.Since(began) < time.Second; n++ {
-				time.Sleep(r.Hub.BookHandshake(p))
-			}
-			return n
-		}
-		for range 3 {
-			r.ConnectAs(0, viewer.Config{Mover: true}).Watch("video", lite.Terms{})
-		}
-		before := perSecond(transport.Unstated)
-		for range 50 {
-			r.Connect(0, false).Watch("video", lite.Terms{})
-		}
-		if stock, movers := perSecond(transport.Unstated), perSecond(transport.Move); before < 2000 || movers < 2000 || stock < 100 || stock > 350 {
-			r.Errorf("handshakes a second: %d before the refusals, and then %d, or %d for movers", before, stock, movers)
-		}
-	})
-}
-
 func TestAStockViewerOfARefusedCrowdWaitsForItsNextRefusal(t *testing.T) {
 	hubtest.Run(t, viewer.Options{Capacity: 3.5 * hubtest.Bitrate}, func(r *hubtest.Rig) {
 		hubtest.Play(r.Sink("video"), 0, 0)
@@ -82,6 +59,9 @@ func TestAStockViewerOfARefusedCrowdWaitsForItsNextRefusal(t *testing.T) {
 			last = r.Connect(0, false)
 			last.Watch("video", lite.Terms{}).ExpectEnd("overloaded", 2*time.Second)
 		}
-		last.Watch("video", lite.Terms{}).ExpectEnd("overloaded", 5*time.Second)
+		hubtest.Sleep(500 * ms)
+		again := last.Watch("video", lite.Terms{})
+		hubtest.Sleep(4 * time.Second)
+		again.ExpectEnd("overloaded", 5*time.Second)
 	})
 }

@@ -73,13 +73,11 @@ func (p *Party) CountRefusal() {
 	p.gate.countRefusal(p.Session.Kind())
 }
 
-// AwaitRetry holds the next request of a stock viewer that has just been refused. Only our libraries can be told when to come back.
-func (p *Party) AwaitRetry() {
-	const spacing = 3 * time.Second // with the wait for a seat, that leaves a signal in every 10 s
-	if refused := p.refusedAt.Load(); refused != nil && !p.Admitted() && !p.Notices.Taken() && p.gate.Busy(false) {
-		select {
-		case <-time.After(time.Until(refused.Add(spacing))):
-		case <-p.Session.Context().Done():
-		}
+// UntilRefusal returns how long a stock viewer that has asked again after a refusal should wait for the next. Only our libraries can be told when to come back.
+func (p *Party) UntilRefusal(asked time.Time) time.Duration {
+	const spacing = 3 * time.Second
+	if refused := p.refusedAt.Load(); refused != nil && asked.After(*refused) && !p.Admitted() && !p.Notices.Taken() {
+		return time.Until(refused.Add(spacing))
 	}
+	return 0
 }

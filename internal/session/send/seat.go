@@ -39,6 +39,10 @@ func (s *Subscription) refuse() {
 		s.recheck(min(wait, overtaking/10))
 		return
 	}
+	if wait := s.peer.UntilRefusal(s.asked); wait > 0 {
+		s.recheck(wait)
+		return
+	}
 	s.peer.CountRefusal()
 	s.fail(lite.CodeOverloaded, s.peer.sender.Gate.Refusal("this relay is full", s.isMover()))
 }

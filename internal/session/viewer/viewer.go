@@ -231,7 +231,6 @@ func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
 		v.serveNotices(s, m)
 		return
 	}
-	v.peer.AwaitRetry()
 	held, code, err := v.acquire(m.Path, m.Track, m.MaxLatency)
 	var leave func()
 	if err == nil {
