@@ -41,18 +41,27 @@ func (g *Gate) Refusal(reason string, mover bool) string {
 
 // Packet books a lone one that has no turn, and returns how long it should wait for the port.
 func (m *Meter) Packet() (wait time.Duration) {
-	m.Locked(func(r *room.Room, now time.Time) { wait = r.Packet(now) })
+	m.ForSend(func(r *room.Room, now time.Time) { wait = r.Packet(now) })
 	return wait
 }
 
-// Sign books a sign of life, or the answer to a question.
-func (m *Meter) Sign() { m.Locked((*room.Room).Sign) }
+// Sign books a sign of life, or the answer to a question. It never waits, and leaves that to the next if the lock is taken.
+func (m *Meter) Sign() {
+	if m.signs.Add(1); !m.mu.TryLock() {
+		return
+	}
+	defer m.mu.Unlock()
+	now := time.Now()
+	for range m.signs.Swap(0) {
+		m.room.Sign(now)
+	}
+}
 
 // SignSpacing is room.Room.SignSpacing, as of the last group. It takes no lock.
 func (m *Meter) SignSpacing() time.Duration { return time.Duration(m.signSpacing.Load()) }
 
 // Stormed is room.Room.Stormed.
 func (m *Meter) Stormed(since time.Time) (stormed bool) {
-	m.Locked(func(r *room.Room, _ time.Time) { stormed = r.Stormed(since) })
+	m.ForSend(func(r *room.Room, _ time.Time) { stormed = r.Stormed(since) })
 	return stormed
 }

@@ -58,13 +58,23 @@ type Meter struct {
 	arrivals    atomic.Int64 // the CPU time that they are taken to have cost
 	begun       atomic.Int64 // bytes of writes
 	signSpacing atomic.Int64
+	signs       atomic.Int64 // that are not booked yet
 
-	mu   sync.Mutex
-	room *room.Room
+	others sync.Mutex // see Locked
+	mu     sync.Mutex
+	room   *room.Room
 }
 
-// Locked calls f with the Room and the time.
+// Locked calls f with the Room and the time. Its callers come in thousands, and queue
+// apart, so that a send waits for one of them at most.
 func (m *Meter) Locked(f func(r *room.Room, now time.Time)) {
+	m.others.Lock()
+	defer m.others.Unlock()
+	m.ForSend(f)
+}
+
+// ForSend is Locked for what a group waits for.
+func (m *Meter) ForSend(f func(r *room.Room, now time.Time)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	f(m.room, time.Now())
@@ -123,7 +133,7 @@ func (m *Meter) Send(session transport.Session, size, prepaid int, opens, first 
 	}
 	var probe egress.Probe
 	var wanted bool
-	m.Locked(func(r *room.Room, now time.Time) {
+	m.ForSend(func(r *room.Room, now time.Time) {
 		w.Began = now
 		r.Book(r.Padded(w.Bits)-8*float64(prepaid), now)
 		if probe, wanted = r.Send(w, size >= leastProbe); opens {
@@ -142,7 +152,7 @@ func (m *Meter) Done(w room.Write, err error) {
 	if err != nil {
 		w.Work = 0
 	}
-	m.Locked(func(r *room.Room, now time.Time) { r.Done(w, now) })
+	m.ForSend(func(r *room.Room, now time.Time) { r.Done(w, now) })
 }
 
 // watch finds out whether a write that is about to begin meets a queue, or loses packets.

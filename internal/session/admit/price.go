@@ -48,7 +48,7 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 
 // Reprice follows the track's bitrate.
 func (t *Prices) Reprice(v *fanout.View) {
-	t.gate.Meter.Locked(func(r *room.Room, _ time.Time) {
+	t.gate.Meter.ForSend(func(r *room.Room, _ time.Time) {
 		t.sizeBatches(r, v)
 		for tariff, class := range t.classes {
 			r.Reprice(class, t.price(tariff, v))

@@ -148,7 +148,7 @@ func (s *Subscription) crowdsOutNext(g *media.Group, v *fanout.View, now time.Ti
 		seen = 8 * float64(meter.Begun()-s.begunBefore) / now.Sub(s.queuedAt).Seconds()
 	}
 	var next time.Duration
-	meter.Locked(func(r *room.Room, _ time.Time) { next = r.ResumeTime(seen) })
+	meter.ForSend(func(r *room.Room, _ time.Time) { next = r.ResumeTime(seen) })
 	return next > 0 && now.Add(next).Sub(v.FailedAt) > promised
 }
 

@@ -31,6 +31,7 @@ func (s *Subscription) notify(n *lite.Notice, born, due time.Time) bool {
 	if s.track.IsState {
 		return s.peer.Notices.Send(n, time.Time{}, time.Time{})
 	}
+	s.spoken()
 	n.Period = s.track.Period()
 	return s.peer.Notices.Send(n, born, s.speakBy(due))
 }
@@ -63,7 +64,33 @@ func (s *Subscription) setPulse(wait time.Duration) {
 // missPulse follows the time by which the viewer was to be spoken to.
 func (s *Subscription) missPulse() {
 	s.overdue.Store(true)
+	s.mu.Lock()
+	s.owesWord = !s.over
+	s.mu.Unlock()
 	s.peer.sender.scheduler.oweSign(s)
+}
+
+// AnswerWithSign reports whether the viewer is owed a sign of life. If so, answer will be called to go in the
+// same packet as that, or as the group. A relay that is behind is asked by every viewer whether it lives.
+func (s *Subscription) AnswerWithSign(answer func()) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.owesWord || s.answer != nil {
+		return false
+	}
+	s.answer = answer
+	return true
+}
+
+// spoken comes before each notice, and gives the answer that has waited for one.
+func (s *Subscription) spoken() {
+	s.mu.Lock()
+	answer := s.answer
+	s.owesWord, s.answer = false, nil
+	s.mu.Unlock()
+	if answer != nil {
+		answer()
+	}
 }
 
 // speakInstead speaks in place of a group.
@@ -73,6 +100,8 @@ func (s *Subscription) speakInstead() {
 	}
 	s.peer.sender.beat()
 	s.peer.sender.Gate.Meter.Sign()
+	s.peer.Session.Hold()
+	defer s.peer.Session.Flush()
 	if !s.adviseStarved() {
 		s.signOfLife()
 	}
@@ -105,5 +134,5 @@ func (s *Subscription) VouchForPast() {
 		}
 	}
 	s.signOfLife()
-	s.wake()
+	s.wakeForRequest()
 }

@@ -55,7 +55,8 @@ type scheduler struct {
 	longest    atomic.Int64 // of the recent waits of whole groups
 	saturated  atomic.Bool  // turns have waited for the cores alone for saturatedAfter
 
-	mu sync.Mutex
+	// Requests and handshakes come in thousands, and take others first, so that a runner waits for one of them at most.
+	others, mu sync.Mutex
 	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
 	tcp, quic queue
 	runners   int // that wait for a core
@@ -137,6 +138,8 @@ func later(a, b time.Time) time.Time {
 
 // lag is how long the most urgent turn has been owed. A joiner's is owed only after joinPatience.
 func (s *scheduler) lag(now time.Time) (lag time.Duration) {
+	s.others.Lock()
+	defer s.others.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, q := range [...]queue{s.tcp, s.quic} {
@@ -199,7 +202,7 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree
 	if s.waiting() == 0 {
 		return nil, true
 	}
-	s.meter.Locked(func(r *room.Room, now time.Time) {
+	s.meter.ForSend(func(r *room.Room, now time.Time) {
 		if now.Sub(s.expected) > pausedAfter {
 			s.resumed, s.burst = now, 0
 		}
@@ -235,7 +238,7 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree
 func (s *scheduler) refund(sub *Subscription) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.meter.Locked(func(r *room.Room, now time.Time) {
+	s.meter.ForSend(func(r *room.Room, now time.Time) {
 		bits := 8 * float64(sub.prepaid)
 		if r.Book(-bits, now); sub.overQUIC() {
 			r.Unpack(packing(sub.prepaid))

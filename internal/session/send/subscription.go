@@ -89,6 +89,8 @@ type Subscription struct {
 	updated   *lite.Terms
 	group     transport.SendStream // the group being sent, for stop to reset
 	heldGroup transport.SendStream // and the last whose end was held
+	owesWord  bool                 // its pulse has rung, and nothing has been said since
+	answer    func()               // see AnswerWithSign
 	over      bool
 	code      lite.Code // why it is over
 }
@@ -122,7 +124,21 @@ func (s *Subscription) Start() {
 	s.count(1)
 	audienceOf(s.track).add(s)
 	s.signOfLife()
+	s.enqueueForRequest()
+}
+
+// enqueueForRequest is enqueue for the viewer's own goroutines.
+func (s *Subscription) enqueueForRequest() {
+	others := &s.peer.sender.scheduler.others
+	others.Lock()
+	defer others.Unlock()
 	s.enqueue()
+}
+
+func (s *Subscription) wakeForRequest() {
+	if s.rouse() {
+		s.enqueueForRequest()
+	}
 }
 
 // enqueue gets the subscription a turn. It is for whoever moved turn from idle.
@@ -161,7 +177,7 @@ func (s *Subscription) Update(terms lite.Terms) {
 	s.mu.Lock()
 	s.updated = &terms
 	s.mu.Unlock()
-	s.wake()
+	s.wakeForRequest()
 }
 
 // Stop ends the subscription from outside its turn, which then cleans up.
@@ -173,7 +189,6 @@ func (s *Subscription) Stop(code lite.Code) {
 	}
 	s.over, s.code = true, code
 	group, held := s.group, s.heldGroup
-	s.peer.sender.scheduler.stopAlarm(&s.pulse)
 	s.mu.Unlock()
 	for _, stream := range [...]transport.SendStream{held, group} {
 		if stream != nil {
@@ -181,7 +196,7 @@ func (s *Subscription) Stop(code lite.Code) {
 		}
 	}
 	s.request.Reset(code)
-	s.wake()
+	s.wakeForRequest()
 }
 
 // run is one turn. It sends at most one group, so that a viewer with a backlog
@@ -226,7 +241,9 @@ func (s *Subscription) stopped() (lite.Code, bool) {
 func (s *Subscription) cleanUp() {
 	s.releaseEnd()
 	s.abandon(s.code)
+	s.peer.sender.scheduler.stopAlarm(&s.pulse)
 	s.peer.sender.scheduler.stopAlarm(&s.again)
+	s.spoken()
 	audienceOf(s.track).remove(s)
 	s.seat.Leave(!s.joining)
 	s.seat.CountUnread(0)

@@ -2,10 +2,12 @@ package viewer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/notice"
+	"github.com/hitless/hitless/internal/session/send"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -52,14 +54,25 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 		v.Move()
 	}
 	v.follow(s, func(terms lite.Terms) {
-		v.setParked(lite.Standing(terms.Priority) == lite.Ready)
+		answer := func() { v.answer(terms) }
+		if slices.ContainsFunc(v.subscriptions(), func(sub *send.Subscription) bool { return sub.AnswerWithSign(answer) }) {
+			return
+		}
 		v.hub.Meter.Sign()
-		seq, _ := terms.Start.Seq()
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()
-		answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.Viewers())}
-		v.Publisher.Advise(&answer, lite.Standing(terms.Priority))
-		v.notices.Tell(&answer)
-		v.refer()
+		answer()
 	}, gone)
+}
+
+// answer gives the clock to a client that has asked for it.
+func (v *Viewer) answer(terms lite.Terms) {
+	v.answering.Lock()
+	defer v.answering.Unlock()
+	v.setParked(lite.Standing(terms.Priority) == lite.Ready)
+	seq, _ := terms.Start.Seq()
+	answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.Viewers())}
+	v.Publisher.Advise(&answer, lite.Standing(terms.Priority))
+	v.notices.Tell(&answer)
+	v.refer()
 }

@@ -24,7 +24,7 @@ const (
 )
 
 // refer names the relay's neighbours to a viewer that wants them, with each reading of the clock.
-// It must run on the notice subscription's goroutine.
+// Its calls must not overlap.
 func (v *Viewer) refer() {
 	now, first := time.Now(), v.referred.IsZero()
 	if !v.Near || v.hub.refer == nil || !first && now.Sub(v.referred) < referEvery {

@@ -69,8 +69,9 @@ type Viewer struct {
 
 	listeners []*listener   // guarded by Directory.mu
 	parking   parking       // guarded by successors.mu
-	referred  time.Time     // only the notice subscription uses it
-	sheddable time.Duration // and this only Shed, which has one caller
+	answering sync.Mutex    // held for the whole of an answer
+	referred  time.Time     // guarded by answering, once there are questions
+	sheddable time.Duration // used only by Shed, which has one caller
 
 	mu     sync.Mutex
 	subs   map[uint64]*send.Subscription
