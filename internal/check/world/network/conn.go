@@ -45,6 +45,7 @@ type tcpHeader struct {
 	sender, receiver *Conn // a first packet has no receiver
 	syn, reset, poll bool  // poll asks for an acknowledgement
 	segment          *segment
+	stamp
 
 	ack, window int64 // the next byte that is wanted, and the first for which there is no room
 	// sack, if any segment has come out of order, is how many have come. It acknowledges those whose arrival is no later.

@@ -43,7 +43,7 @@ func (c *Conn) receive(p *packet, now time.Duration) {
 		}
 		switch {
 		case p.segment != nil:
-			c.store(p.segment, now)
+			c.store(p.segment, p.stamp, now)
 		case p.syn, p.poll:
 			c.delayedAck.set(c.n, now+ackDelay)
 		}
@@ -51,11 +51,11 @@ func (c *Conn) receive(p *packet, now time.Duration) {
 	}
 }
 
-func (c *Conn) store(s *segment, now time.Duration) {
+func (c *Conn) store(s *segment, came stamp, now time.Duration) {
 	inOrder := s.start == c.received && len(c.early) == 0
 	if c.heardAt = now; s.arrival == 0 {
 		c.arrivals++
-		s.arrival = c.arrivals
+		s.arrival, s.came = c.arrivals, came
 		i, _ := slices.BinarySearchFunc(c.early, s, func(a, b *segment) int { return cmp.Compare(a.start, b.start) })
 		c.early = slices.Insert(c.early, i, s)
 	}

@@ -11,6 +11,12 @@ const (
 	maxTimeouts = 10
 )
 
+// stamp tells one sending of a segment from another, as TCP's timestamps do.
+type stamp struct {
+	serial int64
+	sentAt time.Duration
+}
+
 // segment is shared by the two ends.
 type segment struct {
 	start int64
@@ -18,12 +24,12 @@ type segment struct {
 	fin   bool
 
 	arrival int64 // its rank at the receiver; 0 until it has come
+	came    stamp // of the sending that came first
 
-	sentAt               time.Duration
-	serial               int64 // of its latest sending
-	resent, lost, sacked bool
-	before               delivery // when it was sent
-	idle                 bool     // the sender had been short of bytes
+	stamp        // of the latest
+	lost, sacked bool
+	before       delivery // when it was sent
+	idle         bool     // the sender had been short of bytes
 }
 
 func (s *segment) end() int64 {
@@ -102,7 +108,7 @@ func (c *Conn) nextSegment() *segment {
 }
 
 func (c *Conn) send(s *segment, now time.Duration) {
-	if s.resent = s.serial > 0; s.resent {
+	if s.serial > 0 {
 		c.resent++
 		c.resentBytes += int64(len(s.data))
 	}
@@ -112,12 +118,13 @@ func (c *Conn) send(s *segment, now time.Duration) {
 	c.segments++
 	s.sentAt, s.serial, s.before, s.idle = now, c.segments, c.delivery, c.delivered < c.idleUntil
 	c.pacedUntil = max(c.pacedUntil, now) + time.Duration(float64(len(s.data))/c.pace()*float64(time.Second))
-	c.transmit(&packet{data: s.data, tcpHeader: tcpHeader{segment: s}}, now)
+	c.transmit(&packet{data: s.data, tcpHeader: tcpHeader{segment: s, stamp: s.stamp}}, now)
 }
 
 func (c *Conn) takeAck(h *tcpHeader, now time.Duration) {
 	c.window = h.window
 	var newest *segment
+	var needless bool // a segment that was given up has only been slow
 	before := c.delivered
 	arrived := func(s *segment) {
 		if s.sacked {
@@ -128,8 +135,9 @@ func (c *Conn) takeAck(h *tcpHeader, now time.Duration) {
 		} else {
 			c.flying -= len(s.data)
 		}
+		needless = needless || s.lost || s.came != s.stamp
 		s.sacked, s.lost = true, false
-		if c.delivered += int64(len(s.data)); newest == nil || s.serial > newest.serial {
+		if c.delivered += int64(len(s.data)); newest == nil || s.came.serial > newest.came.serial {
 			newest = s
 		}
 	}
@@ -141,13 +149,12 @@ func (c *Conn) takeAck(h *tcpHeader, now time.Duration) {
 			arrived(s)
 		}
 	}
+	if needless {
+		c.undoRepair()
+	}
 	if newest != nil {
-		if !newest.resent {
-			c.timeTrip(now - newest.sentAt)
-		}
-		// An answer that comes too soon is to an earlier sending.
-		if (h.sack > 0 || newest.resent) && now-newest.sentAt >= c.minRTT {
-			c.loseBefore(newest.serial)
+		if c.timeTrip(now - newest.came.sentAt); h.sack > 0 || c.repairing() {
+			c.loseBefore(newest.came.serial)
 		}
 		if !c.repairing() {
 			c.cwnd, c.cwndBefore = max(c.cwnd, c.cwndBefore), 0
@@ -178,6 +185,16 @@ func (c *Conn) repairing() bool { return c.acked < c.repairUntil }
 // beginRepair cuts the window, until all that has been sent so far is acknowledged.
 func (c *Conn) beginRepair(cwnd int) {
 	c.repairUntil, c.cwnd, c.cwndBefore = c.next, cwnd, max(c.cwnd, c.cwndBefore)
+}
+
+func (c *Conn) undoRepair() {
+	for _, s := range c.flight {
+		if s.lost {
+			s.lost = false
+			c.flying += len(s.data)
+		}
+	}
+	c.lost, c.repairUntil = 0, 0
 }
 
 func (c *Conn) timeTrip(trip time.Duration) {
