@@ -89,6 +89,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [drill](drill.md) | Each viewer is judged where it ran, from the schedule alone |
 | [ports-and-lines](ports-and-lines.md) | Drills shape real packets, and a late load excuses only what it explains |
 | [simulator](simulator.md), [one-judge](one-judge.md) | The core runs in virtual time, on the drills' scenarios and before their judge |
+| [world](world.md) | Whole relays run in virtual time, on a runtime that can pause them and repeat a seed |
 | [failing-seeds](failing-seeds.md) | What sweeps of declared sources found under that judge |
 | [slow-paths](slow-paths.md) | Finding the one good path among slow ones, and what to do when there is none |
 | [long-shots](long-shots.md) | Detours that all cross one slow gateway drowned it, so they have a small ration of their own |
@@ -460,6 +461,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The receiver recipes lose a channel, or its sound, when the feed's streams change](bugs/receiver-loses-a-channel-when-streams-change.md)
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
 - [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
+- [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
+- [A full gateway refuses stock viewers while its site has room](bugs/full-gateway-refuses-stock-viewers.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)

@@ -1,0 +1,7 @@
+# A full gateway refuses stock viewers while its site has room
+
+**Found by** the scaled region in [the world](../world.md). In each of seven runs, with no fault yet, a few stock viewers were refused from about 42 s.
+
+**Cause.** A gateway keeps room for what it forwards, so it fills before the other relays. Library newcomers then go elsewhere. A stock viewer knows only that relay, and nothing makes room for it in time.
+
+**Open.** `TestRegion` in `internal/check/world` marks it.

@@ -1,0 +1,14 @@
+# Viewers recover late behind a slow link that drops packets
+
+**Found by** the twins of two runs of `TestSequences` in [the world](../world.md). Both pass on real processes, where a slow link is a proxy that drops nothing.
+
+**How it showed.** The links had a queue of 100 ms, and the lone source sent 500 kbit/s.
+
+| Twin | Link | In three seeds |
+|---|---|---|
+| `backlog-on-a-narrow-link` | 700 kbit/s, and the source stalls for 5 s | Stock viewers skipped a group that could have been served. In one seed they were still `unavailable` 13 s after the stall, and library viewers too. |
+| `edges-link-slows` | Falls to 330 kbit/s, and viewers have another edge | In two, they resumed after about 3.4 s. None skipped. |
+
+**Cause.** Not traced. In the first, each new subscription ends in `unavailable` after 3 s, so its groups may be waiting behind those of the last. The world's TCP is a model, and neither case has been run on the kernel's.
+
+**Open.** `TestTwins` in `internal/check/world` marks both.
