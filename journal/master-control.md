@@ -31,6 +31,10 @@ Rank alone gives a failback: a hold of 3 s, and a trial of 3 s. So the splicer m
 The third step also let the standby's old path serve, and excused slow links in the judge. The last applies without takes too: 20 of 3,000 `-narrow` seeds from 600000 fail with it, with 84 skips, and 22 without, with 76.
 Holding a take back while a link queues was tried and left out, since a link that always queues would never obey.
 
+Fresh seeds with takes, at e398e0cd: none of 15,000 from 3700000 failed, 1 of 10,000 with `-crowded -lineup` from 3800000, and 1 of 10,000 with `-sources mixed` from 3900000.
+The mixed one took a source before its skew was known, and passes now. The crowded one, 3809616, needs no take: a source that sends whole groups seems silent at its second, and the viewer later returns to it.
+With `-floor`, 4 of 3,000 from 400000 failed just before. Three need no take, and in the fourth it only decides which source the faults strike.
+
 The judge gives a take no allowance for skips or cut groups. After a fault of the mesh or of the taken source it allows a failback's hold and trial, and it demands no source while a slow link, a starved relay or a drain lasts.
 
 ## Manual failback
@@ -50,6 +54,8 @@ A preview is a channel of its own inside the relay, `CHANNEL//SOURCE`, so fan-ou
 The page reads HLS through the admin port into Media Source Extensions, as the browser library would need a bundler and a certificate that the browser trusts.
 
 Unknown claims still refuse a token unless they are named, since one may have been meant to narrow it.
+
+Viewers were first counted by walking the sessions at each scrape, which took 110 ms for 12,000. They are now counted as they come and go.
 
 ## Times
 

@@ -6,10 +6,10 @@ import (
 	"github.com/hitless/hitless/internal/core/status"
 )
 
-// Audiences counts each channel's viewers. It looks at every session, so that a join need count nothing.
+// Audiences counts each channel's viewers.
 func (r *Relay) Audiences() map[string]status.Audience {
 	all := map[string]status.Audience{}
-	for channel, sessions := range r.sessions.Audiences() {
+	for channel, sessions := range r.hub.Audiences() {
 		all[channel] = status.Audience{MoQ: sessions}
 	}
 	for channel, players := range r.hls.Viewers() {

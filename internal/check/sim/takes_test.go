@@ -107,8 +107,10 @@ faults:
 
 // In the first a joiner further on has an old group sent again, between two of the taken source's batches. In the second the
 // take comes while a joiner is given cached groups. In the third it meets a failover to the same source, which trails by a group.
+// In the fourth it comes before the skew is known.
 func TestSeedsInWhichATakeWasUndone(t *testing.T) {
 	pass(t, Declaring(WithTakes(Random(1912), 1912)).String())
 	pass(t, Declaring(WithTakes(Random(1299), 1299)).String())
 	pass(t, Mixed(WithTakes(Random(204324), 204324), 204324).String())
+	pass(t, Mixed(WithTakes(Random(3908944), 3908944), 3908944).String())
 }

@@ -52,6 +52,9 @@ func (s *Splicer) headStart(c *candidate) time.Duration {
 	if c != s.active || s.switchFrom == nil || !c.taken() {
 		return 0
 	}
+	if !s.edge.Steady || !s.switchFrom.Report.Steady {
+		return unknownSkew // how far it trails is not known yet
+	}
 	return min(s.edge.Trails(c.Feed)+firstTransit, unknownSkew)
 }
 

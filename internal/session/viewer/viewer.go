@@ -76,6 +76,8 @@ type Viewer struct {
 	mu     sync.Mutex
 	subs   map[uint64]*send.Subscription
 	awaits string // the channel that was unavailable to it, until it next subscribes
+
+	firstAwait sync.Once
 }
 
 // NewViewer returns the Viewer for a session.
@@ -267,14 +269,20 @@ func (v *Viewer) add(id uint64, sub *send.Subscription) bool {
 		v.peer.SetWatching(true)
 		v.setWatching(true)
 	}
-	v.subs[id], v.awaits = sub, ""
+	v.count(sub.Track().Channel, 1)
+	v.subs[id] = sub
+	v.stopAwaiting()
 	return true
 }
 
 func (v *Viewer) remove(id uint64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if delete(v.subs, id); len(v.subs) == 0 {
+	if sub := v.subs[id]; sub != nil {
+		delete(v.subs, id)
+		v.count(sub.Track().Channel, -1)
+	}
+	if len(v.subs) == 0 {
 		v.peer.SetWatching(false)
 		v.setWatching(false)
 	}
