@@ -207,11 +207,16 @@ func TestACrowdsSpareOutlastsItsRelaysPause(t *testing.T) {
 	w.share("successor-pauses")
 }
 
-func TestASpareThatANATHasForgottenCostsASmallAudienceNoTime(t *testing.T) {
-	w := parked(t, 10)
-	w.until(9000)
-	w.pause("ab", forever)
-	w.after(2000)
-	w.expectPlaying("z", 320)
-	w.share("successor-forgotten")
+func TestASpareThatANATHasForgottenCostsASmallAudienceLittleTime(t *testing.T) {
+	with, without := parked(t, 10), parked(t, 10)
+	without.relay("a").parks = false
+	for _, w := range []*world{with, without} {
+		w.until(9000)
+		w.pause("a", forever)
+	}
+	with.pause("b", forever)
+	with.after(2000)
+	without.after(2000)
+	with.expectPlaying("z", without.worst+handshake+2*step) // its next request waits for the time that the first's answer would take
+	with.share("successor-forgotten")
 }
