@@ -1,0 +1,55 @@
+package world_test
+
+import (
+	"regexp"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/check/world"
+)
+
+const refusedAtAGateway = "the only breach is that a gateway refused stock viewers"
+
+var stockRefusal = regexp.MustCompile(`\(stock, \w+, from r0-[01]\).*refused as overload`)
+
+// Each fault has a run to itself, so that they can use a core each.
+func TestRegion(t *testing.T) {
+	t.Parallel()
+	s, err := scenario.Read("testdata/region.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, f := range s.Faults {
+		sweep(t, f.Name, world.Run{Scenario: s.Path, Only: f.Name}, 1, refusedAtAGateway, func(t *testing.T, r *judge.Report) {
+			var breaches []judge.Breach
+			for _, p := range r.Promises {
+				breaches = append(breaches, p.Breaches...)
+			}
+			if len(breaches) == 1 && r.Froze+r.Skipped+len(r.Failures) == 0 && stockRefusal.MatchString(breaches[0].Who+breaches[0].What) {
+				t.Fatal(refusedAtAGateway)
+			}
+			unharmed(t, r)
+		})
+	}
+}
+
+func TestRecoveryFromOverload(t *testing.T) {
+	t.Parallel()
+	const begins, ends = 54, 68 // seconds, in both scenarios
+	for _, name := range []string{"half-pause", "twice-too-many"} {
+		sweep(t, name, world.Run{Scenario: "testdata/" + name + ".yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+			playing := func(second int) int { return r.Timeline[second/2-1].Playing }
+			if before := playing(begins); before < r.Timeline[begins/2-1].Joined || r.Refusals < before {
+				t.Fatalf("the site was not healthy at first, or was never overloaded:\n%v", r)
+			} else if playing(ends+10) < before*99/100 || playing(ends+30) < before {
+				t.Fatalf("of %d viewers, %d play after 10 s and %d after 30 s:\n%v", before, playing(ends+10), playing(ends+30), r)
+			}
+		})
+	}
+}
+
+func TestALinksPaddingDoesNotSlowViewers(t *testing.T) {
+	t.Parallel()
+	unharmed(t, run(t, world.Run{Scenario: "testdata/padding.yaml"}))
+}
