@@ -45,7 +45,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		self := site.Member{
 			Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(parking),
 			Busy:    busy >= site.Busy,
-			Viewers: stats.Viewers, Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
+			Viewers: stats.Viewers, Open: int(1000 * r.hub.Room()), Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
 			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1, FewFiles: fewFiles,
 			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
 		}

@@ -25,6 +25,8 @@ const (
 	Busy = 0.6
 	// Saturated is that from which it sends away reliefShare of its own each second.
 	Saturated, reliefShare = 0.85, 0.05
+	// A relay keeps the last lastRoom thousandths of its room for newcomers who can go nowhere else, while a neighbour has leastLead more.
+	lastRoom, leastLead = 50, 20
 	// A site closes two thirds of a gap in the time evening, but sends one relay no more than maxIntake
 	// viewers a second. An empty one of 25,000 is then within a tenth of the others in about 35 s.
 	evening, maxIntake = 10 * time.Second, 1000
@@ -36,7 +38,9 @@ func (s *Site) Refer(newcomer bool) (lite.Referral, bool) {
 	v := s.heard.Load()
 	near, target := v.shuffled(), -1
 	if newcomer {
-		target = slices.IndexFunc(near, func(m *Member) bool { return v.sheds(m) && s.sendOn(m.Name, v.part(m.intake())) })
+		target = slices.IndexFunc(near, func(m *Member) bool {
+			return (v.sheds(m) || v.fillsBefore(m)) && s.sendOn(m.Name, v.part(m.intake()))
+		})
 	}
 	referral := v.referral(near, target)
 	referral.Shed = target >= 0
@@ -180,4 +184,9 @@ func (v *view) referral(near []*Member, target int) lite.Referral {
 func (v *view) sheds(other *Member) bool {
 	return other.takesViewers() && v.self.Viewers-other.Viewers >= leastExcess &&
 		float64(other.Viewers) < (1-leastGap)*float64(v.self.Viewers) && float64(other.Load) < (1-leastGap)*float64(v.self.Load)
+}
+
+// fillsBefore reports whether this relay is about to refuse newcomers, and other is not.
+func (v *view) fillsBefore(other *Member) bool {
+	return other.takesViewers() && v.self.Open < lastRoom && other.Open > v.self.Open+leastLead
 }

@@ -41,6 +41,7 @@ type Member struct {
 	Links   int    `json:"links,omitempty"`
 	Viewers int    `json:"viewers,omitempty"`
 	Load    int    `json:"load,omitempty"` // thousandths of its room that are in use
+	Open    int    `json:"open,omitempty"` // and of its room for newcomers that are not
 
 	Busy bool `json:"busy,omitempty"` // its cores are, so it should be sent no viewers
 
@@ -203,7 +204,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y)/50 }
 	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Life != b.Life ||
+		far(a.Open, b.Open) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 

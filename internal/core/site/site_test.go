@@ -336,3 +336,16 @@ func TestNoViewerIsSentToARelayWhoseCoresAreBusy(t *testing.T) {
 		t.Errorf("%d would be handed over in a tick", len(relief))
 	}
 }
+
+// A gateway is full with fewer viewers than an edge, and a stock viewer whom it refused would have nowhere to go.
+func TestARelayThatIsNearlyFullSendsNewcomersOnAndMovesNobodyElse(t *testing.T) {
+	m := newMesh(t, "a")
+	for name, open := range map[string]int{"g": 30, "h": 30, "a": 120} {
+		m.fill(name, 22_000)
+		m.states[name].Open = open
+	}
+	m.run(2 * time.Second)
+	if referral, _ := m.sites["g"].Refer(true); !referral.Shed || referral.Near[0].Address != "a:1" || len(m.sites["g"].Shed()) > 0 {
+		t.Errorf("a newcomer was told %+v", referral)
+	}
+}
