@@ -182,7 +182,7 @@ func TestNarrowUplinks(t *testing.T) {
 		} {
 			c := cast{channels: channels, viewers: watchers, spare: "i2"}
 			if fault == "cut" {
-				c.knownBug = `is stalled, though` // the judge does not know that a source rests on a side with no viewers
+				c.knownBug = onlyHealth // the judge does not know that a source rests on a side with no viewers
 			}
 			play(t, "uplink-"+source+"-"+fault, lone, c, 0, func(w *world) {
 				w.fault(false, "narrow", "main") // a group takes its time on the line, but none may be lost for that
@@ -207,3 +207,5 @@ func TestANarrowUplinkBehindASlowLink(t *testing.T) {
 }
 
 const resumesLateOnce = `P2 at 17\.0.* came at 1[78]\.(?s:.*)findings map\[P2:[12]( (target|void):\d+)*\]`
+
+const onlyHealth = `is stalled, though(?s:.*)findings map\[health:\d+( (target|void):\d+)*\]`

@@ -16,11 +16,11 @@ func (t *trial) stranded(at time.Duration) bool {
 		return false
 	}
 	return slices.ContainsFunc(t.world.meshFaults, func(f *plan.Fault) bool {
-		if f.Do != scenario.PowerOff || !stops(f, t.relays[0]) || at < f.At || at > f.At+stockPatience {
+		if f.Do != scenario.PowerOff || !stops(f, t.relays[0]) || at < f.At || at > f.At+stockPatience || t.Viewer.Stays[0].From > f.Undo {
 			return false
 		}
 		return !slices.ContainsFunc(t.Events, func(e record.Event) bool {
-			return (e.Kind == record.Disconnected || e.Kind == record.Delivered) && f.At+inFlight < e.At && e.At < at
+			return (e.Kind == record.Disconnected && f.At < e.At || e.Kind == record.Delivered && f.At+inFlight < e.At) && e.At < at
 		})
 	})
 }

@@ -18,3 +18,20 @@ func TestAStockViewerIsOwedNothingUntilItNoticesALossOfPower(t *testing.T) {
 		}
 	}
 }
+
+func TestAStockViewerThatNoticesALossOfPowerAtOnceIsOwedGroups(t *testing.T) {
+	r := perfectIn(t, strings.Replace(base, "count: 1,", "count: 1, stock: 100%,", 1)+"  - {do: power-off, relays: [edge], at: 20s, for: 100ms}\n")
+	r.drop(9, 16)
+	r.add(record.Disconnected, 20200*ms)
+	if got := breached(r.verdict()); !strings.Contains(got, "P2") {
+		t.Errorf("the breaches are %q", got)
+	}
+}
+
+func TestAStockViewerThatJoinsAfterALossOfPowerIsOwedGroups(t *testing.T) {
+	r := perfectIn(t, strings.Replace(base, "count: 1,", "count: 1, stock: 100%,", 1)+"  - {do: power-off, relays: [edge], at: 100ms, for: 100ms}\n")
+	r.drop(1, 5)
+	if got := breached(r.verdict()); !strings.Contains(got, "P2") {
+		t.Errorf("the breaches are %q", got)
+	}
+}
