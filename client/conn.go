@@ -210,7 +210,7 @@ func (c *conn) notice(n lite.Notice) {
 		case n.Kind == lite.NoticeNear:
 			c.tell(c.referral(n.Text))
 		case n.Kind == lite.NoticeSilent:
-			c.tell(move.Event{Kind: move.Alarm})
+			c.tell(move.Event{Kind: move.Alarm, Retry: move.Time(min(n.Next, time.Minute).Milliseconds())})
 		case n.Kind == lite.NoticeMove && n.Path == "":
 			c.tell(move.Event{Kind: move.Draining})
 		}

@@ -109,7 +109,9 @@ func (c *conn) handle(e Event) {
 	case Alarm:
 		if home := p.home; home != nil && c == p.spares.conn && home.guarded() {
 			home.suspected, c.alarmed = min(home.suspected, p.now), p.now
-			home.ask()
+			if home.ask(); e.Retry > 0 {
+				p.gate.failed(c.relay, Full, e.Retry, p.now, p.now)
+			}
 		}
 	}
 }

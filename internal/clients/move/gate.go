@@ -19,6 +19,8 @@ const (
 	unknownCrowd, refusedCrowd, refusalMemory Time = 4000, 20_000, 30_000
 	// A viewer that is playing, and could have dialled for this long, starts again from the shortest wait.
 	renewal Time = 10_000
+	// A relay asks a mover to wait for over busySite only once it has refused more than one dead relay sends it. Its neighbours will be full too.
+	busySite Time = 2000
 	// LeastRepeat is the shortest wait before a dial that has had no answer at all is repeated beside itself.
 	LeastRepeat Time = 2000
 )
@@ -56,6 +58,14 @@ func (g *gate) inCrowd() bool  { return g.crowd >= leastCrowd }
 
 // full reports whether a relay has lately refused the viewer.
 func (g *gate) full(now Time) bool { return now-g.refused < refusalMemory }
+
+// siteFullUntil returns until when a crowd should leave the site of the relay that has invited it alone.
+func (g *gate) siteFullUntil() Time {
+	if g.invited == "" || g.turnedAway <= busySite {
+		return longAgo
+	}
+	return g.askAt(g.invited)
+}
 
 // longestWait is the limit of the doubling.
 func (g *gate) longestWait(now Time) Time {

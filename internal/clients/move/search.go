@@ -288,7 +288,7 @@ func (s *subscription) pick() (*conn, Time) {
 	nearAt := s.nearAt()
 	for _, allowed := range []func(string) Time{p.dialAt, replaceAt} {
 		turn := func(relay string) Time {
-			if p.isNear(relay) {
+			if p.isNear(relay) && relay != s.lastRelay {
 				return max(allowed(relay), nearAt)
 			}
 			return allowed(relay)
@@ -306,6 +306,7 @@ func (s *subscription) pick() (*conn, Time) {
 
 // nearAt returns when another relay of the viewer's site may be dialled. If two of them are heard, and neither brings the group, the
 // whole site is likely late. Each of its relays' crowds would then dial, so they spread that over the time that one crowd's handshakes take.
+// A long refusal by one holds for them all.
 func (s *subscription) nearAt() Time {
 	p, heard := s.p, 0
 	for _, l := range s.legs {
@@ -313,7 +314,13 @@ func (s *subscription) nearAt() Time {
 			heard++
 		}
 	}
-	if !p.gate.inCrowd() || p.gate.newcomer() || heard == 0 || heard == 1 && !p.gate.full(p.now) {
+	if !p.gate.inCrowd() || p.gate.newcomer() {
+		return longAgo
+	}
+	if until := p.gate.siteFullUntil(); p.isNear(p.gate.invited) && p.now < until {
+		return until
+	}
+	if heard == 0 || heard == 1 && !p.gate.full(p.now) {
 		return longAgo
 	}
 	return s.lastTry + s.jittered(p.gate.crowd) - p.gate.crowd/2

@@ -220,3 +220,15 @@ func TestASpareThatANATHasForgottenCostsASmallAudienceLittleTime(t *testing.T) {
 	with.expectPlaying("z", without.worst+handshake+2*step) // its next request waits for the time that the first's answer would take
 	with.share("successor-forgotten")
 }
+
+func TestACrowdLeavesAFullSiteAloneForAsLongAsItsSuccessorSays(t *testing.T) {
+	w := parked(t, 25_000)
+	w.until(8020)
+	w.dials = nil
+	w.relay("b").retry, w.relay("b").parks, w.relay("z").refuses = 6000, false, move.Gone
+	w.pause("a", forever)
+	if w.after(5900); len(w.dials) == 0 || slices.ContainsFunc(w.dials, func(dial string) bool { return dial[0] != 'z' }) {
+		t.Errorf("it dialled %v, and should have tried only the other site", w.dials)
+	}
+	w.share("full-site")
+}

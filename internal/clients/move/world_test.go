@@ -207,7 +207,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 	}
 	if c.standby != "" && c.up && !c.told && w.relay(c.standby).thaw > w.now+period {
 		c.told = true
-		w.notice(c, move.Event{Kind: move.Alarm})
+		w.notice(c, move.Event{Kind: move.Alarm, Retry: r.retry})
 	}
 	for _, q := range slices.Clone(c.requests) {
 		if w.now >= q.since+2*step+w.trip && w.speak(c, q) {

@@ -143,9 +143,10 @@ type Room struct {
 	bursts                bursts
 	uncut                 bursts        // the part of those that is groups in one write
 	usualWait             time.Duration // of whole groups, burst after burst, at the last reading
-	errands               errands
-	storm                 storm
-	calm                  calm
+	alarms
+	errands errands
+	storm   storm
+	calm    calm
 }
 
 // New returns the Room of a relay that starts at now.

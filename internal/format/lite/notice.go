@@ -40,6 +40,7 @@ const (
 	// NoticeNear follows a NoticeClock to a viewer that asked for it: Text (a Referral).
 	NoticeNear
 	// NoticeSilent tells a spare that nobody hears the relay that it stands by for: Text (its name).
+	// With CodeOverloaded there is no room here, and Next says when to ask.
 	NoticeSilent
 	// NoticeCount tells a publisher that its channel's sources number their groups far apart: Seq, of the highest count.
 	NoticeCount

@@ -103,20 +103,6 @@ func (s *spares) listOf(p *Party) *list.List {
 	return &s.onTCP
 }
 
-// WarnSpares tells the spares of a neighbour's viewers that it has fallen silent.
-func (g *Gate) WarnSpares(neighbour string) {
-	s := &g.spares
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, idle := range []*list.List{&s.onTCP, &s.onUDP} {
-		for e := idle.Front(); e != nil; e = e.Next() {
-			if p, _ := e.Value.(*Party); p.Standby == neighbour {
-				go p.Notices.Tell(&lite.Notice{Kind: lite.NoticeSilent, Text: neighbour})
-			}
-		}
-	}
-}
-
 // EvictSpares makes room for a client, by closing the two sessions that have been spares for
 // longest. The second makes up for clients that found none to put out. Only those on TCP
 // free an open file, so they go first, and with forFiles alone.

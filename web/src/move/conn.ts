@@ -96,6 +96,7 @@ export class Conn {
     if (event.kind === "alarm" && p.home && this === p.spares.conn && guarded(p, p.home)) {
       [p.home.#suspected, this.alarmed] = [Math.min(p.home.#suspected, p.now), p.now];
       p.home.ask();
+      if (event.retry) p.gate.failed(this.relay, "full", event.retry, p.now, p.now);
     }
   }
 

@@ -6,6 +6,7 @@ export const firstSpacing = 40;
 export const [leastCrowd, largestCrowd] = [500, 30_000];
 const [unknownCrowd, refusedCrowd, refusalMemory] = [4000, 20_000, 30_000];
 const renewal = 10_000;
+const busySite = 2000;
 const leastRepeat = 2000;
 
 /** Decides when a viewer may next ask something of a relay: a dial, a subscription or an idle question. */
@@ -25,7 +26,7 @@ export class Gate {
   readonly #random: Random;
   #nextDial: Time = 0;
   /** The last relay that said when to come back, which may be dialled early too. */
-  #invited = "";
+  invited = "";
   #refusals = 0;
   #refused: Time = longAgo;
   /** The crowd that the last refusal implies. */
@@ -48,19 +49,24 @@ export class Gate {
     return now - this.#refused < refusalMemory;
   }
 
+  /** Until when a crowd should leave the site of the relay that has invited it alone. */
+  get siteFullUntil(): Time {
+    return this.invited === "" || this.#turnedAway <= busySite ? longAgo : this.askAt(this.invited);
+  }
+
   /** When a relay may be asked something on an open connection. */
   askAt(relay: string): Time {
     return this.#roster.restsUntil(relay);
   }
 
   dialAt(relay: string): Time {
-    return Math.max(this.askAt(relay), relay === this.#invited || this.restarted.has(relay) ? longAgo : this.#nextDial);
+    return Math.max(this.askAt(relay), relay === this.invited || this.restarted.has(relay) ? longAgo : this.#nextDial);
   }
 
   /** Counts a dial, unless it is one that may come early, and returns whether it did. After the first, the next may go at `leaveBy`. */
   dial(relay: string, now: Time, leaveBy: Time): boolean {
     this.restarted.delete(relay);
-    if (relay === this.#invited) this.#invited = "";
+    if (relay === this.invited) this.invited = "";
     if (now < this.#nextDial) return false;
     this.#nextDial = now + this.#wait(this.dials, this.#longestWait(now));
     if (this.dials++ === 0) this.#nextDial = Math.min(this.#nextDial, Math.max(leaveBy, now + urgentPatience));
@@ -87,7 +93,7 @@ export class Gate {
     }
     [this.#refused, this.#turnedAway] = [now, retry || refusedCrowd];
     if (retry === 0) retry = this.#wait(this.#refusals, Math.max(this.#longestWait(now), this.#roster.queue.length * maxBackoff));
-    else [retry, this.#invited] = [retry + this.#random.below(share(retry, 1, 10) + 1), relay];
+    else [retry, this.invited] = [retry + this.#random.below(share(retry, 1, 10) + 1), relay];
     this.#refusals++;
     this.#roster.rest(relay, now + retry);
   }
@@ -99,7 +105,7 @@ export class Gate {
     if (now - this.#nextDial >= renewal) this.dials = 0;
     if (content || (media && this.newcomer)) {
       if (this.newcomer && this.#refusals > 0) [this.dials, this.#nextDial] = [0, now];
-      [this.#refusals, this.#refused, this.#invited] = [0, longAgo, ""];
+      [this.#refusals, this.#refused, this.invited] = [0, longAgo, ""];
       this.absent.clear();
       this.#roster.backoff.clear();
     }

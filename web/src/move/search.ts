@@ -192,7 +192,7 @@ function pick(sub: Subscription): Conn | Time {
   const replaceAt = (relay: string): Time => (p.connTo(relay)?.expired ? p.gate.dialAt(relay) : never);
   const held = nearAt(sub);
   for (const allowed of [(relay: string) => p.dialAt(relay), replaceAt]) {
-    const turn = (relay: string): Time => Math.max(allowed(relay), isNear(p, relay) ? held : longAgo);
+    const turn = (relay: string): Time => Math.max(allowed(relay), isNear(p, relay) && relay !== sub.lastRelay ? held : longAgo);
     for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
       const [relay, at] = p.roster.take(relays, p.now, turn);
       again = Math.min(again, at);
@@ -206,7 +206,9 @@ function pick(sub: Subscription): Conn | Time {
 function nearAt(sub: Subscription): Time {
   const [{ p }, { gate }] = [sub, sub.p];
   const heard = sub.legs.filter(({ conn, answered }) => (conn === p.home || isNear(p, conn.relay)) && answered !== never && conn.usable).length;
-  if (!gate.inCrowd || gate.newcomer || heard === 0 || (heard === 1 && !gate.full(p.now))) return longAgo;
+  if (!gate.inCrowd || gate.newcomer) return longAgo;
+  if (isNear(p, gate.invited) && p.now < gate.siteFullUntil) return gate.siteFullUntil;
+  if (heard === 0 || (heard === 1 && !gate.full(p.now))) return longAgo;
   return sub.search.lastTry + sub.jittered(gate.crowd) - share(gate.crowd, 1, 2);
 }
 

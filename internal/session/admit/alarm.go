@@ -1,0 +1,45 @@
+package admit
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+)
+
+// WarnSpares tells the spares of a neighbour's viewers that it has fallen silent. It returns at once.
+//
+// Each asks for its group as soon as it hears, so they are told at the pace at which they can be served. Those for
+// whom there is plainly no room are told when to ask instead, which takes a third of the packets of a refusal.
+func (g *Gate) WarnSpares(neighbour string) {
+	waiting := g.spares.of(neighbour)
+	var fit int
+	g.Meter.Locked(func(r *room.Room, now time.Time) { fit = r.Expect(len(waiting), now) })
+	go func() {
+		for i, p := range waiting {
+			alarm, wait := lite.Notice{Kind: lite.NoticeSilent, Text: neighbour}, time.Duration(0)
+			g.Meter.Locked(func(r *room.Room, now time.Time) {
+				if wait = r.Alarm(i < fit, now); i >= fit {
+					alarm.Code, alarm.Next = lite.CodeOverloaded, r.Retry(true, true, now)
+				}
+			})
+			time.Sleep(wait)
+			go p.Notices.Tell(&alarm)
+		}
+	}()
+}
+
+// of returns the idle spares of a neighbour's viewers.
+func (s *spares) of(neighbour string) (found []*Party) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, idle := range []*list.List{&s.onTCP, &s.onUDP} {
+		for e := idle.Front(); e != nil; e = e.Next() {
+			if p, _ := e.Value.(*Party); p.Standby == neighbour {
+				found = append(found, p)
+			}
+		}
+	}
+	return found
+}
