@@ -130,6 +130,13 @@ func (g *gate) failed(relay string, cause Cause, retry, since, now Time) {
 	} else {
 		retry, g.invited = retry+g.roster.random.below(retry/10+1), relay
 	}
+	if g.invited == relay && g.turnedAway > busySite {
+		if !g.newcomer() { // it may then try any relay of that site
+			g.nextDial = min(g.nextDial, now+retry)
+		} else if g.refusals > 0 { // it can't tell which those are, so it tries one more
+			g.nextDial = max(g.nextDial, now+retry/2)
+		}
+	}
 	g.refusals++
 	g.roster.Rest(relay, now+retry)
 }

@@ -304,26 +304,28 @@ func (s *subscription) pick() (*conn, Time) {
 	return nil, again
 }
 
-// nearAt returns when another relay of the viewer's site may be dialled. If two of them are heard, and neither brings the group, the
-// whole site is likely late. Each of its relays' crowds would then dial, so they spread that over the time that one crowd's handshakes take.
+// nearAt returns when another relay of the viewer's site may be dialled. If two of them are heard, or three have been tried, and none brings the
+// group, the whole site is likely late. Each of its relays' crowds would then dial, so they spread that over the time that one crowd's handshakes take.
 // A long refusal by one holds for them all.
 func (s *subscription) nearAt() Time {
-	p, heard := s.p, 0
+	const enough = 3
+	p, heard, tried := s.p, 0, 0
 	for _, l := range s.legs {
-		if (l.conn == p.home || p.isNear(l.conn.relay)) && l.answered != Never && l.conn.usable() {
+		if l.conn != p.home && !p.isNear(l.conn.relay) && l.conn.relay != s.lastRelay {
+			continue
+		}
+		if tried++; l.answered != Never && l.conn.usable() {
 			heard++
 		}
 	}
-	if !p.gate.inCrowd() || p.gate.newcomer() {
-		return longAgo
-	}
-	if until := p.gate.siteFullUntil(); p.isNear(p.gate.invited) && p.now < until {
+	switch until := p.gate.siteFullUntil(); {
+	case !p.gate.inCrowd() || p.gate.newcomer():
+	case until != longAgo && (p.isNear(p.gate.invited) || p.gate.invited == s.lastRelay):
 		return until
+	case heard > 1, (heard == 1 || tried > 1) && p.gate.full(p.now), tried >= enough:
+		return s.lastTry + s.jittered(p.gate.crowd) - p.gate.crowd/2
 	}
-	if heard == 0 || heard == 1 && !p.gate.full(p.now) {
-		return longAgo
-	}
-	return s.lastTry + s.jittered(p.gate.crowd) - p.gate.crowd/2
+	return longAgo
 }
 
 // dial opens a connection for the search, in place of any that has expired.

@@ -232,3 +232,27 @@ func TestACrowdLeavesAFullSiteAloneForAsLongAsItsSuccessorSays(t *testing.T) {
 	}
 	w.share("full-site")
 }
+
+func TestACrowdWhoseWholeSiteIsSilentDialsOnlyOneMoreRelayThere(t *testing.T) {
+	w := newWorld(t, "abcdef", "a", inOrder)
+	w.site("abcdef")
+	w.each("abcdef", func(r *relay) { r.viewers, r.crowded, r.parks = 25_000, true, true })
+	w.watch()
+	w.until(8020)
+	w.dials = nil
+	w.each("abcdef", func(r *relay) { w.pause(r.name, forever) })
+	if w.after(8000); len(w.dials) != 1 {
+		t.Errorf("it dialled %v", w.dials)
+	}
+	w.share("silent-site")
+}
+
+func TestANewcomerOfALargeRefusedCrowdDoesNotGoRoundItsList(t *testing.T) {
+	w := newWorld(t, "abcdef", "abcdef", inOrder)
+	w.each("abcdef", func(r *relay) { r.refuses, r.retry = move.Full, 24_000 })
+	w.watch()
+	if w.after(10_000); len(w.dials) != 2 {
+		t.Errorf("it dialled %v", w.dials)
+	}
+	w.share("refused-crowd")
+}

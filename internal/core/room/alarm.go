@@ -35,8 +35,8 @@ func (r *Room) Alarm(fits bool, now time.Time) (wait time.Duration) {
 	if fits {
 		cost = errand{6, 200 * time.Microsecond}
 	}
-	wait = max(r.alarms.free.Sub(now), 0)
-	if r.alarms.free = now.Add(wait + r.timeFor(cost)); wait < egress.TimerGrain {
+	wait = max(r.free.Sub(now), 0)
+	if r.free = now.Add(wait + r.timeFor(cost)); wait < egress.TimerGrain {
 		return 0
 	}
 	return wait

@@ -61,6 +61,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
 	r.egress.Relax(now)
+	r.stalled, r.sent = r.Stormed(now) && c.busy > newcomerLimits.cores && r.sent/span < max(r.mean.bits, r.calm.bits)/3, 0
 	_, r.usualWait = r.waits.read(now)
 	r.stale = true
 	load := r.leastPort(moverLimits, 0)

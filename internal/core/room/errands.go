@@ -49,18 +49,16 @@ var shares = [...]struct {
 	// While groups are late they have only this of the cores.
 	late float64
 	// Those who are refused are told to come back at a pace that takes refusals of the port or the cores, but
-	// no sooner than soonest.
-	refusals float64
-	soonest  time.Duration
+	// between soonest and latest.
+	refusals        float64
+	soonest, latest time.Duration
 }{
-	Mover:    {idle: 3.0 / 4, contended: 1.0 / 4, late: 1.0 / 16, refusals: 0.1, soonest: 500 * time.Millisecond}, // they stretch a burst by a third at most
-	Newcomer: {idle: 1.0 / 2, contended: 1.0 / 8, late: 1.0 / 200, refusals: 0.04, soonest: time.Second},
+	Mover:    {idle: 3.0 / 4, contended: 1.0 / 4, late: 1.0 / 16, refusals: 0.1, soonest: 500 * time.Millisecond, latest: 7 * time.Second}, // they stretch a burst by a third at most
+	Newcomer: {idle: 1.0 / 2, contended: 1.0 / 8, late: 1.0 / 200, refusals: 0.04, soonest: time.Second, latest: 30 * time.Second},
 	Spare:    {idle: 1.0 / 2, contended: 1.0 / 16, late: 1.0 / 200},
 }
 
 const (
-	// longestRetry bounds the wait that a refusal asks for.
-	longestRetry = 30 * time.Second
 	// contendedLag is how long sends must have waited for handshakes to give way.
 	contendedLag = 20 * time.Millisecond
 	// signShare of the port is for signs of life, and they are never more than mostSigns a second.
@@ -92,8 +90,9 @@ func (r *Room) timeFor(e errand) time.Duration {
 func over(d time.Duration, share float64) time.Duration { return time.Duration(float64(d) / share) }
 
 // Late reports whether a whole group that has waited for lag is clearly later than the bursts usually make one.
+// So are all groups if a storm keeps them from coming at all.
 func (r *Room) Late(lag time.Duration) bool {
-	return lag > min(r.usualWait, newcomerLimits.burst)+slack
+	return r.stalled || lag > min(r.usualWait, newcomerLimits.burst)+slack
 }
 
 // Handshake books one, and returns how long it must wait. lag is how long the most urgent whole group has waited.
@@ -139,7 +138,7 @@ func (r *Room) Retry(mover, full bool, now time.Time) time.Duration {
 		}
 		soonest = max(soonest, min(now.Sub(r.errands.closedAt)/2, slowest))
 	}
-	wait := min(max(next.Sub(now)+step, soonest), longestRetry)
+	wait := min(max(next.Sub(now)+step, soonest), s.latest)
 	*next = now.Add(wait)
 	return wait
 }

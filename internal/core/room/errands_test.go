@@ -55,12 +55,18 @@ func TestThoseWhoAreRefusedAreToldToComeBackAtAPaceThatTheRelayCanAfford(t *test
 		t.Errorf("the first were told %v and %v", mover, newcomer)
 	}
 	var last time.Duration
-	for range 5000 {
+	for range 1500 {
 		last = r.Retry(true, true, now)
 	}
 	// Four packets each, in a tenth of the port.
-	if newcomer := r.Retry(false, true, now); (last-20500*ms).Abs() > 10*ms || newcomer > 1100*ms {
-		t.Errorf("the last of 5,000 movers was told %v, and then a newcomer %v", last, newcomer)
+	if newcomer := r.Retry(false, true, now); (last-6500*ms).Abs() > 10*ms || newcomer > 1100*ms {
+		t.Errorf("the last of 1,500 movers was told %v, and then a newcomer %v", last, newcomer)
+	}
+	for range 3500 {
+		last = r.Retry(true, true, now)
+	}
+	if last != 7*time.Second {
+		t.Errorf("the last of 5,000 was told %v, and could not be back within 10 s", last)
 	}
 	if later := r.Retry(true, true, now.Add(21*time.Second)); later != 500*ms {
 		t.Errorf("once they had all been due, one was told %v", later)
@@ -172,5 +178,23 @@ func TestNewcomersAskLessOftenAtARelayThatStaysFull(t *testing.T) {
 	}
 	if fill(r, now, 0); asks > 15 || r.Retry(false, true, now) != time.Second {
 		t.Errorf("one asked %d times in a minute, or is kept away though others have got in", asks)
+	}
+}
+
+func TestGroupsThatAStormKeepsFromComingCountAsLate(t *testing.T) {
+	for cpu, want := range map[time.Duration]bool{room.ReadEvery / 2: false, 2 * room.ReadEvery: true} {
+		now := time.Unix(0, 0)
+		r := room.New(hundredViewers, now)
+		fill(r, now, 0)
+		for range 3 {
+			now = now.Add(room.ReadEvery)
+			for range 5000 {
+				r.Retry(true, true, now)
+			}
+			r.Read(room.Reading{CPU: cpu}, now)
+		}
+		if r.Late(0) != want {
+			t.Errorf("with %v of CPU time, late is not %v", cpu, want)
+		}
 	}
 }

@@ -142,6 +142,8 @@ type Room struct {
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
 	uncut                 bursts        // the part of those that is groups in one write
+	sent                  float64       // bits, since the last reading
+	stalled               bool          // at that reading the cores were busy, yet most viewers got nothing
 	usualWait             time.Duration // of whole groups, burst after burst, at the last reading
 	alarms
 	errands errands

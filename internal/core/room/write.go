@@ -22,6 +22,7 @@ func (r *Room) Book(bits float64, now time.Time) { r.port().Book(bits, now) }
 // Send is egress.Port.Send, for the cores too.
 func (r *Room) Send(w Write, offered bool) (egress.Probe, bool) {
 	r.cores.done += w.Work
+	r.sent += w.Bits
 	return r.port().Send(w.Bits, offered, w.Began)
 }
 

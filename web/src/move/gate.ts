@@ -94,6 +94,11 @@ export class Gate {
     [this.#refused, this.#turnedAway] = [now, retry || refusedCrowd];
     if (retry === 0) retry = this.#wait(this.#refusals, Math.max(this.#longestWait(now), this.#roster.queue.length * maxBackoff));
     else [retry, this.invited] = [retry + this.#random.below(share(retry, 1, 10) + 1), relay];
+    if (this.invited === relay && this.#turnedAway > busySite) {
+      // A mover may then try any relay of that site. A newcomer can't tell which those are, so it tries one more.
+      if (!this.newcomer) this.#nextDial = Math.min(this.#nextDial, now + retry);
+      else if (this.#refusals > 0) this.#nextDial = Math.max(this.#nextDial, now + share(retry, 1, 2));
+    }
     this.#refusals++;
     this.#roster.rest(relay, now + retry);
   }

@@ -202,14 +202,15 @@ function pick(sub: Subscription): Conn | Time {
   return again;
 }
 
-/** When another relay of the site may be dialled. If two are heard and neither brings the group, the whole site is likely late. */
+/** When another relay of the site may be dialled. If two are heard or three tried, and none brings the group, the whole site is likely late. */
 function nearAt(sub: Subscription): Time {
   const [{ p }, { gate }] = [sub, sub.p];
-  const heard = sub.legs.filter(({ conn, answered }) => (conn === p.home || isNear(p, conn.relay)) && answered !== never && conn.usable).length;
+  const tried = sub.legs.filter(({ conn }) => conn === p.home || isNear(p, conn.relay) || conn.relay === sub.lastRelay);
+  const heard = tried.filter(({ conn, answered }) => answered !== never && conn.usable).length;
   if (!gate.inCrowd || gate.newcomer) return longAgo;
-  if (isNear(p, gate.invited) && p.now < gate.siteFullUntil) return gate.siteFullUntil;
-  if (heard === 0 || (heard === 1 && !gate.full(p.now))) return longAgo;
-  return sub.search.lastTry + sub.jittered(gate.crowd) - share(gate.crowd, 1, 2);
+  if (gate.siteFullUntil !== longAgo && (isNear(p, gate.invited) || gate.invited === sub.lastRelay)) return gate.siteFullUntil;
+  const late = heard > 1 || ((heard === 1 || tried.length > 1) && gate.full(p.now)) || tried.length >= 3;
+  return late ? sub.search.lastTry + sub.jittered(gate.crowd) - share(gate.crowd, 1, 2) : longAgo;
 }
 
 /** Opens a connection for the search, in place of any that has expired. */
