@@ -23,8 +23,6 @@ const (
 
 	// It is none if they come at this many times the bitrate, which leaves room for a second copy.
 	roomyCopies = 2.5
-	// A backlog that drains faster still, by this much of the track, shows that the whole path has such room.
-	surgeProof = 200 * time.Millisecond
 
 	// The rate is the better of two, each taken over one to two of these. The
 	// short one sees a link recover, and the long one overlooks another feed's burst.
@@ -62,9 +60,7 @@ type backlog struct {
 	roomy       bool    // they wait, but come so fast that it is no backlog
 	short, long window
 
-	frameAt time.Time     // of the latest frame
-	share   time.Duration // of the track, going by its size
-	surplus time.Duration // of the track, that has drained beyond roomyCopies
+	share time.Duration // of the track that the latest frame is, going by its size
 
 	lastSize, lastFrames int       // of the latest whole group,
 	lastSeq              media.Seq // its number,
@@ -123,7 +119,6 @@ func (f *Feed) measure(now time.Time, c *Copy, frame wire.Frame) {
 		b.share = f.upstream.Period * time.Duration(min(size, b.mark.Size)) / time.Duration(b.mark.Size)
 	}
 	b.timeCrossing(now, size)
-	f.noteSurge(now, size)
 	f.noteLineTime(now, size)
 	b.arrived, b.came, b.own = now, f.link.came, b.own+size
 	switch here := (sample{now, b.bytes, b.own}); {
@@ -163,22 +158,6 @@ func (f *Feed) noteLineTime(now time.Time, size int) {
 		took = 0
 	}
 	b.onLine, b.lastTook = min(took, b.lastTook).Round(leastWait), took
-}
-
-// noteSurge takes a frame's size. An idle link may let a burst through, however narrow it is, and a
-// feed's first frames may come from a cache on the way. So neither counts.
-func (f *Feed) noteSurge(now time.Time, size int) {
-	b := &f.backlog
-	if queue := b.worst(f.upstream.Backlog); b.mark.Size == 0 || queue.Wait == 0 && !queue.Blind || now.Sub(f.carried) < shortWindow {
-		b.surplus = 0
-	} else {
-		brought := float64(f.upstream.Period) * float64(size) / float64(b.mark.Size)
-		b.surplus = time.Duration(max(float64(b.surplus)+brought-roomyCopies*float64(now.Sub(b.frameAt)), 0))
-	}
-	if b.frameAt = now; b.surplus > surgeProof {
-		f.endOmission()
-		f.link.setNarrow(now, false)
-	}
 }
 
 // gap returns the usual wait between frames. Until the ingress has timed that, as for a track's first viewer,

@@ -26,8 +26,7 @@ type Feed struct {
 	asked    wire.Want // From is as the requesters put it, before any resumption
 	resumed  bool      // upstream was asked for less than that
 	carried  time.Time // when it began to ask for frames
-	joined   bool      // a requester has begun to carry since the last request
-	forgone  media.Seq // what one has raised its From to since then, or 0
+	forgone  media.Seq // what a requester has raised its From to since the last request, or 0
 	upstream wire.Report
 	lag      lag   // at the ingress
 	stray    stray // likewise
@@ -130,10 +129,6 @@ func (f *Feed) request(now time.Time) {
 	if l == nil || f.link == nil && !f.findRoom(l) {
 		return
 	}
-	if f.joined {
-		f.joined = false
-		f.fetchHeadAgain(now)
-	}
 	if f.holdsBack(now, l, want) {
 		want.Carry, want.Timed, want.Spare = false, false, false
 	}
@@ -177,22 +172,6 @@ func (f *Feed) request(now time.Time) {
 		ID: f.id, Channel: f.origin.Channel, Source: f.origin.Source, Track: f.origin.Name, Hops: f.hops[1:], Want: want,
 	})
 	f.publish()
-}
-
-// fetchHeadAgain asks once more for the latest whole group, if a full link has dropped it. A requester
-// that is alone gets that by carrying anew, and one that shares the feed must fare no worse.
-func (f *Feed) fetchHeadAgain(now time.Time) {
-	const answered = time.Second
-	r, want := &f.upstream, f.asked
-	if c := f.Copy(r.Head); c != nil && !c.Dead || !r.Whole || r.State != wire.Live || f.report.Backlog.Wait > 0 || f.report.Backlog.Shed {
-		return
-	}
-	if !want.Carry || want.From > r.Head || f.keep == 0 || now.Sub(f.carried) < answered || f.stale(now, r.Born, f.keep) {
-		return
-	}
-	want.From, f.carried = r.Head, now
-	f.table.cfg.Send(f.link.peer, wire.Update{ID: f.id, Want: wire.Want{Keep: want.Keep, Lag: want.Lag, Stray: want.Stray}})
-	f.table.cfg.Send(f.link.peer, wire.Update{ID: f.id, Want: want})
 }
 
 // asksTooMuch reports whether the request has frames or marks in it that nobody needs any more.

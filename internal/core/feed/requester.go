@@ -46,7 +46,6 @@ func (r *requester) set(now time.Time, want wire.Want) {
 		want.From, want.Skip, want.Life = old.From, old.Skip, old.Life
 	}
 	if r.want = want; want.Carry {
-		r.feed.joined = r.feed.joined || !old.Carry
 		if want.Timed != old.Timed || want.Omit != old.Omit || want.Forgoes {
 			r.revise()
 		}

@@ -100,7 +100,7 @@ func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
 		return false
 	}
 	past := s.failback.failures[c.key()]
-	keepsUp := c.Want.Carry && now.Sub(c.CouldSend) >= answerWithin && !c.queues() && (s.speed(c) > 1 || c.heard.Sub(s.reached(c)) < slipsAfter && c.Hold.Copy(s.output.Next) != nil)
+	keepsUp := c.Want.Carry && now.Sub(c.CouldSend) >= answerWithin && !c.queues()
 	return past.queued && now.Sub(past.at) < recentChange && !keepsUp
 }
 
@@ -140,7 +140,7 @@ func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
 	o, r, from := &s.output, &c.Report, c.Want.From
 	switch {
-	case c == s.failback.successor, !o.Started && (s.resumesAt != nil || from > r.Head), o.Started && from > s.edge.Stride.Next(o.Next):
+	case c == s.failback.successor, !o.Started && (s.resumesAt != nil || from > r.Head), o.Started && from > o.Floor():
 		return min(from, o.Floor())
 	case !o.Started && from == 0 && s.edge.Steady && c.Live() && c.queues(): // a joiner who started on an old group would be behind for long
 		if r.Whole {
@@ -149,33 +149,12 @@ func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
 		return r.Head - min(r.Head, s.edge.Stride.Step())
 	case !o.Started:
 		return from
-	case s.delaysResumption(now, c):
-		return s.edge.Stride.Next(o.Next)
 	}
 	last := c.Hold.Copy(o.Last.Seq)
 	if bringsOld := (last == nil || !last.Whole) && len(c.Hold.Since(o.Floor())) == 0; r.State == wire.Broken || bringsOld && (c.queues() || c.hedged()) {
 		return max(from, o.Floor())
 	}
 	return from
-}
-
-// resumeWithin is how soon after a fault viewers must have a group that ended after it (P2).
-const resumeWithin = 3 * time.Second
-
-// delaysResumption reports whether c's source finished the next group before the fault, and c is so slow
-// that the group after it would be late unless it is skipped. Viewers would wait about as long for either.
-func (s *Splicer) delaysResumption(now time.Time, c *candidate) bool {
-	next, struck := s.output.Next, s.failover.struck
-	if !c.queues() || !s.edge.Steady || c != s.contest.primary || !c.Finished(next) || struck.Before(s.output.At) || s.finishedAt(c, next).After(struck) {
-		return false
-	}
-	speed := s.speed(c)
-	if speed <= 1 {
-		return false
-	}
-	takes := func(d time.Duration) time.Duration { return time.Duration(float64(d) / speed) }
-	left := struck.Add(resumeWithin).Sub(now) - takes(s.edge.Period)
-	return left > 0 && takes(s.lacks(c, c.Hold.Copy(next))) > left
 }
 
 // margin returns what c's links must leave of the budget. It goes up in steps, so that it is seldom sent.

@@ -43,8 +43,6 @@ type candidate struct {
 	healthySince time.Time // working without a break since then; zero if not working
 
 	askedAt    time.Time // when it was asked to carry as a hedge; zero if it is none
-	trying     time.Time // since when it has been carrying; fetching a shed group again is no new start
-	refetch    bool      // it has stopped carrying only to do that
 	heard      time.Time // its latest frame, or couldSend
 	answeredAt time.Time // when the first frame came
 	answered   bool      // a frame has come since it was asked to carry
@@ -137,13 +135,9 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 		c.Report, c.returned = r, c.returned && (r.Life == old.Life || r.Life == 0)
 		s.condition.note(c, &old)
 		if (old.State == wire.Broken || old.State == wire.Away) && c.Usable() && c.Want.Carry { // it is asked anew
-			c.CouldSend, c.trying, c.heard, c.answered = now, now, now, false
+			c.CouldSend, c.heard, c.answered = now, now, false
 		}
-		if old.Doubt && !r.Doubt {
-			c.trying = now // what the link has held back comes now
-		}
-		firstWord := c.role == detour && old.Life == 0 && r.Life != 0
-		if firstWord {
+		if c.role == detour && old.Life == 0 && r.Life != 0 {
 			c.lateBy = max(now.Sub(c.created)-firstTransit, 0) // its only sign of a queue so far
 		}
 		if r.Life != old.Life {
@@ -159,9 +153,6 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 			if c.NoteDone(now) && r.Steady {
 				c.learnDelay(now)
 				s.verdict.hear(now, c)
-			}
-			if firstWord {
-				s.detourAnswered(c)
 			}
 		}
 	}
@@ -202,7 +193,7 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 
 // request tells a candidate's feed what is wanted of it.
 func (s *Splicer) request(now time.Time, c *candidate) {
-	want, refetch := wire.Want{Carry: true, Spare: c != s.active && (c.Want.Spare || !c.Want.Carry)}, c.refetch
+	want := wire.Want{Carry: true, Spare: c != s.active && (c.Want.Spare || !c.Want.Carry)}
 	if !s.isState {
 		want = s.mediaWant(now, c)
 	}
@@ -210,9 +201,7 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 		want = wire.Want{Carry: want.Carry, Keep: want.Keep, Need: want.Need, From: want.From, Spare: want.Carry}
 	}
 	if want.Carry && !c.Want.Carry {
-		if c.CouldSend, c.heard, c.answered = now, now.Add(s.headStart(c)), false; !refetch {
-			c.trying = now
-		}
+		c.CouldSend, c.heard, c.answered = now, now.Add(s.headStart(c)), false
 	}
 	if want != c.Want {
 		c.Want, want.Forgoes = want, want.Carry && c.Want.Carry && want.From > c.Want.From
@@ -238,9 +227,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	} else if c.role == retired {
 		want.Lag, want.Stray = c.Want.Lag, c.Want.Stray // it is about to be closed, which is not worth an update
 	}
-	if c.refetch = s.wasShed(now, c); c.refetch {
-		s.host.Wake(s) // a feed that carries anew is sent its cached groups again, from the next that is needed
-	} else if c.Aligned() && s.duty(c) != watching {
+	if c.Aligned() && s.duty(c) != watching {
 		// A short budget is one viewer's problem, and must not make a link shed what the others can use.
 		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
 			want.Need = max(s.least, media.DefaultBudget)
@@ -253,20 +240,6 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	return want
 }
 
-// wasShed reports whether a link on c's path dropped the group that its source has just
-// finished, and has room again: the report of its end was punctual.
-func (s *Splicer) wasShed(now time.Time, c *candidate) bool {
-	r := &c.Report
-	if !c.Want.Carry || !c.Live() || c.queues() || !r.Whole || !r.Steady || r.Head < s.output.Next || c.DoneAt.Sub(c.CouldSend) < answerWithin {
-		return false
-	}
-	if !c.answered || !c.answeredAt.Before(c.DoneAt) {
-		return false // on a long path, that report may have left before the request came
-	}
-	g := c.Hold.Copy(r.Head)
-	return (g == nil || g.Dead) && c.lateBy < lateAllowance && s.fresh(now.Add(lastCall), s.edge.Born(c.Clock, r.Head, r.Born.Add(-r.Lag)))
-}
-
 // prune drops routes that are outside the plan and of no more use.
 func (s *Splicer) prune(now time.Time) {
 	kept := slices.DeleteFunc(s.candidates, func(c *candidate) bool {
@@ -274,7 +247,7 @@ func (s *Splicer) prune(now time.Time) {
 		if c.role == detour {
 			keep = detourFor
 		}
-		answering := c.pending() && now.Sub(c.trying) < retiredFor // its link is back, and routing may be slower than it
+		answering := c.pending() && now.Sub(c.CouldSend) < retiredFor // its link is back, and routing may be slower than it
 		if c.Usable() && (c == s.active && (c.healthy() || answering) || c.hedged() || c.role == detour && s.failover.search.on) || c == s.failover.witness {
 			c.needed = now
 		}

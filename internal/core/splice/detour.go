@@ -20,8 +20,6 @@ const (
 	// The witness is chosen between one and two of these after a change of routes,
 	// so that the searches of many tracks neither coincide nor hold up a failover.
 	witnessAfter = 500 * time.Millisecond
-	// witnessAllowance replaces gapAllowance when the witness is silent too.
-	witnessAllowance = 35 * time.Millisecond
 	// witnessExtraHops bounds what a witness costs the mesh.
 	witnessExtraHops = 2
 )
@@ -45,14 +43,6 @@ func (s *Splicer) replanned(now time.Time) {
 // otherPath reports whether c is a working way to the active source, besides the active one.
 func (s *Splicer) otherPath(c *candidate) bool {
 	return c != s.active && c.Source == s.active.Source && c.healthy()
-}
-
-// witnessOverdue reports whether another path has no word of the next group's end either.
-func (s *Splicer) witnessOverdue(now time.Time) bool {
-	return s.edge.Steady && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		born, known := s.began(c, nil)
-		return s.otherPath(c) && known && !c.Finished(s.output.Next) && s.passed(now, s.dueBy(c, born).Add(witnessAllowance))
-	})
 }
 
 // keepWitness watches a second path to the active source, unless the plan has one.
@@ -181,13 +171,6 @@ func commonStart(a, b []string) []string {
 		n++
 	}
 	return a[:n]
-}
-
-// detourAnswered takes a detour's first report. If that shows its path to be behind too, the next round need not wait.
-func (s *Splicer) detourAnswered(c *candidate) {
-	if _, finished := s.sourceFinished(c.Source); finished && !c.Finished(s.output.Next) {
-		s.failover.search.last = time.Time{}
-	}
 }
 
 // shunned returns the routes that a detour to a source should keep away from: those to it that have been

@@ -97,9 +97,6 @@ func (s *Splicer) overdue(now time.Time, c *candidate, g *feed.Copy) bool {
 	if s.edge.Period == 0 { // a first group, which is older than its Born yet shows
 		return known && !s.output.Started && s.passed(now, born.Add(s.edge.LikelyPeriod()+lateAllowance))
 	}
-	if !s.output.Started && (c != s.active && c.Report.Whole || c.Waiting()) && s.passed(now, c.trying.Add(workingSlack)) && s.passed(now, c.DoneAt.Add(overdueAfter)) {
-		return true // it has only to send what it has
-	}
 	due := s.dueBy(c, born)
 	if !s.edge.Steady && s.output.Started {
 		// Word that a new track is steady may be stuck behind this very group. An older one's groups come as they please.
@@ -116,7 +113,7 @@ func (s *Splicer) missesUsualPace(now time.Time, c *candidate) bool {
 		return false
 	}
 	usual := max(s.edge.Period, guessedPeriod, o.Played+o.Played/time.Duration(o.Frames-1))
-	return s.passed(now, o.At.Add(usual+lateAllowance)) && s.passed(now, c.trying.Add(answerWithin+slowAllowance)) && s.edge.Kind().Media()
+	return s.passed(now, o.At.Add(usual+lateAllowance)) && s.passed(now, c.CouldSend.Add(answerWithin+slowAllowance)) && s.edge.Kind().Media()
 }
 
 // silent reports whether frames have stopped for longer than can be afforded.
@@ -125,11 +122,7 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 		// With no pace to go by, only a path that says nothing at all is silent.
 		return (c.Waiting() || c.Report.Doubt) && s.passed(now, c.heard.Add(answerWithin))
 	}
-	tolerated := c.tolerated()
-	if c == s.active && s.witnessOverdue(now) {
-		tolerated = c.Report.Gap + witnessAllowance // two paths seldom stall at once
-	}
-	return s.unaffordable(now, c, c.heard.Add(tolerated))
+	return s.unaffordable(now, c, c.heard.Add(c.tolerated()))
 }
 
 // missesFirstBatch reports whether the active route has sent nothing of a group that should have ended, and can't be judged by its
@@ -186,7 +179,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 			continue
 		}
 		seq := s.output.Next
-		if !s.output.Started && now.Sub(c.trying) < s.edge.LikelyPeriod()+workingSlack {
+		if !s.output.Started && now.Sub(c.CouldSend) < s.edge.LikelyPeriod()+workingSlack {
 			// Any first group will do, so c is late only with the one that it is in.
 			// It is late too if it has gone on from a group without finishing it.
 			// Or if that group began so long after the viewers came that they would wait too long for it.
@@ -205,8 +198,7 @@ func (s *Splicer) late(now time.Time, c *candidate) bool {
 		case c == s.active:
 			usual = s.finishedAt(other, seq).Add(other.skew)
 		}
-		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.usualBudget()-s.lineMargin()-lastCall)) ||
-			c == s.active && s.outpaced(now, other, s.output.Frames) {
+		if s.passed(now, usual.Add(slowAllowance)) || s.passed(now, born.Add(s.usualBudget()-s.lineMargin()-lastCall)) {
 			return true
 		}
 	}

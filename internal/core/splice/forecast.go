@@ -91,8 +91,6 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 		return false
 	case p.Clock == nil || !s.mayBring(p):
 		return c.answered
-	case p.queues() && !p.queuesWith(c) && (p.Report.Backlog.Shed || now.Sub(s.failover.bottleneck.shedAt) < narrowFor):
-		return false // it takes little of any link that they share, and its own must go on shedding
 	case !s.passed(now, s.contest.since.Add(-1)):
 		return false
 	}
@@ -101,24 +99,11 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 		// It gets no room, so nothing shows that the primary is slow for a reason of its own. That one may have lost the group, though.
 		return s.output.Started && c.healthy() && !p.Report.Backlog.Shed && s.forecast(now, c, floorSpeed).seq < s.forecast(now, p, floorSpeed).seq
 	}
-	// A silent primary takes no room, and may lack only a frame. But several spares would share the link as equals.
-	if now.Sub(p.heard) > p.tolerated() && p == s.active && s.hedges() > 1 {
-		return true
-	}
 	link := max(own+spare, floorSpeed)
 	if own <= 0 || p.queuesWith(c) {
 		own = link
 	}
 	return s.forecast(now, c, link).beats(s.forecast(now, p, own))
-}
-
-func (s *Splicer) hedges() (count int) {
-	for _, c := range s.candidates {
-		if c.hedged() {
-			count++
-		}
-	}
-	return count
 }
 
 // forecast returns what c would bring at a speed, which is in copies of the track.

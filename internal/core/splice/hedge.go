@@ -24,7 +24,6 @@ const (
 // failover is the state of the response to trouble.
 type failover struct {
 	since      time.Time // when the present trouble began
-	struck     time.Time // the latest that its fault can have come
 	troubleAt  time.Time // when the active route was last in trouble
 	helpless   time.Time // since when no standby has been hopeful either
 	search     search
@@ -46,10 +45,6 @@ func (s *Splicer) hedge(now time.Time) choice {
 	cause := s.trouble(now, s.active)
 	s.noteBacklogs(now)
 	s.endHedges(now, cause)
-	if c := s.failback.successor; c != nil && s.active.queuesWith(c) && !s.replacesPath(c) {
-		s.failback.successor = nil // the link has no room for a trial
-		s.failback.blame(now, c)
-	}
 	if i := slices.IndexFunc(s.candidates, func(c *candidate) bool { return s.crossesAnyway(now, c) }); i >= 0 && s.switchFrom == nil {
 		return choice{route: s.candidates[i], cause: causeLate}
 	}
@@ -68,10 +63,7 @@ func (s *Splicer) hedge(now time.Time) choice {
 		return choice{}
 	}
 	f.troubleAt, s.failback.successor = now, nil
-	if f.since.IsZero() {
-		f.since, f.struck = now, now.Add(min(s.active.heard.Add(s.active.Report.Gap).Sub(now), 0))
-	}
-	if now.Sub(s.condition.since) < unavailableAfter {
+	if f.since = cmp.Or(f.since, now); now.Sub(s.condition.since) < unavailableAfter {
 		s.passed(now, now.Add(min(now.Sub(f.since)/troubleLooks, longestLook)))
 	}
 	if !s.active.Usable() && now.Sub(f.since) < giveWay && !s.urgent(now.Add(giveWay)) {
@@ -102,13 +94,10 @@ func (s *Splicer) endHedges(now time.Time, cause string) {
 	}
 }
 
-// hedgeIsOver reports whether c has had its time. While the active route is in trouble, it goes on for as long as it brings frames or is primary.
+// hedgeIsOver reports whether c has had its time. While the active route is in trouble, it goes on for as long as it brings frames.
 func (s *Splicer) hedgeIsOver(now time.Time, c *candidate, cause string) bool {
 	age, delivered := now.Sub(c.askedAt), s.output.At.After(c.askedAt)
 	if age <= shortestHedge || age <= longestHedge && !delivered {
-		return false
-	}
-	if c == s.contest.primary && (cause != "" || !delivered && !c.longSilent(now)) {
 		return false
 	}
 	return cause == "" && s.switchFrom == nil || c.longSilent(now)
@@ -198,10 +187,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	if !s.active.Usable() || s.offered(now, c, true) != nil {
 		return true
 	}
-	if g := s.awaited(s.active); g != nil && g.Whole && g.Short && c.Finished(g.Seq) {
-		return true // no link is to blame for a short group, and viewers are waiting for the other copy
-	}
-	if s.getsNoRoom(now, c) || cause == causeLate && s.wouldFallBehind(now, c) || transient(cause) && !s.looksQuicker(now, c) {
+	if s.getsNoRoom(now, c) || transient(cause) && !s.looksQuicker(now, c) {
 		return false
 	}
 	if !c.Finished(s.output.Next) {
@@ -213,16 +199,6 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 	// No ration stands between a group that is all but lost and a punctual route that has it.
 	lost := !transient(cause) || s.active.longSilent(now) || s.overdue(now, s.active, s.awaited(s.active))
 	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
-}
-
-// wouldFallBehind reports whether c was lately left for a backlog, and the active source only trails and keeps its own time.
-// Reports cross a link that is too slow as promptly as any, so viewers would change source each time that its queue clears.
-func (s *Splicer) wouldFallBehind(now time.Time, c *candidate) bool {
-	if a := s.active; c.Source == a.Source || !s.playing() || s.edge.Trails(a.Feed) <= inStep || s.delay(now, a) >= lateAllowance {
-		return false
-	}
-	past := s.failback.failures[c.key()]
-	return past.queued && now.Sub(past.at) < past.hold()
 }
 
 // looksQuicker reports whether a route's reports show less delay than the active
@@ -237,10 +213,5 @@ func (s *Splicer) looksQuicker(now time.Time, c *candidate) bool {
 	if active.Report.Doubt && !c.Report.Doubt && s.delay(now, c) < s.delay(now, active)+gapAllowance {
 		return true // it is no slower, and its links are not about to close
 	}
-	return s.lagsBehind(c) || s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)
-}
-
-// lagsBehind reports whether the active source itself is behind c's, whatever the links do.
-func (s *Splicer) lagsBehind(c *candidate) bool {
-	return c.Source != s.active.Source && s.active.Report.Lag > c.Report.Lag+maxSkew
+	return s.delay(now, c) < max(2*now.Sub(active.heard), now.Sub(s.reached(active))-lateAllowance, gapAllowance)
 }

@@ -87,8 +87,8 @@ func (c *candidate) learnDelay(now time.Time) {
 // began returns when c's source began the next group, of which c has g, or should have.
 func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool) {
 	switch {
-	case !s.output.Started && (g == nil || c.trying.Before(c.Birth(g))):
-		return c.trying, true // any group since it was asked would have done
+	case !s.output.Started && (g == nil || c.CouldSend.Before(c.Birth(g))):
+		return c.CouldSend, true // any group since it was asked would have done
 	case !s.output.Started && g.Whole:
 		return c.Birth(g).Add(s.edge.Period), true // it is too old, and the next may come all at once
 	case g != nil:
@@ -133,20 +133,6 @@ func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
 		}
 	}
 	return c.heard
-}
-
-// outpaced reports whether the active route's copy of the next group, at its pace so far, will lack some of so many frames when the
-// longest grace is over, going by a rival that has finished it. Nothing else shows a slow source that has neither timestamps nor a period yet.
-func (s *Splicer) outpaced(now time.Time, rival *candidate, frames int) bool {
-	c, seq := s.active, s.output.Next
-	g := c.Hold.Copy(seq)
-	young := s.output.Started && !c.Report.Steady && now.Sub(s.edge.Since) < countLasts
-	if !young || !c.Report.Unstamped || rival.Source == c.Source || rival.Done != seq || g == nil || g.Whole || len(g.Frames) < 2 || len(g.Frames) >= frames {
-		return false
-	}
-	ends := c.Birth(g).Add(c.PlayTime(g) / time.Duration(len(g.Frames)-1) * time.Duration(frames-1))
-	lead := min(max(s.reported(rival, seq).Sub(c.Birth(g)), 0), maxSkew)
-	return ends.Sub(rival.DoneAt)+lead > playersWait
 }
 
 // delay returns how much later than usual a route's reports are coming. They

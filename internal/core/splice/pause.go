@@ -49,7 +49,7 @@ func (s *Splicer) Woke(now time.Time, asleep time.Duration) {
 		if heard := now.Add(-max(c.Report.Gap-answerWithin, 0)); heard.After(c.heard) {
 			c.heard = heard
 		}
-		c.CouldSend, c.trying = now, now
+		c.CouldSend = now
 	}
 }
 

@@ -28,18 +28,11 @@ func (s *Splicer) hedgeOverdue(now time.Time, c *candidate) bool {
 	if !c.hedged() {
 		return false
 	}
-	if !s.output.Started { // any group will do, so it has only to answer
-		return c.Report.Whole && c.Want.Carry && !c.answered && s.passed(s.readUntil(now, c), c.CouldSend.Add(answerWithin))
-	}
 	at, finished := s.sourceFinished(c.Source)
 	if !finished || s.offered(now, c, true) != nil {
 		return false
 	}
-	awaited := s.lastFrame(s.active)
-	if s.trailsTooFar(s.active) {
-		awaited = at
-	}
-	from := slices.MaxFunc([]time.Time{at, c.askedAt, awaited}, time.Time.Compare)
+	from := slices.MaxFunc([]time.Time{at, c.askedAt, s.lastFrame(s.active)}, time.Time.Compare)
 	return s.passed(s.readUntil(now, c), from.Add(slowAllowance))
 }
 

@@ -41,7 +41,7 @@ func (s *Splicer) firstCount(now time.Time) *candidate {
 func (s *Splicer) nextIsNear(now time.Time, c *candidate) bool {
 	due := c.Report.Born.Add(2 * c.Report.Period)
 	return c.Want.Carry && c.Report.Steady && !s.failsJoiner(now, c) && now.After(due.Add(-unknownSkew)) && now.Before(due.Add(answerWithin)) &&
-		due.Sub(c.trying) < guessedPeriod+lateAllowance
+		due.Sub(c.CouldSend) < guessedPeriod+lateAllowance
 }
 
 // leastAstray returns the routes that a track with no history may take its count from. It passes
@@ -86,7 +86,7 @@ func (s *Splicer) noteTooOld(now time.Time) {
 		if c.Live() && c.Want.Carry && c.answered && c.paced() && s.passed(s.readUntil(now, c), c.heard.Add(c.Report.Gap+hopelessAfter)) {
 			c.tooOldAt = now // it has stalled for so long that its group will be
 		}
-		if c.Live() && c.Want.Carry && !c.answered && c.Report.Steady && s.passed(s.readUntil(now, c), c.trying.Add(max(c.Report.Period, guessedPeriod)+lateAllowance)) {
+		if c.Live() && c.Want.Carry && !c.answered && c.Report.Steady && s.passed(s.readUntil(now, c), c.CouldSend.Add(max(c.Report.Period, guessedPeriod)+lateAllowance)) {
 			c.tooOldAt = now // not one frame has come in a group's time
 		}
 	}
@@ -160,7 +160,7 @@ func (s *Splicer) startOnBetter(now time.Time) {
 		return
 	}
 	for _, c := range s.candidates[:slices.Index(s.candidates, a)] {
-		untried := c.trying.IsZero() && c.created.After(a.created)
+		untried := c.CouldSend.IsZero() && c.created.After(a.created)
 		if untried && c.healthy() && c.InProgress() == a.InProgress() && c.Report.Born.Sub(a.Report.Born).Abs() < lateAllowance {
 			s.active = c
 			return

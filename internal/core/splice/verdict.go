@@ -72,21 +72,11 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if s.switchFrom != nil && s.switchFrom.Source == rival.Source {
 		return false // it has supplied nothing yet, so viewers see no change of source
 	}
-	if s.switchFrom == nil && rival.Source != c.Source && c.Usable() && now.Sub(s.verdict.changed) < longGrace {
-		return true // two backlogs, draining side by side, would take turns with every group
-	}
 	if cause == causeLate && s.onlyShortOfBudget(now, theirs.Seq, earliest) {
 		return true
 	}
-	if !transient(cause) || !s.output.Started || s.nearlyStale(now, earliest) || s.outpaced(now, rival, min(len(theirs.Frames), s.output.Frames)) {
+	if !transient(cause) || !s.output.Started || s.nearlyStale(now, earliest) {
 		return false
-	}
-	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
-		// Both are late, from a backlog or a busy link. Being first once proves little, unless viewers have waited out the grace already.
-		// It proves nothing against a source that trails but keeps its own time, while the rival has fallen behind again.
-		lead := max(now.Sub(theirs.Grew), now.Sub(s.reached(c))-c.Report.Gap-s.delay(now, rival))
-		return lead < longGrace && now.Sub(s.output.At) < s.edge.Period+longGrace ||
-			rival.Source != c.Source && s.edge.Trails(c.Feed) > inStep && s.delay(now, c) < lateAllowance
 	}
 	if rival.Source == c.Source {
 		return false // viewers get the same bytes either way
@@ -143,7 +133,7 @@ func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
 
 // passedOver reports whether a rival's copy is not worth another change of source. It
 // is too late for players, and the source that took over lately has a later group or is
-// sending one on time, or both are working through a backlog.
+// sending one on time.
 func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
 	c := s.active
 	own := s.offered(now, c, true)
@@ -165,12 +155,9 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 		theirs.Grew.Before(s.dueBy(rival, born).Add(playersWait)) {
 		return false
 	}
-	// Behind a full link a source can be silent for long, since its groups are shed.
-	sameLink := len(c.route.Hops) > 1 && len(rival.route.Hops) > 1 && c.route.Hops[1] == rival.route.Hops[1]
-	backlogged := !c.longSilent(now) || sameLink && c.Progressing(now)
 	open := s.offered(now, c, false)
 	goesOn := open != nil && open.Seq > theirs.Seq && s.delay(now, c) < lateAllowance && !s.silent(now, c)
-	return own != nil || goesOn || backlogged && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
+	return own != nil || goesOn
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
