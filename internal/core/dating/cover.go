@@ -27,7 +27,9 @@ func (e *Edge) Rebased(c *Feed) wire.Report {
 		r.Cover, c.Shift = 0, 0 // a caption covers no time before it is sent, however evenly they come
 		return r
 	}
-	c.Shift = shiftOf(&r)
+	if c.Shift = shiftOf(&r); c.Shift == 0 && !c.sendsAtOnce {
+		return r // as for any source of ordinary frames
+	}
 	compared, atOnce := false, false
 	for _, other := range e.Feeds {
 		switch its := other.Hold.Report(); {

@@ -81,8 +81,13 @@ func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 // has failed too, or a standby has had its time and viewers are still waiting for the group.
 func (s *Splicer) hurried(now time.Time) bool {
 	f := &s.failover
-	return f.search.rounds > 1 || !s.isState && now.Sub(f.since) > answerWithin && s.overdue(now, s.active, s.awaited(s.active)) ||
-		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.hedgeOverdue(now, c) })
+	if f.search.rounds > 1 || s.isState {
+		return f.search.rounds > 1
+	}
+	var due forecast
+	s.bySchedule(now, s.active, &due)
+	return now.Sub(f.since) > answerWithin && s.exceeds(now, due, slowAllowance) ||
+		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.hedged() && s.urgent(now) && s.late(now, c) })
 }
 
 // tryDetours adds paths that avoid the failed ones. Their links may well still
@@ -100,7 +105,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 			continue
 		}
 		tried[c.Source] = true
-		if s.mayLack(c) && !s.tardy(now, c) {
+		if s.mayLack(c) && !s.late(now, c) {
 			continue // no path will bring the group
 		}
 		r, found := s.channel.Detour(c.route, s.shunned(now, c.Source))
@@ -187,8 +192,8 @@ func (s *Splicer) shunned(now time.Time, source dating.SourceID) (routes []route
 // pathSuspect reports whether c's path, and not its source, may be what keeps the next group away.
 func (s *Splicer) pathSuspect(now time.Time, c *candidate) bool {
 	if _, finished := s.sourceFinished(c.Source); finished {
-		return c.Want.Carry || s.tardy(now, c)
+		return c.Want.Carry || s.late(now, c)
 	}
 	// Silence is taken to be the source's in one round, and the path's in the next.
-	return s.failover.search.rounds%2 == 1 && (!s.mayLack(c) || s.tardy(now, c))
+	return s.failover.search.rounds%2 == 1 && (!s.mayLack(c) || s.late(now, c))
 }

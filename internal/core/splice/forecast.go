@@ -1,168 +1,152 @@
 package splice
 
 import (
-	"math"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// One of the routes that carry is primary, and the others are spare: a link sends their frames only while no primary
-// frame waits. So asking a second route harms nothing, and what is left to decide is which goes first. That is
-// the one which will finish the next group soonest. It need not be the active route, which viewers are being sent.
+// A forecast says how much later than usual a route will bring the next group, at least. It is the
+// time since which the route has owed something: a report, a frame, or the whole group. The zero value owes nothing.
+type forecast struct{ since time.Time }
 
+// What is decided by a route's forecast.
 const (
-	// floorSpeed is the least that a link is taken to carry, in copies of the track.
-	floorSpeed = 1.5
-	// speedShows is how long frames must come to show their speed.
-	speedShows = 150 * time.Millisecond
-	// swapTakes is how long the former primary's frames go on coming. A spare must gain more than that.
-	swapTakes = 200 * time.Millisecond
-	// maxForecast bounds the groups that a forecast looks at.
-	maxForecast = 16
+	// slowAllowance: a later route is late. That leaves a standby a round trip and a retransmission before the long grace is over.
+	slowAllowance = 220 * time.Millisecond
+	// hopelessAfter: a later route loses a group that another source has, with no grace.
+	hopelessAfter = 700 * time.Millisecond
 )
 
-// contest is between the routes that carry.
-type contest struct {
-	primary *candidate
-	since   time.Time // from when frames show their speeds; zero while only one carries
-}
+// overdueAfter is how long past its usual time a group makes its route late. That is rougher evidence than the rest.
+const overdueAfter = 450 * time.Millisecond
 
-// progress is how much of a group a route lacked when one of its frames came.
-type progress struct {
-	seq   media.Seq
-	at    time.Time
-	lacks time.Duration
-}
-
-// forecast is the next group that a route can bring in time, and when.
-type forecast struct {
-	seq media.Seq
-	at  time.Time
-}
-
-func (f forecast) beats(other forecast) bool {
-	return f.seq < other.seq || f.seq == other.seq && f.at.Add(swapTakes).Before(other.at)
-}
-
-// choosePrimary settles which route goes first.
-func (s *Splicer) choosePrimary(now time.Time) {
-	k := &s.contest
-	p := k.primary
-	switch c := s.failback.successor; {
-	case c != nil && s.replacesPath(c):
-		s.setPrimary(now, c) // it goes on from the next frame, and must catch up before the old path is gone
-		return
-	case p == nil || s.duty(p) != hedging || !s.mayBring(p):
-		p = s.active
+// lateAt takes evidence by which the route is late at a time.
+func (f *forecast) lateAt(at time.Time) {
+	if at = at.Add(-slowAllowance); f.since.IsZero() || at.Before(f.since) {
+		f.since = at
 	}
-	s.setPrimary(now, p)
-	contested := false
-	for _, c := range s.candidates {
-		if duty := s.duty(c); c == p || duty != hedging && duty != serving {
+}
+
+// exceeds reports whether a forecast is past an allowance, and has Step look again when it will be.
+func (s *Splicer) exceeds(now time.Time, f forecast, allowance time.Duration) bool {
+	return !f.since.IsZero() && s.passed(now, f.since.Add(allowance))
+}
+
+// late reports whether c can't be counted on for the next group.
+func (s *Splicer) late(now time.Time, c *candidate) bool {
+	now = s.readUntil(now, c)
+	return s.exceeds(now, s.forecast(now, c), slowAllowance)
+}
+
+// hopeless reports whether the active route is too far behind to be waited for. Only its own frames count: a rival may just be numbered ahead.
+func (s *Splicer) hopeless(now time.Time) bool {
+	return now.Sub(s.nextFrame(s.active)) > hopelessAfter
+}
+
+// nextFrame returns when a carrying route's next frame should come, going by its timestamps.
+func (s *Splicer) nextFrame(c *candidate) time.Time { return s.reached(c).Add(c.Report.Gap) }
+
+// forecast weighs all the evidence. A route's reports share its links' queues, so they tell how it is doing before it carries.
+func (s *Splicer) forecast(now time.Time, c *candidate) (f forecast) {
+	if c != s.active {
+		s.byReports(now, c, &f)
+	}
+	if c.Want.Carry && s.passed(now, c.CouldSend.Add(answerWithin)) {
+		if s.byRivals(now, c, &f); !s.statedToRest(c) {
+			s.byFrames(c, &f)
+			s.bySchedule(now, c, &f)
+		}
+	}
+	return f
+}
+
+// byReports takes how late c's reports are: for their source's schedule, and beside another path's. Once its source
+// has finished a group that viewers wait for, a hedge has only to send it.
+func (s *Splicer) byReports(now time.Time, c *candidate, f *forecast) {
+	if delay := s.delay(now, c); delay > slowAllowance {
+		f.lateAt(now.Add(slowAllowance - delay))
+	}
+	first, finished := s.sourceFinished(c.Source)
+	if !finished {
+		return
+	}
+	if limit := first.Add(lateAllowance); !c.Finished(s.output.Next) || s.finishedAt(c, s.output.Next).After(limit) {
+		f.lateAt(latest(limit, c.created.Add(lateAllowance)))
+	}
+	if c.hedged() && s.offered(now, c, true) == nil {
+		f.lateAt(latest(first, c.askedAt, s.lastFrame(s.active)).Add(slowAllowance))
+	}
+}
+
+// byFrames takes how far c's frames are behind their timestamps. A standby starts behind, so only what it has lost since it was asked counts.
+func (s *Splicer) byFrames(c *candidate, f *forecast) {
+	limit := s.nextFrame(c).Add(slowAllowance)
+	switch g := c.Hold.Copy(s.output.Next); {
+	case !c.paced():
+	case c != s.active:
+		if g != nil {
+			f.lateAt(limit.Add(max(c.CouldSend.Sub(c.Birth(g)), 0)))
+		}
+	case s.wasBehind(c): // the next batch need not be waited for
+		f.lateAt(limit)
+		f.lateAt(c.heard.Add(gapAllowance))
+	default:
+		f.lateAt(s.patientUntil(c, limit))
+	}
+}
+
+// bySchedule takes when the group should have been whole.
+func (s *Splicer) bySchedule(now time.Time, c *candidate, f *forecast) {
+	o := &s.output
+	switch born, known := s.began(c, s.awaited(c)); {
+	case !known:
+	case s.edge.Steady || !o.Started && s.edge.Period > 0:
+		f.lateAt(s.dueBy(c, born).Add(overdueAfter))
+	case !o.Started: // a first group, which is older than its Born yet shows
+		f.lateAt(born.Add(s.edge.LikelyPeriod() + lateAllowance))
+	case o.Frames > 1 && now.Sub(s.edge.Since) < countLasts && s.edge.Kind().Media():
+		// Word that a new track is steady may be stuck behind this very group. An older one's groups come as they please.
+		usual := max(s.edge.Period, guessedPeriod, o.Played+o.Played/time.Duration(o.Frames-1))
+		f.lateAt(latest(o.At.Add(usual+lateAllowance), c.CouldSend.Add(answerWithin+slowAllowance)))
+	}
+}
+
+// byRivals takes when other routes finished a fresh group that c lacks, and the usual skew between them.
+func (s *Splicer) byRivals(now time.Time, c *candidate, f *forecast) {
+	for _, other := range s.candidates {
+		if other == c || !other.Finished(s.output.Next) || !other.Live() || !other.Aligned() {
 			continue
 		}
-		if contested = true; k.since.IsZero() {
-			k.since = now
+		born := s.bornOf(other, &feed.Copy{Seq: other.Done, Born: s.reported(other, other.Done).Add(other.Shift)})
+		seq, owed := s.owedBeside(now, c, other)
+		if !owed || !s.fresh(now, born) {
+			continue
 		}
-		if s.overtakes(now, c, p) {
-			s.setPrimary(now, c)
-			return
+		usual := s.finishedAt(other, seq)
+		switch {
+		case c != s.active:
+			usual = usual.Add(unknownSkew)
+		case other.Source == c.Source: // only the paths differ
+			usual = other.DoneAt.Add(s.edge.Span(other.Done, seq) + max(c.transit-other.transit, 0))
+		case !s.trailsTooFar(c) || s.edge.Trails(other.Feed) > inStep:
+			usual = usual.Add(other.skew)
 		}
-	}
-	if !contested {
-		k.since = time.Time{}
+		f.lateAt(usual.Add(slowAllowance))
+		f.lateAt(born.Add(s.usualBudget() - s.lineMargin() - lastCall))
 	}
 }
 
-func (s *Splicer) setPrimary(now time.Time, c *candidate) {
-	if k := &s.contest; c != k.primary {
-		if k.primary, k.since = c, now; s.output.Started {
-			k.since = now.Add(swapTakes)
-		}
+// owedBeside returns the group that c should have, given what another route has finished. Any first group will do for a joiner. So c then
+// owes only the one that it is in, unless it has left one unfinished, or began this one so late that viewers would wait too long.
+func (s *Splicer) owedBeside(now time.Time, c, other *candidate) (seq media.Seq, owed bool) {
+	if s.output.Started || now.Sub(c.CouldSend) >= s.edge.LikelyPeriod()+workingSlack {
+		return s.output.Next, true
 	}
+	excused := c.Report.Whole || c.Report.Born.Sub(s.condition.since) < unknownSkew && (c.Clock == nil || other.Done < c.Clock.First.Seq)
+	return min(c.InProgress(), other.Done), c.Live() && (c.InProgress() <= other.Done || !excused)
 }
 
-// overtakes reports whether c, which is spare, should change places with the primary route.
-func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
-	switch {
-	case c.Clock == nil || !s.mayBring(c):
-		return false
-	case p.Clock == nil || !s.mayBring(p):
-		return c.answered
-	case !s.passed(now, s.contest.since.Add(-1)):
-		return false
-	}
-	own, spare := s.speed(p), s.speed(c)
-	if !c.answered || !c.heard.After(s.contest.since) || now.Sub(c.heard) > c.tolerated() {
-		// It gets no room, so nothing shows that the primary is slow for a reason of its own. That one may have lost the group, though.
-		return s.output.Started && c.healthy() && !p.Report.Backlog.Shed && s.forecast(now, c, floorSpeed).seq < s.forecast(now, p, floorSpeed).seq
-	}
-	link := max(own+spare, floorSpeed)
-	if own <= 0 || p.queuesWith(c) {
-		own = link
-	}
-	return s.forecast(now, c, link).beats(s.forecast(now, p, own))
-}
-
-// forecast returns what c would bring at a speed, which is in copies of the track.
-func (s *Splicer) forecast(now time.Time, c *candidate, speed float64) forecast {
-	seq := s.output.Next
-	if copies := c.Hold.Since(s.output.Floor()); len(copies) > 0 {
-		seq = copies[0].Seq
-	} else if !s.output.Started || s.edge.Span(seq, c.Report.Head) > s.budget {
-		seq = c.Report.Head
-	}
-	for range maxForecast {
-		g := c.Hold.Copy(seq)
-		if g == nil { // it is yet to come, unless a later one has
-			g = &feed.Copy{Seq: seq, Born: s.reported(c, seq).Add(c.Shift), Dead: len(c.Hold.Since(seq)) > 0}
-		}
-		lacks := s.lacks(c, g)
-		at := now.Add(time.Duration(float64(lacks) / speed))
-		if due := s.dueBy(c, c.Birth(g)); lacks > 0 && due.After(at) {
-			at = due
-		}
-		if !g.Dead && !s.edge.Short(c.Feed, g) && s.fresh(at, s.bornOf(c, g)) {
-			return forecast{seq, at}
-		}
-		seq = s.edge.Stride.Next(seq)
-	}
-	return forecast{seq: math.MaxInt64}
-}
-
-// lacks returns how much of a group, of which c has g, has yet to come.
-func (s *Splicer) lacks(c *candidate, g *feed.Copy) time.Duration {
-	switch period := s.edge.LikelyPeriod(); {
-	case g == nil || g.Dead || len(g.Frames) == 0:
-		return period
-	case g.Whole:
-		return 0
-	case c.Report.Unstamped && s.output.Frames > 0:
-		return max(period-s.frameTime()*time.Duration(len(g.Frames)), 0)
-	default:
-		return max(period-c.PlayTime(g)-s.frameTime(), 0)
-	}
-}
-
-// speed returns how fast c's latest group has come during the contest, or 0 if that is not known.
-func (s *Splicer) speed(c *candidate) float64 {
-	var g *feed.Copy
-	for _, own := range c.Hold.Since(s.output.Floor()) {
-		if g == nil || own.Grew.After(g.Grew) {
-			g = own
-		}
-	}
-	if g == nil || g.Grew.Before(s.contest.since) {
-		return 0
-	}
-	from, lacks := &c.progress, s.lacks(c, g)
-	if from.seq != g.Seq || from.at.Before(s.contest.since) {
-		*from = progress{g.Seq, g.Grew, lacks}
-	}
-	if took := g.Grew.Sub(from.at); took >= speedShows {
-		return float64(from.lacks-lacks) / float64(took)
-	}
-	return 0
-}
+func latest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

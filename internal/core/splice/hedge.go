@@ -70,7 +70,7 @@ func (s *Splicer) hedge(now time.Time) choice {
 		return choice{}
 	}
 	standby := s.askStandbys(now, cause)
-	if (standby == nil || s.tardy(now, standby) || s.hurried(now)) && s.tryDetours(now) {
+	if (standby == nil || s.late(now, standby) || s.hurried(now)) && s.tryDetours(now) {
 		standby = s.askStandbys(now, cause)
 	}
 	if f.helpless = cmp.Or(f.helpless, now); standby != nil {
@@ -157,7 +157,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 			// A route known to be behind may come good, but is nothing to count on.
 			hopeful := c.healthy() || c.pending() || c.answered && s.offered(now, c, false) != nil
 			if c.hedged() && hopeful && s.trouble(now, c) == "" {
-				if !s.tardy(now, c) && !s.mayLack(c) && !s.othersAreReady(now, c) {
+				if !s.late(now, c) && !s.mayLack(c) && !s.othersAreReady(now, c) {
 					return c
 				}
 				standby = cmp.Or(standby, c)
@@ -169,7 +169,7 @@ func (s *Splicer) askStandbys(now time.Time, cause string) (standby *candidate) 
 
 // addsNothing reports whether c has the same fault as a route that has been asked already.
 func (s *Splicer) addsNothing(now time.Time, c, standby *candidate) bool {
-	if standby != nil && s.tardy(now, standby) && s.tardy(now, c) {
+	if standby != nil && s.late(now, standby) && s.late(now, c) {
 		return true // they probably share a queue
 	}
 	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
@@ -197,7 +197,7 @@ func (s *Splicer) worthAsking(now time.Time, c *candidate, cause string) bool {
 		return s.host.takeHedge(now, blindHedges)
 	}
 	// No ration stands between a group that is all but lost and a punctual route that has it.
-	lost := !transient(cause) || s.active.longSilent(now) || s.overdue(now, s.active, s.awaited(s.active))
+	lost := !transient(cause) || s.active.longSilent(now) || s.exceeds(now, s.forecast(now, s.active), overdueAfter)
 	return s.host.takeHedge(now, informedHedges) || lost && s.delay(now, c) < lateAllowance
 }
 

@@ -20,10 +20,11 @@
 //	choice.go     every change of the active route
 //	deliver.go    which copy goes to the sink
 //	pace.go       the gaps and the skew that are usual
+//	forecast.go   how late a route will be
 //	failover.go   what counts as trouble
 //	pause.go      what this relay's own pauses excuse
 //	hedge.go      which other routes are asked then
-//	forecast.go   which of them goes first on the links
+//	primary.go    which of them goes first on the links
 //	backlog.go    what the links say of their queues
 //	behind.go     who is told of a link that is too slow
 //	standby.go    whether one of them can be counted on

@@ -7,35 +7,6 @@ import (
 	"github.com/hitless/hitless/internal/core/dating"
 )
 
-// tardy reports whether a route's reports or frames are so late that another would be quicker.
-func (s *Splicer) tardy(now time.Time, c *candidate) bool {
-	return s.delay(now, c) > slowAllowance || s.hedgeOverdue(now, c) || s.reportsLast(now, c)
-}
-
-// reportsLast reports whether another path brought word of the next group's end well before c did. That
-// tells more of a new route than its own delay, since what is usual for it is not yet known.
-func (s *Splicer) reportsLast(now time.Time, c *candidate) bool {
-	first, finished := s.sourceFinished(c.Source)
-	if c.Finished(s.output.Next) {
-		now = s.finishedAt(c, s.output.Next)
-	}
-	return finished && now.Sub(first) > lateAllowance && now.Sub(c.created) > lateAllowance
-}
-
-// hedgeOverdue reports whether a hedge has had time to bring a group that its source has finished, and that
-// viewers are waiting for. It has only to send what is there, so its path is slow.
-func (s *Splicer) hedgeOverdue(now time.Time, c *candidate) bool {
-	if !c.hedged() {
-		return false
-	}
-	at, finished := s.sourceFinished(c.Source)
-	if !finished || s.offered(now, c, true) != nil {
-		return false
-	}
-	from := slices.MaxFunc([]time.Time{at, c.askedAt, s.lastFrame(s.active)}, time.Time.Compare)
-	return s.passed(s.readUntil(now, c), from.Add(slowAllowance))
-}
-
 // sourceFinished returns when a source finished the next group, if any route has brought word of that.
 func (s *Splicer) sourceFinished(source dating.SourceID) (at time.Time, finished bool) {
 	for _, c := range s.candidates {

@@ -23,8 +23,6 @@ const (
 	// longestWait is the same, from when a rival had the group. It holds however long the
 	// active route has taught us that it needs, and leaves playback within 3 s of the last group.
 	longestWait = 900 * time.Millisecond
-	// hopelessAfter is how far behind a route must be to lose a group that is not yet due.
-	hopelessAfter = 700 * time.Millisecond
 	// recentChange is how long after a change of source a stale group is no reason for another.
 	recentChange = time.Minute
 	waryFor      = time.Hour
@@ -133,7 +131,7 @@ func (s *Splicer) borrows(now time.Time, rival *candidate, cause string) bool {
 
 // passedOver reports whether a rival's copy is not worth another change of source. It
 // is too late for players, and the source that took over lately has a later group or is
-// sending one on time.
+// sending one on time, or both are working through a backlog.
 func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy) bool {
 	c := s.active
 	own := s.offered(now, c, true)
@@ -157,17 +155,12 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 	}
 	open := s.offered(now, c, false)
 	goesOn := open != nil && open.Seq > theirs.Seq && s.delay(now, c) < lateAllowance && !s.silent(now, c)
-	return own != nil || goesOn
+	return own != nil || goesOn || !c.longSilent(now) && min(s.delay(now, c), s.delay(now, rival)) > lateAllowance
 }
 
 // wary reports whether leaving a silent source would likely be a mistake.
 func (s *Splicer) wary(now time.Time) bool {
 	return s.sourceKeptTime() || now.Before(s.verdict.waryUntil)
-}
-
-// hopeless reports whether the active route is too far behind to be waited for.
-func (s *Splicer) hopeless(now time.Time) bool {
-	return now.Sub(s.reached(s.active)) > s.active.Report.Gap+hopelessAfter
 }
 
 // sourceKeptTime reports whether another path has brought word that the active source
