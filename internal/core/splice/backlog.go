@@ -82,11 +82,14 @@ func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
 	return c.queues() && !c.longSilent(now) && s.offered(now, c, false) != nil
 }
 
-// getsNoRoom reports whether c crosses a link where the primary route's frames wait. As a spare it would bring nothing, and its
-// reports would wait too. A relay of protocol 4 would send the two as equals.
+// getsNoRoom reports whether c crosses a link that another route is filling. It would bring nothing or hold that one up, and
+// its reports would wait too. Nor is a group that a link has left out fetched over it again.
 func (s *Splicer) getsNoRoom(now time.Time, c *candidate) bool {
-	p := s.contest.primary
-	return c != p && (p != nil && p.Usable() && p.queuesWith(c) && (now.Sub(p.heard) <= min(p.tolerated(), swapTakes) || p.Report.Backlog.Shed && p.Source == c.Source) || s.sharesOverfullLink(now, c))
+	fills := func(other *candidate) bool {
+		flows := now.Sub(other.heard) <= min(other.tolerated(), swapTakes)
+		return other != c && other.Want.Carry && other.queuesWith(c) && other.Usable() && (flows || other.Report.Backlog.Shed && other.Source == c.Source)
+	}
+	return c != s.contest.primary && (slices.ContainsFunc(s.candidates, fills) || s.sharesOverfullLink(now, c))
 }
 
 // isNoWider reports whether only a link holds the active route up, and c's would do no better: it is the same link, or c was left for a
@@ -151,7 +154,7 @@ func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
 		return from
 	}
 	last := c.Hold.Copy(o.Last.Seq)
-	if bringsOld := (last == nil || !last.Whole) && len(c.Hold.Since(o.Floor())) == 0; r.State == wire.Broken || bringsOld && (c.queues() || c.hedged()) {
+	if bringsOld := (last == nil || !last.Whole) && len(c.Hold.Since(o.Floor())) == 0; r.State == wire.Broken || bringsOld && c.queues() {
 		return max(from, o.Floor())
 	}
 	return from
