@@ -2,6 +2,7 @@ package feed
 
 import (
 	"cmp"
+	"math/bits"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -309,3 +310,5 @@ func (t *transfer) mark(c *Copy) {
 	}
 	t.to.send(wire.Mark{ID: t.id, Tag: c.tag(), Due: t.marked, Size: size})
 }
+
+func octave(wait time.Duration) int { return bits.Len64(uint64(wait / leastWait)) }

@@ -398,12 +398,21 @@ func (f *Feed) publish() {
 		report.Lag, report.Stray, report.Slip = f.lag.now, f.stray.now, max(report.Slip, f.lag.skew)
 		report.Established = f.pace.established
 	}
-	if report.Backlog = f.backlog.worst(report.Backlog); report == f.report {
+	// Backlogs come with overload, and a report goes to every relay downstream. So a wait is news only
+	// when it passes 0.2 s, 0.4 s and so on, or has halved, and watchers are told only that there is one.
+	old, backlog := f.report.Backlog, f.backlog.worst(report.Backlog)
+	if octave(backlog.Wait) <= octave(old.Wait) && old.Wait < 2*backlog.Wait && old.Wait > 0 {
+		backlog.Wait = old.Wait
+	}
+	report.Backlog = old
+	if report == f.report && backlog == old {
 		return
 	}
+	toAll := report != f.report || (backlog.Wait > 0) != (old.Wait > 0)
+	report.Backlog = backlog
 	f.report = report
 	for _, r := range f.requesters {
-		if r.link != nil {
+		if r.link != nil && (toAll || r.want.Carry) {
 			r.send(wire.Progress{ID: r.id, Report: report})
 		}
 	}

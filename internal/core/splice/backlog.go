@@ -140,7 +140,7 @@ func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 }
 
 // needsFrom returns the first group that a carrying route should go on bringing. Those before it would only hold it up on a narrow link.
-func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
+func (s *Splicer) needsFrom(c *candidate) media.Seq {
 	o, r, from := &s.output, &c.Report, c.Want.From
 	switch {
 	case c == s.failback.successor, !o.Started && (s.resumesAt != nil || from > r.Head), o.Started && from > o.Floor():

@@ -109,7 +109,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 			continue // no path will bring the group
 		}
 		r, found := s.channel.Detour(c.route, s.shunned(now, c.Source))
-		if found && s.mayOpen(now, r) {
+		if found && s.mayOpen(now) {
 			if len(s.candidates) >= maxCandidates {
 				old := s.idleDetour(c.Source)
 				old.role, old.needed = retired, time.Time{} // it goes at the end of this step
@@ -140,42 +140,16 @@ func (s *Splicer) idleDetour(source dating.SourceID) *candidate {
 	return others[0]
 }
 
-// mayOpen reports whether the rations allow a detour, and books it. A track that has lost its route needs none.
-func (s *Splicer) mayOpen(now time.Time, r route.Route) bool {
-	switch {
-	case s.active != nil && !s.active.Usable():
-		return true
-	case !s.keepsSharedLinks(r):
-		return s.host.takeDetour(now)
-	case s.host.takeLongShot(now):
-		s.failover.longShots++
+// mayOpen reports whether the ration allows a detour, and books it. A track that has lost its route needs none.
+func (s *Splicer) mayOpen(now time.Time) bool {
+	if s.active != nil && !s.active.Usable() {
 		return true
 	}
-	return false
-}
-
-// keepsSharedLinks reports whether r begins with the links that the plan's usable routes all begin with. One fault
-// there, such as a busy gateway, would explain all their trouble, and r would only add to it.
-func (s *Splicer) keepsSharedLinks(r route.Route) bool {
-	var shared []string
-	for _, c := range s.candidates {
-		switch {
-		case c.role != planned || !c.Usable():
-		case shared == nil:
-			shared = c.route.Hops
-		default:
-			shared = commonStart(shared, c.route.Hops)
-		}
+	allowed := s.host.takeDetour(now)
+	if allowed {
+		s.failover.detours++
 	}
-	return len(shared) > 1 && len(commonStart(shared, r.Hops)) == len(shared)
-}
-
-func commonStart(a, b []string) []string {
-	n := 0
-	for n < min(len(a), len(b)) && a[n] == b[n] {
-		n++
-	}
-	return a[:n]
+	return allowed
 }
 
 // shunned returns the routes that a detour to a source should keep away from: those to it that have been

@@ -120,7 +120,7 @@ func (s *Splicer) preferred(now time.Time) *candidate {
 		if proving == nil && c.healthy() {
 			proving = c
 		}
-		if k := s.channel.unfit[c.Source]; now.Before(k.failing) || now.Before(k.unproved) && c.Source != s.active.Source {
+		if k := s.channel.unfit[c.Source]; !c.taken() && (now.Before(k.failing) || now.Before(k.unproved) && c.Source != s.active.Source) {
 			continue
 		}
 		// Such a move would be followed by another: to the better source, or back when this one's damping ends.

@@ -29,8 +29,8 @@ type failover struct {
 	search     search
 	bottleneck bottleneck
 	slippedAt  time.Time // when the active route's frames were last a little late
-	// longShots counts those that the present trouble has taken from the ration.
-	longShots int
+	// detours counts those that the present trouble has taken from the ration.
+	detours int
 
 	// witness is a second path to the active source, which is only watched. Its
 	// reports tell a fault of the path from one of the source.
@@ -59,7 +59,7 @@ func (s *Splicer) hedge(now time.Time) choice {
 		cause = causeSilent // frames still cross a link that is cut the other way, until it closes
 	}
 	if cause == "" {
-		f.since, f.helpless, f.search, f.longShots = time.Time{}, time.Time{}, search{}, 0
+		f.since, f.helpless, f.search, f.detours = time.Time{}, time.Time{}, search{}, 0
 		return choice{}
 	}
 	f.troubleAt, s.failback.successor = now, nil
@@ -109,8 +109,8 @@ func (s *Splicer) repay(c *candidate) {
 		c.askedAt = time.Time{}
 		s.host.giveBackHedge()
 		if f := &s.failover; c.role == detour {
-			s.host.giveBackLongShots(f.longShots)
-			f.longShots = 0
+			s.host.giveBackDetours(f.detours)
+			f.detours = 0
 		}
 	}
 }

@@ -18,14 +18,9 @@ const (
 	informedHedges = 0.75
 	hedgesASecond  = 0.02
 
-	// A detour is only watched at first. A pair needs two a round, and when links are slow or flap, several rounds.
-	detoursAtOnce  = 8
-	detoursASecond = 0.5
-	// A long shot is a detour that keeps the links which the planned routes share. It helps only if each
-	// has a fault of its own, and otherwise loads what is at fault. So a track gets about one, and is
+	// A detour's reports load every relay on its path, which may be what is at fault. So a track gets about one, and is
 	// paid back if a detour takes over.
-	longShotsAtOnce  = 1
-	longShotsASecond = 0.02
+	detoursAtOnce, detoursASecond = 1, 0.02
 
 	// Catalogs are merged under a shard's lock, at about 2 µs for each member of their objects. Ordinary ones are not rationed.
 	ordinaryMembers, membersASecond = 512, 50_000
@@ -52,10 +47,10 @@ func (r *ration) take(now time.Time, limit, perSecond float64) bool {
 
 // Rations are a relay's. They are safe for concurrent use, and the zero value is ready.
 type Rations struct {
-	mu                                 sync.Mutex
-	tracks                             int
-	hedges, detours, longShots, trials ration
-	merges                             ration
+	mu                      sync.Mutex
+	tracks                  int
+	hedges, detours, trials ration
+	merges                  ration
 }
 
 func (r *Rations) addTracks(count int) {
@@ -87,14 +82,10 @@ func (r *Rations) takeDetour(now time.Time) bool {
 	return r.take(&r.detours, now, detoursAtOnce, detoursASecond)
 }
 
-func (r *Rations) takeLongShot(now time.Time) bool {
-	return r.take(&r.longShots, now, longShotsAtOnce, longShotsASecond)
-}
-
-func (r *Rations) giveBackLongShots(count int) {
+func (r *Rations) giveBackDetours(count int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.longShots.owed -= float64(count)
+	r.detours.owed -= float64(count)
 }
 
 func (r *Rations) takeTrial(now time.Time) bool {
