@@ -16,8 +16,6 @@ const (
 	stateAdviceDelay = time.Second
 	// starvedInterval spaces a starved relay's advice, which takes CPU from the groups.
 	starvedInterval = time.Second
-	// starvedWrite is how long a starved relay may take over sending a group before it advises a move.
-	starvedWrite = 300 * time.Millisecond
 )
 
 // advice is what a subscription has made of its track's being cut off.
@@ -53,7 +51,7 @@ func (s *Subscription) advise(v *fanout.View) {
 		if a.at = s.adviceTime(v, now); a.at.After(now) {
 			time.AfterFunc(a.at.Sub(now), s.wake)
 		}
-		if a.counted = !s.joining; a.counted {
+		if a.counted = !s.cursor.Joining(); a.counted {
 			s.peer.sender.cutOff.Add(1)
 		}
 	}
@@ -88,18 +86,9 @@ func (s *Subscription) adviseStarved() bool {
 	return true
 }
 
-// watchWrite sends the viewer away if a starved relay is slow to send it a group, which
-// the viewer would take for its own line's doing. Call done when the write is over.
-func (s *Subscription) watchWrite() (done func() bool) {
-	if !s.peer.sender.pauses.starved.Load() {
-		return func() bool { return false }
-	}
-	return time.AfterFunc(starvedWrite, func() { s.adviseStarved() }).Stop
-}
-
 func (s *Subscription) adviceTime(v *fanout.View, now time.Time) time.Time {
 	switch {
-	case s.joining:
+	case s.cursor.Joining():
 		return now
 	case s.track.IsState:
 		return now.Add(stateAdviceDelay)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
@@ -72,7 +73,7 @@ func (a *audience) rouse(woken []*Subscription, least fanout.Delivery, v *fanout
 	defer a.mu.Unlock()
 	for _, s := range a.members {
 		concerned := least == fanout.Whole || s.delivery >= least && !s.unbatched.Load()
-		if (concerned || resuming && s.needsHeadStart(v, now)) && s.rouse() {
+		if (concerned || resuming && cursor.NeedsHeadStart(time.Duration(s.lead.Load()), v, now)) && s.rouse() {
 			woken = append(woken, s)
 		}
 	}

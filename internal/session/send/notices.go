@@ -5,6 +5,7 @@ import (
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/cursor"
 )
 
 const (
@@ -116,6 +117,20 @@ func (s *Subscription) signOfLife() {
 		alive.Seq = g.Seq
 	}
 	s.notify(&alive, v.WholeAt, v.Due)
+}
+
+// tell carries out a cursor.Announce or a cursor.Vouch, and reports false if a whole group must not go without it.
+func (s *Subscription) tell(a *cursor.Action, p *cursor.Parcel) bool {
+	if p.Group == nil {
+		s.notify(&lite.Notice{Kind: lite.NoticeOpen, Seq: p.Seq}, p.Born, a.At)
+		return true
+	}
+	s.toldDoubt.Store(int64(p.Doubt))
+	if s.markFirst(p.Seq); a.Kind == cursor.Vouch {
+		return s.vouch(p.Group, p.NextDue)
+	}
+	s.overdue.Store(false)
+	return s.notify(&lite.Notice{Kind: lite.NoticeOpen, Seq: p.Seq, Frames: uint64(len(p.Group.Frames))}, p.Born, a.At)
 }
 
 func (s *Subscription) vouch(g *media.Group, due time.Time) bool {

@@ -27,7 +27,7 @@ type Peer struct {
 
 	sender   *Sender
 	rank     uint64
-	linePace atomic.Pointer[float64] // seconds a byte, for the last large group of a stock viewer on QUIC
+	linePace atomic.Uint64 // the bits of the cursor.Pace of a stock viewer's last large group
 	waits    waits
 }
 

@@ -2,7 +2,10 @@ package send
 
 import (
 	"runtime"
+	"sync"
 	"time"
+
+	"github.com/hitless/hitless/internal/session/cursor"
 )
 
 // Runners are the goroutines that take the scheduler's turns and ring its alarms. One for each core waits
@@ -20,9 +23,9 @@ const (
 )
 
 // A job is a subscription's turn, an alarm that is due, or a sign of life.
-type job interface{ run() }
+type job interface{ run(scratch *cursor.Turn) }
 
-func (a *alarm) run() { a.ring() }
+func (a *alarm) run(*cursor.Turn) { a.ring() }
 
 // wakeBy sees to it that runners look for work at a time since the scheduler started, or before.
 func (s *scheduler) wakeBy(at, now time.Duration) {
@@ -56,7 +59,11 @@ func (s *scheduler) addRunners(n int) {
 	}
 }
 
+var turns = sync.Pool{New: func() any { return new(cursor.Turn) }}
+
 func (s *scheduler) run() {
+	scratch, _ := turns.Get().(*cursor.Turn)
+	defer turns.Put(scratch)
 	for call := make(chan struct{}, 1); ; {
 		asked := time.Since(s.started)
 		runtime.Gosched()
@@ -67,7 +74,7 @@ func (s *scheduler) run() {
 			if _, ok := j.(*sign); ok && !s.saturated.Load() {
 				end = min(end, began+shortestStint) // the groups may be waiting in a link or the engine
 			}
-			if j.run(); time.Since(s.started) >= end {
+			if j.run(scratch); time.Since(s.started) >= end {
 				break
 			}
 		}

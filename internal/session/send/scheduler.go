@@ -9,9 +9,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/format/lite"
-	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
@@ -24,25 +23,11 @@ const (
 	// pausedAfter is how late a runner must be to show that the process wasn't running.
 	// That wait says nothing of the load, or of a viewer's next turn.
 	pausedAfter = 500 * time.Millisecond
-	// moverLead puts a mover's first group, which is late already, before any other.
-	moverLead = 2 * time.Second
-	// joinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
-	joinPatience = time.Second
-	// batchGrain rounds the turns of batches that are in no hurry, so that many viewers in a row
-	// get the same one, from the core's cache. Fetching it anew was a twelfth of a send.
-	batchGrain = 400 * time.Millisecond
-	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
-	earlyPatience = 800 * time.Millisecond
-	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
-	catchUpPatience = 4 * time.Second
 )
 
 // scheduler decides when each waiting subscription has its turn to send.
 //
-// The earliest deadline goes first. A turn's deadline is when its group is usually whole, plus
-// an offset that follows from the viewer's slot. So a viewer's place is the same from group to
-// group, a channel that a failover made late overtakes the rest, and bytes that go ahead take
-// only the time that nobody else wants.
+// The earliest deadline goes first: see cursor.Cursor.Urgency.
 //
 // The pace is set by the port, if that is slower, or by the runners, which take the turns as
 // fast as the cores allow.
@@ -83,50 +68,16 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		s.expected, s.caughtUp, s.burst = now, now, 0
 	}
 	for _, sub := range subs {
-		from, offset := sub.urgency(v, now)
+		from, offset := sub.cursor.Urgency(v, now)
 		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
 		q := &s.tcp
-		if sub.overQUIC() {
+		if sub.cursor.Line.Revocable {
 			q = &s.quic
 		}
 		*q = append(*q, waiter{from.Sub(s.started) + offset, sub.peer.rank, sub}) // heap.Push would allocate
 		heap.Fix(q, len(*q)-1)
 	}
 	s.addRunners(s.waiting())
-}
-
-// urgency returns the deadline of the subscription's next turn, in two parts.
-func (s *Subscription) urgency(v *fanout.View, now time.Time) (from time.Time, offset time.Duration) {
-	latest, own := v.Latest(), s.offset
-	if s.holdsEnds && v.FailedAt.IsZero() && v.Open.CutAt.IsZero() {
-		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
-		own = min(own, max(room.ResumeWithin-v.Period, 0))
-	}
-	turn := func(whole time.Time) (time.Time, time.Duration) {
-		if v.ResumesWith == lite.At(s.cursor.next) {
-			return whole, min(s.offset, v.FailedAt.Add(room.ResumeTurn(s.offset)).Sub(whole))
-		}
-		return whole, own
-	}
-	switch rest := v.From(s.cursor.next); {
-	case s.cursor.placed && s.terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
-		return now.Add(catchUpPatience), 0
-	case s.joining && s.isMover():
-		return now, -moverLead
-	case s.joining && !s.track.IsState:
-		return now, joinPatience
-	case latest == nil, s.track.IsState:
-		return now, 0
-	case latest.Seq >= s.cursor.next:
-		return turn(v.UsuallyWhole)
-	case s.holdsEnds && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && v.FailedAt.IsZero() && v.Open.CutAt.IsZero():
-		return v.Due, own.Truncate(batchGrain)
-	case s.delivery == fanout.Ahead && len(v.Open.Batches) > 0:
-		return turn(v.Due)
-	case s.delivery == fanout.Early:
-		return now.Add(earlyPatience), 0
-	}
-	return now, 0
 }
 
 func later(a, b time.Time) time.Time {
@@ -136,7 +87,7 @@ func later(a, b time.Time) time.Time {
 	return b
 }
 
-// lag is how long the most urgent turn has been owed. A joiner's is owed only after joinPatience.
+// lag is how long the most urgent turn has been owed. A joiner's is owed only after cursor.JoinPatience.
 func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	s.others.Lock()
 	defer s.others.Unlock()
@@ -147,8 +98,8 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 			continue
 		}
 		owed := now.Sub(later(q[0].sub.owedFrom, s.resumed))
-		if q[0].sub.joining {
-			owed -= joinPatience
+		if q[0].sub.cursor.Joining() {
+			owed -= cursor.JoinPatience
 		}
 		lag = max(lag, owed)
 	}
@@ -221,7 +172,7 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree
 		sub.prepaid = sub.nextWrite()
 		r.Book(8*float64(sub.prepaid), now)
 		since := later(sub.owedFrom, s.resumed)
-		if sub.waited = max(now.Sub(since), 0); !sub.joining {
+		if sub.waited = max(now.Sub(since), 0); !sub.cursor.Joining() {
 			s.burst = max(s.burst, sub.waited)
 			r.Waited(sub.waited, since, now)
 			s.longest.Store(int64(r.Figures(now).Window))
@@ -240,7 +191,7 @@ func (s *scheduler) refund(sub *Subscription) {
 	defer s.mu.Unlock()
 	s.meter.ForSend(func(r *room.Room, now time.Time) {
 		bits := 8 * float64(sub.prepaid)
-		if r.Book(-bits, now); sub.overQUIC() {
+		if r.Book(-bits, now); sub.cursor.Line.Revocable {
 			r.Unpack(packing(sub.prepaid))
 		}
 	})
@@ -270,16 +221,8 @@ func packing(size int) float64 {
 	return room.Work(8*float64(size), admit.QUICWeight)
 }
 
-// nextWrite is about how many bytes the subscription's next turn will send.
 func (s *Subscription) nextWrite() int {
-	size := s.track.Size()
-	switch {
-	case s.delivery == fanout.Early, s.hasHeadStart():
-		return 0
-	case s.sendsAhead():
-		return min(size, s.track.BatchSize())
-	}
-	return size
+	return s.cursor.NextWrite(s.track.Size(), s.track.BatchSize())
 }
 
 // queue is a heap of turns. The keys are copied into it, since each subscription that a

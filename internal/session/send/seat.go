@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
@@ -32,7 +33,7 @@ func (s *Subscription) admit(v *fanout.View) bool {
 // brings its own, but the end of the old subscription may be read after the new one.
 func (s *Subscription) refuse() {
 	const overtaking = 200 * time.Millisecond
-	if s.roomBy.IsZero() && s.joining && s.peer.Admitted() {
+	if s.roomBy.IsZero() && s.cursor.Joining() && s.peer.Admitted() {
 		s.roomBy = time.Now().Add(overtaking)
 	}
 	if wait := time.Until(s.roomBy); wait > 0 {
@@ -49,28 +50,21 @@ func (s *Subscription) refuse() {
 
 // isMover reports whether the viewer was watching already, here or on another relay.
 func (s *Subscription) isMover() bool {
-	return s.terms.Start != 0 || s.peer.Mover || s.peer.Admitted()
+	return s.cursor.Terms.Start != 0 || s.peer.Mover || s.peer.Admitted()
 }
 
 // askForSeat admits the subscription, or returns how long it may keep asking. One that waits for a group leaves firstAsked unset.
 func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
 	firstAsked := cmp.Or(s.firstAsked, time.Now())
-	patience, asked := s.seat.Ask(v, s.terms.Start != 0, s.firstAsked.IsZero() && !s.hasAGroup(v), firstAsked)
+	patience, asked := s.seat.Ask(v, s.cursor.Terms.Start != 0, s.firstAsked.IsZero() && !s.cursor.HasAGroup(v, time.Now()), firstAsked)
 	if asked {
 		s.firstAsked = firstAsked
 	}
 	if s.seat.Taken() {
-		s.holdsEnds = s.seat.HoldsEnds()
+		s.cursor.Seat = cursor.Seat{Slot: s.seat.Slot(), HoldsEnds: s.seat.HoldsEnds(), Unbatched: s.seat.Whole()}
 		s.unbatched.Store(s.seat.Whole())
-		s.offset = room.Turn(s.seat.Slot(), 0, !s.holdsEnds)
 	}
 	return patience
-}
-
-// hasAGroup reports whether the subscription has something to be sent.
-func (s *Subscription) hasAGroup(v *fanout.View) bool {
-	g := v.Latest()
-	return g.Seq >= s.cursor.next && (v.WholeAt.After(s.since) || time.Now().Before(s.deadline(g.Born)))
 }
 
 // noteUnread follows a group that was given up. One who has long taken none must ask for its seat again,
@@ -80,14 +74,14 @@ func (s *Subscription) noteUnread(v *fanout.View) {
 		return
 	}
 	s.seat.CountUnread(v.Rate)
-	switch {
-	case s.cursor.failures < 2 || s.relayToBlame():
-	case !s.served.After(s.seat.TakenAt()) && time.Since(s.seat.TakenAt()) > room.ResumeWithin && s.peer.sender.Gate.Scant():
-		s.seat.Leave(!s.joining)
+	switch served, failures := s.cursor.Served(); {
+	case failures < 2 || s.cursor.RelayToBlame((*host)(s)):
+	case !served.After(s.seat.TakenAt()) && time.Since(s.seat.TakenAt()) > room.ResumeWithin && s.peer.sender.Gate.Scant():
+		s.seat.Leave(!s.cursor.Joining())
 		s.roomBy = time.Now()
 		s.refuse()
-	case s.cursor.failures > 2 && time.Since(s.served) > signalLimit:
-		s.seat.Leave(!s.joining)
+	case failures > 2 && time.Since(served) > cursor.SignalLimit:
+		s.seat.Leave(!s.cursor.Joining())
 		s.firstAsked = time.Time{}
 	}
 }

@@ -14,7 +14,7 @@ import (
 func (s *Subscription) widenBudget(v *fanout.View) {
 	const way = 300 * time.Millisecond // for a group's end to cross the mesh and the line
 	asked := s.askedLatency
-	if asked == 0 || asked != s.terms.MaxLatency || s.track.IsState || s.peer.Ahead || s.peer.Notices.Taken() {
+	if asked == 0 || asked != s.cursor.Terms.MaxLatency || s.track.IsState || s.peer.Ahead || s.peer.Notices.Taken() {
 		return
 	}
 	var lasts time.Duration

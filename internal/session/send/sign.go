@@ -1,5 +1,7 @@
 package send
 
+import "github.com/hitless/hitless/internal/session/cursor"
+
 // A sign of life costs as much as a thin group, and a relay that is short of CPU owes one to every viewer.
 // So signs wait in a queue of their own, and while turns wait for the cores they get only a share of those.
 // A viewer whose group comes first gets no sign.
@@ -16,7 +18,7 @@ type signs struct {
 // A sign is the job of speaking to a viewer in place of a group.
 type sign Subscription
 
-func (s *sign) run() { (*Subscription)(s).speakInstead() }
+func (s *sign) run(*cursor.Turn) { (*Subscription)(s).speakInstead() }
 
 // oweSign is for a subscription whose pulse has rung.
 func (s *scheduler) oweSign(sub *Subscription) {

@@ -56,28 +56,6 @@ func (p *pauses) since(t time.Time) bool {
 	return woke != nil && woke.After(t)
 }
 
-func (s *Subscription) relayStarved() bool { return s.peer.sender.pauses.starved.Load() }
-
-// relayToBlame reports whether the relay may itself be why the viewer has had no group since its last: it is
-// starved, was paused, or has been through a storm of requests.
-func (s *Subscription) relayToBlame() bool {
-	sender := s.peer.sender
-	return s.relayStarved() || sender.pauses.since(s.served) || sender.Gate.Meter.Stormed(s.served)
-}
-
-// lineIsBlameless reports whether delays are the relay's own: it is starved, and the line was quick until then.
-// Timing the line would measure the relay's pauses, and cost it more of them.
-func (s *Subscription) lineIsBlameless() bool {
-	quick := s.cursor.quick // the last group may have met the first pauses
-	return (quick[0] || quick[1]) && s.relayStarved()
-}
-
-// starvedOfTime reports whether a group is to end without the round trip that confirms it, since that would
-// double the work of a starved relay that is behind already. One that keeps up takes no such risk with the budget.
-func (s *Subscription) starvedOfTime(v *fanout.View) bool {
-	return s.lineIsBlameless() && time.Since(v.UsuallyWhole) > starvedWrite
-}
-
 func (s *Sender) watchPauses(ctx context.Context) {
 	for {
 		select {

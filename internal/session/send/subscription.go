@@ -9,12 +9,10 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/transport"
 )
-
-// rttLifetime is how long a reading of the round trip is used, since each costs a system call.
-const rttLifetime = 5 * time.Second
 
 // The states of a subscription's turn.
 const (
@@ -35,8 +33,7 @@ type Subscription struct {
 
 	turn  atomic.Int32
 	first atomic.Uint64 // the lite.Bound of the first group sent
-	// The time.Duration to allow for a whole group, if a failover may call for a head start.
-	lineNeeds atomic.Int64
+	lead  atomic.Int64  // cursor.Cursor.Lead, as of the last turn
 	// toldDoubt is added to the age in a group's notice.
 	toldDoubt atomic.Int64
 
@@ -52,33 +49,23 @@ type Subscription struct {
 	begunBefore  int64         // Meter.Begun, at queuedAt
 	waited       time.Duration // from then for the latest turn
 	prepaid      int           // bytes booked on the port for this turn
-	joining      bool          // it has not been sent a group yet
+	cursor       cursor.Cursor
 	hold         fanout.Hold
-	terms        lite.Terms    // with the budget as their MaxLatency
 	askedLatency time.Duration // the max latency that the viewer gave
 	epoch        uint64
+	opened       lite.Bound  // the last group that had a stream
+	awaited      lite.Bound  // the one after the last that was finished, or the first that was asked for
+	cleared      func() bool // see cursor.Host
+	head         [20]byte
 	asked        time.Time // it subscribed
-	wanted       time.Time // it first asked for the track, perhaps in an earlier request
-	since        time.Time // it subscribed, or last had a group to send
-	served       time.Time // it subscribed, or last had a group finished
 	finishAt     time.Time // it has been told of the end, and then gets the FIN
-	rtt          time.Duration
 	rttAt        time.Time
 	advice       advice
 	warnedAt     time.Time // of the fanout.Behind that it was last told of
-	cursor       cursor
 
 	seat       admit.Seat
-	firstAsked time.Time     // for a seat
-	roomBy     time.Time     // see refuse
-	offset     time.Duration // of its turns; see room.Turn
-	holdsEnds  bool          // its groups are large enough to go ahead
-	timings    uint8         // how often its line has been timed
-	line       time.Duration // and the least that a whole group took
-
-	lineFree  time.Time // when a slow one will have carried what has been written
-	failedAt  time.Time // as in view, of a group that it has had to skip
-	heldUntil time.Time
+	firstAsked time.Time // for a seat
+	roomBy     time.Time // see refuse
 
 	held heldEnd
 
@@ -87,7 +74,7 @@ type Subscription struct {
 
 	mu        sync.Mutex
 	updated   *lite.Terms
-	group     transport.SendStream // the group being sent, for stop to reset
+	stream    transport.SendStream // of the group under way; its turn may read it without the lock
 	heldGroup transport.SendStream // and the last whose end was held
 	owesWord  bool                 // its pulse has rung, and nothing has been said since
 	answer    func()               // see AnswerWithSign
@@ -100,8 +87,7 @@ type Subscription struct {
 func (v *Peer) NewSubscription(request Request, id uint64, path string, held fanout.Hold, terms lite.Terms) *Subscription {
 	s := &Subscription{
 		peer: v, track: held.Track, request: request, id: id, path: path,
-		joining: true, hold: held, epoch: held.Look().Epoch, wanted: v.ResumeWait(held.Key),
-		asked: time.Now(), since: time.Now(), served: time.Now(),
+		hold: held, epoch: held.Look().Epoch, asked: time.Now(),
 	}
 	switch {
 	case v.Stream || held.IsState:
@@ -109,6 +95,8 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 	case v.Ahead:
 		s.delivery = fanout.Ahead
 	}
+	s.cursor = cursor.New(cursor.Contract{Delivery: s.delivery, State: held.IsState, Rejoins: v.Rejoins}, v.ResumeWait(held.Key), s.asked)
+	s.cursor.Line.Revocable = v.Session.Kind().OverQUIC()
 	s.pulse.ring, s.again.ring, s.held.over.ring = s.missPulse, s.wake, s.endHold
 	s.turn.Store(busy)
 	s.seat = v.NewSeat(audienceOf(s.track).Prices, s.delivery)
@@ -122,6 +110,7 @@ func (s *Subscription) Track() fanout.Key { return s.track.Key }
 // Start gets the subscription its first turn.
 func (s *Subscription) Start() {
 	s.count(1)
+	s.reviewContract()
 	audienceOf(s.track).add(s)
 	s.signOfLife()
 	s.enqueueForRequest()
@@ -172,6 +161,9 @@ func (s *Subscription) wake() {
 	}
 }
 
+// recheck gets the subscription a turn after wait.
+func (s *Subscription) recheck(wait time.Duration) { s.peer.sender.scheduler.setAlarm(&s.again, wait) }
+
 // Update changes the terms, from the next turn.
 func (s *Subscription) Update(terms lite.Terms) {
 	s.mu.Lock()
@@ -188,7 +180,7 @@ func (s *Subscription) Stop(code lite.Code) {
 		return
 	}
 	s.over, s.code = true, code
-	group, held := s.group, s.heldGroup
+	group, held := s.stream, s.heldGroup
 	s.mu.Unlock()
 	for _, stream := range [...]transport.SendStream{held, group} {
 		if stream != nil {
@@ -197,38 +189,6 @@ func (s *Subscription) Stop(code lite.Code) {
 	}
 	s.request.Reset(code)
 	s.wakeForRequest()
-}
-
-// run is one turn. It sends at most one group, so that a viewer with a backlog
-// takes no more than its share.
-func (s *Subscription) run() {
-	s.turn.Store(busy)
-	s.mu.Lock()
-	updated, over := s.updated, s.over
-	s.updated = nil
-	s.mu.Unlock()
-	if over {
-		s.refund()
-		s.cleanUp() // and turn stays busy for good
-		return
-	}
-	if updated != nil {
-		s.setTerms(*updated)
-	}
-	more := s.step()
-	s.refund()
-	if !more && s.turn.CompareAndSwap(busy, idle) {
-		return
-	}
-	s.enqueue()
-}
-
-// refund gives back what was booked for a turn that wrote nothing.
-func (s *Subscription) refund() {
-	if s.prepaid > 0 {
-		s.peer.sender.scheduler.refund(s)
-		s.prepaid = 0
-	}
 }
 
 // stopped reports whether the subscription is over, and why.
@@ -245,7 +205,7 @@ func (s *Subscription) cleanUp() {
 	s.peer.sender.scheduler.stopAlarm(&s.again)
 	s.spoken()
 	audienceOf(s.track).remove(s)
-	s.seat.Leave(!s.joining)
+	s.seat.Leave(!s.cursor.Joining())
 	s.seat.CountUnread(0)
 	s.forgetAdvice()
 	s.count(-1)
@@ -258,54 +218,20 @@ func (s *Subscription) setTerms(terms lite.Terms) {
 		terms.Start, terms.End = 0, 0 // each relay numbers a state track in its own way
 	}
 	if start, ok := terms.Start.Seq(); ok {
-		s.cursor.next, s.cursor.awaited, s.cursor.placed = max(s.cursor.next, start), max(s.cursor.awaited, terms.Start), true
+		s.cursor.StartAt(start)
+		s.awaited = max(s.awaited, terms.Start)
 		s.hold.ResumeAt(start)
 	}
-	s.terms, s.askedLatency = terms, terms.MaxLatency
+	s.cursor.Terms, s.askedLatency = terms, terms.MaxLatency
 	s.setBudget(cmp.Or(terms.MaxLatency, media.DefaultBudget))
 }
 
 func (s *Subscription) setBudget(budget time.Duration) {
-	if s.terms.MaxLatency = min(budget, media.MaxBudget); s.terms.MaxLatency == s.hold.Budget {
+	if s.cursor.Terms.MaxLatency = min(budget, media.MaxBudget); s.cursor.Terms.MaxLatency == s.hold.Budget {
 		return
 	}
-	if held, err := s.peer.sender.Tracks.Acquire(&s.peer.Guesser, s.track.Key.Channel, s.track.Key.Name, s.terms.MaxLatency); err == nil {
+	if held, err := s.peer.sender.Tracks.Acquire(&s.peer.Guesser, s.track.Key.Channel, s.track.Key.Name, s.cursor.Terms.MaxLatency); err == nil {
 		s.hold.Release()
 		s.hold = held
 	}
-}
-
-// step does the next thing that the track calls for, and reports whether there is more.
-func (s *Subscription) step() (more bool) {
-	if s.queuedAt.Sub(s.rttAt) > rttLifetime {
-		s.rtt, s.rttAt = s.readRTT(), s.queuedAt
-	}
-	v := s.track.LookAs(s.asked)
-	s.widenBudget(&v)
-	switch {
-	case !s.finishAt.IsZero():
-		s.awaitFinish()
-	case v.Epoch != s.epoch:
-		s.fail(lite.CodeRenumbered, cmp.Or(v.Detail, "the channel's sources now number their groups differently"))
-	case s.admit(&v):
-		s.advise(&v)
-		if wait := s.untilNewest(&v); wait > 0 {
-			s.recheck(wait)
-		} else if more = s.send(&v); !more {
-			s.judge(&v)
-		}
-	case s.firstAsked.IsZero(): // see askForSeat
-		s.advise(&v)
-		s.judge(&v)
-	}
-	return more
-}
-
-// readRTT returns the round trip. Acknowledgements that waited out a pause of the relay swell the connection's figure for a while.
-func (s *Subscription) readRTT() time.Duration {
-	rtt := s.peer.Session.RTT()
-	if s.peer.sender.pauses.since(time.Now().Add(-2 * rttLifetime)) {
-		return min(rtt, max(s.rtt, 2*s.peer.Session.Progress().MinRTT))
-	}
-	return rtt
 }

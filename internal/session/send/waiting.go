@@ -5,9 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
@@ -68,35 +66,4 @@ func (v *Peer) endWait(key fanout.Key) {
 	if delete(w.tracks, key); len(w.tracks) == 0 {
 		w.tracks = nil
 	}
-}
-
-// A track that has just been started is sent all that is within its budget, oldest first.
-// A joiner waits for the end of that for at most backlogWait, and only while groups come within backlogGap.
-const (
-	backlogWait = time.Second
-	backlogGap  = 500 * time.Millisecond
-)
-
-// untilNewest returns how much longer a joiner of a steady track waits, rather than start on a backlog whose newest group is on its way.
-func (s *Subscription) untilNewest(v *fanout.View) time.Duration {
-	if s.cursor.placed || s.track.IsState || v.Condition > port.CutOff {
-		return 0
-	}
-	until := s.since.Add(backlogWait)
-	switch g := v.Latest(); {
-	case g != nil && v.Steady && g.Overtaken:
-		return time.Until(earlier(until, v.WholeAt.Add(backlogGap)))
-	case g == nil && v.Info.Steady && v.Open.Attempt != 0 && time.Since(v.Open.Born) > 2*v.Info.Period:
-		return time.Until(until)
-	}
-	return 0
-}
-
-// joinAt returns the groups from a joiner's first on. A track that keeps time, or has large groups, is always joined at the newest.
-func (s *Subscription) joinAt(groups []*media.Group, v *fanout.View) []*media.Group {
-	i := len(groups) - 1
-	for !v.Steady && i > 0 && groups[i-1].Size <= fanout.SmallGroup && !groups[i-1].Born.Before(s.wanted) {
-		i--
-	}
-	return groups[i:]
 }

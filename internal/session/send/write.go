@@ -6,132 +6,118 @@ import (
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/transport"
 )
 
-// ending is what write does after the last frame.
-type ending uint8
-
-const (
-	leaveOpen ending = iota
-	leaveOpenConfirmed
-	finishAtOnce
-	// finishConfirmed finishes the group only when the viewer has read the rest of
-	// it. A write returns when the kernel has the bytes, and buffers on the way can
-	// hold seconds of them, so this is what keeps a slow reader within its budget.
-	finishConfirmed
-)
-
-func endingFor(hold, confirm bool) ending {
-	switch {
-	case hold && confirm:
-		return leaveOpenConfirmed
-	case hold:
-		return leaveOpen
-	case confirm:
-		return finishConfirmed
+// write carries out a cursor.Write or a cursor.Pad.
+func (s *Subscription) write(a *cursor.Action, t *cursor.Turn) error {
+	if a.Kind == cursor.Pad {
+		return s.pad(a.Size, a.At)
 	}
-	return finishAtOnce
-}
-
-// write sends those of frames that have not been sent, opening the group if need be.
-// joined, unless it is nil, returns just those in one buffer.
-func (s *Subscription) write(seq media.Seq, frames []media.Frame, joined func() []media.Frame, deadline time.Time, how ending) error {
-	c := &s.cursor
-	if now := time.Now(); !now.Before(deadline) {
-		c.noteUnfit(now)
-		return context.DeadlineExceeded
+	if t.Parcel.Group != nil && s.peer.sender.pauses.starved.Load() {
+		// The viewer would take a slow write for its own line's doing.
+		defer time.AfterFunc(cursor.StarvedWrite, func() { s.adviseStarved() }).Stop()
 	}
 	var head []byte
-	opens := c.stream == nil
-	if opens {
-		s.markFirst(seq)
-		s.dropBefore(seq)
-		c.opened = lite.At(seq)
-		if s.joining {
-			s.peer.endWait(s.track.Key)
-		}
-		s.joining, s.since = false, time.Now()
-		c.placed, c.next, c.seq = true, seq, seq
-		stream, err := s.open(deadline)
-		if err != nil {
+	if s.stream == nil {
+		if err := s.open(t, a.At); err != nil {
 			return err
 		}
-		s.keepOrder(stream)
-		s.setStream(stream)
-		head = s.request.AppendHeader(c.head[:0], seq)
+		head = s.request.AppendHeader(s.head[:0], t.Parcel.Seq)
 	}
-	frames, c.sent = s.encode(frames[c.sent:], joined), len(frames)
-	size := 0
-	for _, f := range frames {
-		size += len(f)
+	frames, differs := s.request.Encode(a.Frames)
+	if !differs && a.Joined != nil && s.cursor.Line.Revocable {
+		frames = a.Joined() // QUIC then copies nothing
 	}
-	_ = c.stream.SetWriteDeadline(deadline)
-	if c.cleared != nil {
-		err := s.unclog(func() error {
-			defer func() { head = nil }()
-			return c.stream.WriteConfirmed(head, nil)
-		}, size)
-		if err != nil {
-			return err
+	_ = s.stream.SetWriteDeadline(a.At)
+	if a.InParts {
+		return s.writeParts(head, frames, a)
+	}
+	return s.writeFrames(head, frames, a.Size, a.Then, a.At)
+}
+
+func (s *Subscription) writeFrames(head []byte, frames []media.Frame, size int, then cursor.Then, by time.Time) (err error) {
+	sender := s.peer.sender
+	w := sender.Gate.Meter.Send(s.peer.Session, size, s.prepaid, head != nil, lite.Bound(s.first.Load()) == s.opened)
+	switch s.prepaid = 0; then {
+	case cursor.LeaveOpen, cursor.End:
+		err = s.stream.WriteFrames(head, frames, then == cursor.End)
+	case cursor.Confirm:
+		err = s.stream.WriteConfirmed(head, frames)
+	case cursor.ConfirmAndEnd:
+		err = s.stream.FinishConfirmed(head, frames)
+	case cursor.ConfirmAndEndBehind: // the FIN is allowed what the frames took
+		if err = s.stream.WriteConfirmed(head, frames); err == nil && time.Until(by) < time.Since(w.Began)-s.cursor.Line.RTT {
+			err = context.DeadlineExceeded
+		} else if err == nil {
+			err = s.stream.Close()
 		}
 	}
-	c.wroteAt, c.wrote = time.Now(), size
-	s.bookLine(size)
-	w := s.peer.sender.Gate.Meter.Send(s.peer.Session, size, s.prepaid, opens, lite.Bound(s.first.Load()) == lite.At(seq))
-	s.prepaid = 0
-	var err error
-	switch how {
-	case finishConfirmed:
-		err = s.finishConfirmed(head, frames, deadline)
-	case leaveOpenConfirmed:
-		err = c.stream.WriteConfirmed(head, frames)
-	case leaveOpen, finishAtOnce:
-		err = c.stream.WriteFrames(head, frames, how == finishAtOnce)
-	}
-	if s.peer.sender.Gate.Meter.Done(w, err); err == nil {
-		s.peer.sender.bytes.Add(uint64(size))
-		if how >= finishAtOnce {
-			s.chaseEnd(deadline)
-		}
+	if sender.Gate.Meter.Done(w, err); err == nil {
+		sender.bytes.Add(uint64(size))
 	}
 	return err
 }
 
-// chaseEnd sends pings behind a FIN that has no time to be lost. On TCP a FIN can't be taken back, and a stock viewer
-// has no check of its own. TCP resends a last packet only after 200 ms, but within a round trip if a later one arrives.
-func (s *Subscription) chaseEnd(deadline time.Time) {
-	const twoTimeouts, pings, spacing = 650 * time.Millisecond, 4, 8 * time.Millisecond
-	if !s.owedSignal() || s.overQUIC() || time.Until(deadline) > twoTimeouts || s.track.Period() < twoTimeouts {
-		return
-	}
-	go func() {
-		time.Sleep(spacing)
-		arrived := s.peer.Session.Mark()
-		for range pings - 1 {
-			if time.Sleep(spacing); arrived() {
-				return
-			}
-			s.peer.Session.Mark()
+// writeParts keeps the line busy, and leaves about a quarter of a group on it.
+func (s *Subscription) writeParts(head []byte, frames []media.Frame, a *cursor.Action) error {
+	const parts = 8
+	for before := func() bool { return true }; ; head = nil {
+		n, size := 0, 0
+		for ; n < len(frames) && (n == 0 || size+len(frames[n]) <= max(a.Size/parts, fanout.SmallGroup)); n++ {
+			size += len(frames[n])
 		}
-	}()
+		if n == len(frames) {
+			return s.writeFrames(head, frames, size, a.Then, a.At)
+		}
+		if err := s.writeFrames(head, frames[:n], size, cursor.LeaveOpen, a.At); err != nil {
+			return err
+		}
+		read := s.peer.Session.Mark()
+		// If two more parts at that pace would be late, the line is left to empty. It may only have stalled.
+		if 2*s.await(before, a.At) >= time.Until(a.At) && s.await(read, a.At) >= time.Until(a.At) {
+			return context.DeadlineExceeded
+		}
+		before, frames = read, frames[n:]
+	}
 }
 
-// writeRest sends what has not been sent of a whole group.
-func (s *Subscription) writeRest(g *media.Group, v *fanout.View, how ending) error {
-	deadline := s.deadline(g.Born)
-	by := s.writeBy(deadline)
-	if by.Before(deadline) && !s.overQUIC() {
-		if err := s.writeParts(g, by); err != nil {
-			return s.blame(err, deadline)
+// await waits for a mark to be passed, until by at the latest, and returns how long that took.
+func (s *Subscription) await(passed func() bool, by time.Time) time.Duration {
+	const poll = 10 * time.Millisecond
+	began := time.Now()
+	for _, over := s.stopped(); !over && !passed() && time.Now().Before(by); _, over = s.stopped() {
+		time.Sleep(poll)
+	}
+	return time.Since(began)
+}
+
+func (s *Subscription) pad(size int, by time.Time) (err error) {
+	line, ok := s.peer.Session.(tcpSession)
+	if !ok {
+		return nil
+	}
+	if meter := s.peer.sender.Gate.Meter; size > 0 {
+		w := meter.Send(s.peer.Session, size, s.prepaid, false, s.cursor.Joining())
+		s.prepaid = 0
+		defer func() { meter.Done(w, err) }()
+	}
+	return line.Pad(size, by)
+}
+
+// chaseEnd carries out a cursor.Chase.
+func (s *Subscription) chaseEnd() {
+	const pings, spacing = 4, 8 * time.Millisecond
+	time.Sleep(spacing)
+	arrived := s.peer.Session.Mark()
+	for range pings - 1 {
+		if time.Sleep(spacing); arrived() {
+			return
 		}
+		s.peer.Session.Mark()
 	}
-	var joined func() []media.Frame
-	if s.cursor.stream == nil && g == v.Latest() {
-		joined = v.Joined
-	}
-	return s.blame(s.write(g.Seq, g.Frames, joined, by, how), deadline)
 }
 
 // expired makes OpenUni fail rather than wait.
@@ -142,59 +128,55 @@ var expired = func() context.Context {
 }()
 
 // open opens a group's stream. It seldom has to wait, and only then pays for a timer.
-func (s *Subscription) open(deadline time.Time) (transport.SendStream, error) {
-	if stream, err := s.peer.Session.OpenUni(expired); err == nil {
-		return stream, nil
+func (s *Subscription) open(t *cursor.Turn, by time.Time) error {
+	seq := t.Parcel.Seq
+	s.markFirst(seq)
+	if s.dropBefore(seq); s.opened == 0 {
+		s.peer.endWait(s.track.Key)
 	}
-	s.peer.Session.Flush()
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
-	return s.peer.Session.OpenUni(ctx)
-}
-
-// unclog lets a group of size bytes begin once the viewer has read what was written of one that was given
-// up, which await waits for. Bytes added behind those would be late too, and the next later still.
-func (s *Subscription) unclog(await func() error, size int) error {
-	c := &s.cursor
-	// Only the mark tells a line that is still busy from an answer that is merely slow.
-	began, clogged := time.Now(), !c.cleared() && !s.lineIsBlameless()
-	if clogged {
-		if err := await(); err != nil {
+	s.opened = lite.At(seq)
+	stream, err := s.peer.Session.OpenUni(expired)
+	if err != nil {
+		s.peer.Session.Flush()
+		ctx, cancel := context.WithDeadline(context.Background(), by)
+		defer cancel()
+		if stream, err = s.peer.Session.OpenUni(ctx); err != nil {
 			return err
 		}
 	}
-	c.cleared = nil
-	if clogged && time.Since(began) > s.rtt+lastMile && c.wrote > 0 && !s.peer.sender.pauses.since(c.wroteAt) {
-		// The line was busy until now. It is this slow, or it stalled: only a trial tells which.
-		c.pace = time.Since(c.wroteAt).Seconds() / float64(c.wrote)
+	if t.KeepsOrder() {
+		stream.JoinSeries(s.id, transport.Code(lite.CodeStale))
 	}
-	if s.owedSignal() && !s.lineIsBlameless() && c.pace*float64(size) > (signalLimit-time.Since(s.served)).Seconds() {
-		return errTooSlow
-	}
+	s.setStream(stream)
 	return nil
 }
 
-// finishConfirmed makes no other track wait for short groups: they come so often that
-// the others would have little of the line left. Their FIN is allowed what their frames took.
-func (s *Subscription) finishConfirmed(head []byte, frames []media.Frame, deadline time.Time) error {
-	c := &s.cursor
-	if !s.shortGroups() {
-		return c.stream.FinishConfirmed(head, frames)
+// abandon resets the group under way, if there is one.
+func (s *Subscription) abandon(code lite.Code) {
+	if s.stream != nil {
+		s.stream.Reset(transport.Code(code))
+		s.setStream(nil)
 	}
-	if err := c.stream.WriteConfirmed(head, frames); err != nil {
-		return err
-	}
-	if time.Until(deadline) < time.Since(c.wroteAt)-s.rtt {
-		return context.DeadlineExceeded
-	}
-	return c.stream.Close()
 }
 
-// encode returns frames as the viewer wants them, in the shape that is cheapest to send.
-func (s *Subscription) encode(frames []media.Frame, joined func() []media.Frame) []media.Frame {
-	frames, differs := s.request.Encode(frames)
-	if !differs && joined != nil && s.overQUIC() {
-		return joined()
+func (s *Subscription) setStream(stream transport.SendStream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stream = stream; s.over && stream != nil {
+		stream.Reset(transport.Code(s.code))
 	}
-	return frames
+}
+
+func (s *Subscription) markFirst(seq media.Seq) {
+	if s.first.Load() == 0 {
+		s.first.Store(uint64(lite.At(seq)))
+		s.reply(lite.Reply{Kind: lite.ReplyStart, Group: seq})
+	}
+}
+
+// dropBefore accounts for the groups that were passed over on the way to seq.
+func (s *Subscription) dropBefore(seq media.Seq) {
+	if last, ok := s.opened.Seq(); ok && seq > last+1 {
+		s.reply(lite.Reply{Kind: lite.ReplyDrop, Group: last + 1, Last: seq - 1, Code: lite.CodeStale})
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/admit"
+	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/notice"
 	"github.com/hitless/hitless/internal/session/send"
@@ -206,7 +207,7 @@ func (v *Viewer) awaitInfo(m lite.TrackRequest) (media.Info, lite.Code) {
 		case now.Condition == port.Ended:
 			return media.Info{}, lite.CodeEnded
 		case now.Condition == port.Unavailable:
-			timeout.Reset(send.HoldUnavailable - time.Since(asked))
+			timeout.Reset(cursor.HoldUnavailable - time.Since(asked))
 		}
 		select {
 		case <-now.Changed:

@@ -1,0 +1,152 @@
+package cursor
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+// Bytes that TCP has been given cannot be taken back. So where a slow line would make a late group hold up
+// something that matters more, one part in so many goes first, and is timed.
+const (
+	resendTrial = 4
+	firstTrial  = 8
+)
+
+// trial is a test of whether the rest of a group will arrive in time.
+type trial struct {
+	// steps is how many are left to bring a good verdict, of these three: a part; an answer on the empty line, which
+	// on a busy machine takes far more than the round trip; and another part, since one lost packet can spoil the first.
+	steps int
+	end   int           // of the part's frames; 0 for padding, which is for a viewer who cannot take frames back
+	scale float64       // of the time that the rest needs, to err one way or the other
+	echo  time.Duration // what an answer takes
+	busy  time.Duration // what the last part took, with its answer
+}
+
+// framesFor returns how many frames it takes to pass size bytes, or 0 if they all do not.
+func framesFor(frames []media.Frame, size int) int {
+	for i, f := range frames {
+		if size -= len(f); size < 0 {
+			return i + 1
+		}
+	}
+	return 0
+}
+
+// secondCopyInDoubt reports whether a group that was cut has too little of its
+// budget left for a line that only just carries the track.
+func (t *Turn) secondCopyInDoubt() bool {
+	return !t.brokeOff.IsZero() && !t.State && t.left(t.Parcel.Born) < t.View.Period*5/4
+}
+
+// planResend tries, with so many frames, whether a streaming viewer's line is better left to the next group.
+// A copy that is just too late costs the viewer two seconds, so it errs that way,
+// unless the next group would itself come too long after the fault.
+func (t *Turn) planResend(frames int) bool {
+	const nextLate = 400 * time.Millisecond
+	t.trial = trial{steps: min(frames, 1), end: frames, scale: 17.0 / 16}
+	if next := t.Parcel.Born.Add(2*t.View.Period + nextLate); next.Sub(t.brokeOff) > fanout.ResumePromise {
+		t.trial.scale = 15.0 / 16
+	}
+	return frames > 0
+}
+
+// planTrial decides whether a whole group needs one. A late one could hold up the next group of a joiner, of a streaming
+// viewer or of one who has just lost a group, or the signal that a stock viewer will be owed. And a stock player would show a part.
+func (t *Turn) planTrial() {
+	p, l, early := &t.Parcel, &t.Line, t.Delivery == fanout.Early
+	switch {
+	case t.State || t.lineIsBlameless():
+		return
+	case early && t.joined && (l.latest == 0 || t.secondCopyInDoubt()):
+		t.planResend(len(p.frames) / resendTrial)
+		return
+	case t.took > 0 || p.size <= fanout.SmallGroup || l.Revocable:
+		return
+	}
+	least := t.View.Period * 5 / 8
+	if early { // a stream suits lines that take nearly a period for a group, where one that fails costs the next too
+		least = t.View.Period * 7 / 8
+	}
+	joinsLate := !t.placed && t.left(p.Born) < least
+	plan := trial{steps: 3, scale: 1}
+	if joinsLate {
+		plan.steps = 2
+	}
+	if t.takesFramesBack() {
+		switch plan.end = t.nextPart(); {
+		case plan.end == 0:
+			return
+		case joinsLate:
+		case l.clogged && !early && !t.host.Cleared():
+			plan.scale = 8.0 / 9
+		case t.OwedSignal():
+			plan.scale = 0 // only the signal matters
+		default:
+			return
+		}
+	}
+	t.trial = plan
+}
+
+// nextPart returns the end of the frames of the next part, or 0 if that would leave none.
+func (t *Turn) nextPart() int {
+	p := &t.Parcel
+	if n := framesFor(p.frames[t.sent:len(p.frames)-1], p.size/firstTrial); n > 0 {
+		return t.sent + n
+	}
+	return 0
+}
+
+func (t *Turn) try() {
+	switch p, l := &t.Parcel, &t.Line; {
+	case t.trial.end > 0:
+		t.write(t.trial.end, Confirm, trying)
+		p.size -= l.wrote
+	case l.padded && l.latest.of(p.size) <= t.left(p.Born):
+		// A tight line has no time for both, so the padding that cost it the last group stands for this one.
+		t.trial.steps = 0
+		t.proceed()
+	default:
+		t.pad(p.size/firstTrial, trying)
+	}
+}
+
+// tried takes how long a step of the trial took.
+func (t *Turn) tried(took time.Duration, paused bool) {
+	p, l, tr := &t.Parcel, &t.Line, &t.trial
+	if tr.steps--; t.awaits == echoing {
+		tr.echo = took
+	} else {
+		tr.busy = took
+	}
+	l.measure(tr.busy - max(tr.echo, l.RTT))
+	if l.padded = tr.end == 0 && !paused; paused {
+		l.latest = 0
+	}
+	rest, spare := l.latest.of(p.size), t.left(p.Born)
+	late := float64(rest)*tr.scale > float64(spare)
+	tooSlow := rest > spare && t.OwedSignal() && rest > t.untilSignal()
+	if tooSlow {
+		spare = t.untilSignal()
+	}
+	switch {
+	case paused && tr.end == 0:
+		t.giveUp(false)
+	case !late && !tooSlow:
+		tr.steps = 0
+		t.proceed()
+	case tr.steps > 0 && t.awaits == trying:
+		l.latest, l.padded = 0, false // until the answer has been timed
+		t.pad(0, echoing)
+	case tr.steps == 0 || tr.busy+tr.echo > spare || tr.end > 0 && t.nextPart() == 0:
+		t.giveUp(tooSlow)
+	default:
+		if tr.end > 0 {
+			tr.end = t.nextPart()
+		}
+		t.proceed()
+	}
+}

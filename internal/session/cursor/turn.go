@@ -1,0 +1,252 @@
+package cursor
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+// Parcel is the group that a Turn sends, or sends a part of.
+type Parcel struct {
+	Seq  media.Seq
+	Born time.Time
+	// These are set only if it is whole.
+	Group   *media.Group
+	Doubt   time.Duration // to add to the age in its notice
+	NextDue time.Time     // when the viewer should expect the next
+
+	frames []media.Frame // up to the last that this turn sends
+	joined func() []media.Frame
+	size   int // of the whole group, or a guess, less any trial's frames
+	then   Then
+	timed  bool // its last write shows the line's pace
+
+	began time.Time
+	endAt time.Time // if its end is to be held
+}
+
+// A Turn sends the next whole group, or what is new of the open one, and ends a subscription that can get no more.
+// Set View, call Begin, and then Wrote for as long as the actions end in a Write or a Pad.
+type Turn struct {
+	*Cursor
+	View   fanout.View
+	Parcel Parcel
+	Result Result
+
+	host    Host
+	now     time.Time
+	waited  time.Duration
+	awaits  step
+	trial   trial
+	actions []Action
+}
+
+// Result is how a Turn has ended.
+type Result struct {
+	More    bool      // there is more to send at once
+	Wake    time.Time // if set, it needs a turn then, whatever the track does
+	Skipped int       // groups passed over for the budget
+}
+
+// step is the write whose outcome a Turn awaits.
+type step uint8
+
+const (
+	clearing step = iota // of no bytes, behind a group that was given up
+	trying
+	echoing // of no bytes, to time an answer
+	sending
+)
+
+// Begin starts c's turn, which has waited so long for the relay. The next call reuses the slice.
+func (t *Turn) Begin(c *Cursor, host Host, waited time.Duration, now time.Time) []Action {
+	t.Cursor, t.host, t.waited, t.now = c, host, waited, now
+	if until := t.awaitsNewest(); until.After(now) {
+		t.wake(until)
+	} else if !t.send() {
+		t.judge()
+	}
+	return t.actions
+}
+
+// Judge is Begin for a viewer who has no seat yet, and so is sent nothing.
+func (t *Turn) Judge(c *Cursor, host Host, now time.Time) []Action {
+	t.Cursor, t.host, t.now = c, host, now
+	t.judge()
+	return t.actions
+}
+
+// Clear makes the Turn ready for another Cursor.
+func (t *Turn) Clear() {
+	clear(t.actions[:cap(t.actions)])
+	*t = Turn{actions: t.actions[:0]}
+}
+
+func (t *Turn) do(a Action) { t.actions = append(t.actions, a) }
+
+func (t *Turn) wake(at time.Time) { t.Result.Wake = earlier(cmp.Or(t.Result.Wake, at), at) }
+
+// send reports whether there is anything to send now.
+func (t *Turn) send() bool {
+	v, o := &t.View, &t.View.Open
+	if t.writing {
+		if t.attempt == o.Attempt {
+			return t.sendOpen()
+		}
+		// The attempt is over. Unless it is known to have become the whole group, it is reset.
+		if rest := v.From(t.seq); (t.attempt > o.LastCut || t.attempt == o.LastWhole) && len(rest) > 0 && rest[0].Seq == t.seq && t.sent <= len(rest[0].Frames) {
+			t.sendWhole(rest[0])
+			return true
+		}
+		t.do(Action{Kind: Cut})
+		t.abandon()
+		t.brokeOff = t.Line.wroteAt
+	}
+	if t.State && !t.joined && (t.Mover || t.Rejoins) && (v.Condition == port.CutOff || v.Condition == port.Unavailable) {
+		return false // it may have seen a change that this relay has missed
+	}
+	if g := t.pick(); g != nil {
+		t.sendWhole(g)
+		return true
+	}
+	t.doubt = 0
+	return t.takesOpen() && o.Seq >= t.next && t.wants(o.Seq) && t.left(o.Born) > 0 && t.sendOpen()
+}
+
+// proceed takes the Parcel's next step: it lets the line empty, tries it, or sends the rest.
+func (t *Turn) proceed() {
+	switch p, l := &t.Parcel, &t.Line; {
+	case t.left(p.Born) <= 0:
+		t.noteUnfit()
+		t.giveUp(false)
+	case l.clogged && !t.lineIsBlameless() && !t.host.Cleared():
+		t.pad(0, clearing) // bytes added behind those would be late too, and the next later still
+	case l.clogged:
+		t.cleared()
+	case t.trial.steps > 0:
+		t.try()
+	case p.Group != nil && p.began.IsZero():
+		t.planEnd()
+		fallthrough
+	default:
+		t.write(len(p.frames), p.then, sending)
+	}
+}
+
+func (t *Turn) cleared() {
+	t.Line.clogged = false
+	if t.OwedSignal() && !t.lineIsBlameless() && t.Line.latest.of(t.Parcel.size) > SignalLimit-t.now.Sub(t.served) {
+		t.giveUp(true)
+	} else {
+		t.proceed()
+	}
+}
+
+// write sends the Parcel's frames up to end.
+func (t *Turn) write(end int, then Then, awaits step) {
+	p := &t.Parcel
+	a := Action{Kind: Write, Then: then, At: t.writeBy(), Frames: p.frames[t.sent:end]}
+	for _, f := range a.Frames {
+		a.Size += len(f)
+	}
+	if awaits == sending {
+		a.Joined, a.InParts = p.joined, p.Group != nil && !t.Line.Revocable && a.At.Before(t.deadline(p.Born))
+	}
+	if !t.joined {
+		t.first = p.Seq
+	}
+	if !t.writing {
+		t.writing, t.joined, t.placed, t.next, t.seq, t.since = true, true, true, p.Seq, p.Seq, t.now
+	}
+	t.sent, t.awaits, p.joined = end, awaits, nil
+	t.Line.write(a.Size, groupSize(&t.View), t.now)
+	t.do(a)
+}
+
+func (t *Turn) pad(size int, awaits step) {
+	if t.awaits = awaits; size > 0 {
+		t.Line.write(size, groupSize(&t.View), t.now)
+	}
+	t.do(Action{Kind: Pad, Size: size, At: t.writeBy()})
+}
+
+// Wrote takes the outcome of the last action.
+func (t *Turn) Wrote(outcome Outcome, now time.Time) []Action {
+	l, p, took := &t.Line, &t.Parcel, now.Sub(t.now)
+	t.now, t.actions = now, t.actions[:0]
+	paused := t.host.PausedSince(l.wroteAt)
+	if t.awaits == sending && p.timed && !paused {
+		t.timeLine(outcome, took)
+	}
+	switch {
+	case outcome != Done: // one that timed out before the group's deadline was ended by writeBy
+		t.giveUp(outcome == TimedOut && t.outlastsSignal() && t.left(p.Born) > 0 && !t.host.PausedSince(t.served))
+	case t.awaits == clearing:
+		if took > l.RTT+lastMile && l.wrote > 0 && !paused {
+			l.measure(now.Sub(l.wroteAt)) // it is this slow, or it stalled: only a trial tells which
+		}
+		t.cleared()
+	case t.awaits != sending:
+		t.tried(took, paused)
+	case p.Group != nil:
+		t.finishWhole()
+	case !t.Result.More:
+		t.judge()
+	}
+	return t.actions
+}
+
+// timeLine learns from a batch or a whole group. One that was not confirmed took the line at least so long.
+func (t *Turn) timeLine(outcome Outcome, took time.Duration) {
+	switch l, p := &t.Line, &t.Parcel; {
+	case outcome != Done:
+		l.measure(max(took, l.latest.of(l.wrote)))
+	case !p.then.confirms():
+		l.measure(took)
+	case p.Group != nil && p.Group.Size <= fanout.SmallGroup:
+		l.measure(took)
+		l.trip = took
+	default:
+		if l.confirmed(cmp.Or(t.host.MinRTT(), l.RTT), t.now); p.Group == nil {
+			l.timings++
+		}
+	}
+}
+
+// giveUp drops the Parcel. tooSlow says that another group would hold up the signal that the viewer is about to be owed.
+func (t *Turn) giveUp(tooSlow bool) {
+	t.abandon()
+	t.next, t.failedAt, t.Line.clogged = t.Parcel.Seq+1, t.View.FailedAt, true
+	t.failures++
+	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
+	if t.brokeOff = (time.Time{}); t.Delivery == fanout.Early {
+		t.brokeOff = t.now
+	}
+	t.do(Action{Kind: GiveUp})
+	if tooSlow || t.OwedSignal() && t.failures >= 2 && t.now.Sub(t.served) > t.longestWait()-time.Second {
+		t.fail(FailAlone, lite.CodeUnavailable, "the viewer's line is too slow for this track")
+		return
+	}
+	t.do(Action{Kind: Unread})
+	t.conclude()
+}
+
+func (t *Turn) abandon() {
+	if t.writing {
+		t.took, t.credit = 0, 0
+	}
+	t.close()
+}
+
+func (t *Turn) close() { t.writing, t.sent, t.endAt = false, 0, time.Time{} }
+
+// conclude ends a turn that is done with a group. One with a backlog takes no more than its share.
+func (t *Turn) conclude() {
+	if t.Result.More = len(t.View.From(t.next)) > 0 || t.takesOpen(); !t.Result.More {
+		t.judge()
+	}
+}

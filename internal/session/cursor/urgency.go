@@ -1,0 +1,71 @@
+package cursor
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+const (
+	// moverLead puts a mover's first group, which is late already, before any other.
+	moverLead = 2 * time.Second
+	// JoinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
+	JoinPatience = time.Second
+	// batchGrain rounds the turns of batches that are in no hurry, so that many viewers in a row
+	// get the same one, from the core's cache. Fetching it anew was a twelfth of a send.
+	batchGrain = 400 * time.Millisecond
+	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
+	earlyPatience = 800 * time.Millisecond
+	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
+	catchUpPatience = 4 * time.Second
+)
+
+// Urgency returns the deadline of the next turn, in two parts: since when it is owed, and an offset that follows
+// from the viewer's slot. So a viewer's place is the same from group to group, a channel that a failover
+// made late overtakes the rest, and bytes that go ahead take only the time that nobody else wants.
+func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset time.Duration) {
+	latest, calm := v.Latest(), v.FailedAt.IsZero() && v.Open.CutAt.IsZero()
+	slot := room.Turn(c.Slot, c.lineTime(v), !c.HoldsEnds)
+	if offset = slot; c.HoldsEnds && calm {
+		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
+		offset = min(slot, max(room.ResumeWithin-v.Period, 0))
+	}
+	switch rest := v.From(c.next); {
+	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
+		return now.Add(catchUpPatience), 0
+	case !c.joined && c.Mover:
+		return now, -moverLead
+	case !c.joined && !c.State:
+		return now, JoinPatience
+	case latest == nil, c.State:
+		return now, 0
+	case len(rest) > 0:
+		from = v.UsuallyWhole
+	case c.HoldsEnds && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && calm:
+		return v.Due, offset.Truncate(batchGrain)
+	case c.Delivery == fanout.Ahead && len(v.Open.Batches) > 0:
+		from = v.Due
+	case c.Delivery == fanout.Early:
+		return now.Add(earlyPatience), 0
+	default:
+		return now, 0
+	}
+	if v.ResumesWith == lite.At(c.next) {
+		return from, min(slot, v.FailedAt.Add(room.ResumeTurn(slot)).Sub(from))
+	}
+	return from, offset
+}
+
+// NextWrite is about how many bytes the next turn will send, of groups and batches of these sizes.
+func (c *Cursor) NextWrite(group, batch int) int {
+	switch {
+	case c.Delivery == fanout.Early, !c.endAt.IsZero():
+		return 0
+	case c.takesBatches():
+		return min(group, batch)
+	}
+	return group
+}

@@ -1,0 +1,175 @@
+package cursor
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+const (
+	// leastHold is the shortest hold that is worth a write of its own.
+	leastHold = 10 * time.Millisecond
+	// endMargin is the least of the budget that a hold leaves. The end may wait behind a batch.
+	endMargin = 300 * time.Millisecond
+	// creditRounds is how many round trips of its budget a short group must have left to go unconfirmed.
+	creditRounds = 8
+	// lossAllowance is the most that is added to a line's time for lost packets. At 80 ms and
+	// 1% loss the slowest of 1,000 groups takes about this much longer than the quickest.
+	lossAllowance = 700 * time.Millisecond
+	// StarvedWrite is how long a starved relay may take over a group before it counts as behind.
+	StarvedWrite = 300 * time.Millisecond
+)
+
+// sendWhole sends a whole group, or the rest of one that was open, and ends it, now or in
+// the viewer's slot, if it will arrive in time.
+func (t *Turn) sendWhole(g *media.Group) {
+	p := &t.Parcel
+	*p = Parcel{Seq: g.Seq, Born: g.Born, Group: g, frames: g.Frames, size: g.Size, timed: !t.writing}
+	if !t.heldUntil.IsZero() {
+		t.do(Action{Kind: Release})
+	}
+	// It was opened before its dates were known. Or a library that has no time to lose will check the doubt itself.
+	if t.writing || t.resumes() && t.Notices {
+		t.doubt = t.margin(g.Slip, 0)
+	}
+	if !t.writing {
+		if t.planTrial(); g == t.View.Latest() {
+			p.joined = t.View.Joined
+		}
+	}
+	if t.brokeOff = (time.Time{}); t.takesFramesBack() { // the notice goes before any trial
+		t.planEnd()
+	}
+	t.proceed()
+}
+
+// resumes reports whether the Parcel is a mover's first group. Its first bytes may have gone ahead while this relay fetched it.
+func (t *Turn) resumes() bool { return t.Terms.Start != 0 && (!t.joined || t.first == t.Parcel.Seq) }
+
+// planEnd decides how the group ends, and tells the viewer.
+func (t *Turn) planEnd() {
+	p, v, g := &t.Parcel, &t.View, t.Parcel.Group
+	line := t.lineTime(v)
+	// A library's check of age is the last one, and an application may take its time. So it is told all the doubt that it can afford.
+	p.began, p.Doubt = t.now, max(t.margin(g.Slip, 0), t.margin(g.Doubt, max(line, t.took)))
+	if !v.Due.IsZero() {
+		p.NextDue = v.Due.Add(t.waited + t.waited/8) // a turn far into the burst varies more
+	}
+	confirm := t.needsConfirming()
+	if t.Line.padded = false; !t.writing {
+		t.checkPacing()
+	}
+	if end := t.endTime(); end.Sub(t.now) > leastHold {
+		// A long hold that nothing went ahead of has room to time the line again.
+		if p.endAt = end; confirm || !t.writing && line >= 2*slowLine {
+			p.then = Confirm
+		}
+		t.do(Action{Kind: Announce, At: end})
+		return
+	}
+	switch t.do(Action{Kind: Vouch}); {
+	case !confirm:
+		p.then = End
+	case t.shortGroups():
+		p.then = ConfirmAndEndBehind
+	default:
+		p.then = ConfirmAndEnd
+	}
+}
+
+// endTime returns when the group should end, which is now or later.
+func (t *Turn) endTime() time.Time {
+	p, v := &t.Parcel, &t.View
+	end := t.endAt
+	if t.HoldsEnds && t.joined && t.Notices && p.Group == v.Latest() {
+		end = v.UsuallyWhole.Add(room.Hold(t.Slot, t.lineTime(v), v.Period))
+		if failed := later(v.FailedAt, t.failedAt); !failed.IsZero() {
+			end = earlier(end, failed.Add(room.ResumeWithin))
+		}
+	} else if t.HoldsEnds || end.IsZero() {
+		return t.now
+	}
+	return later(t.now, earlier(end, t.deadline(p.Born).Add(-endMargin)))
+}
+
+// needsConfirming reports whether the group's end must wait for the word that the viewer has the rest.
+func (t *Turn) needsConfirming() bool {
+	const untried, worthSaving = 250 * time.Millisecond, 20 * time.Millisecond
+	p, v, l := &t.Parcel, &t.View, &t.Line
+	left, took := t.left(p.Born), t.took
+	if t.resumes() {
+		took = untried
+	}
+	afterFault := !v.FailedAt.IsZero() && p.Group == v.Latest() && t.joined
+	switch {
+	case t.State:
+	// The viewer checks ages itself, and the group is unlikely to hold up the next.
+	case t.Notices && (p.size <= fanout.SmallGroup || took > 0 && took < left/4):
+	// A second copy on a slow line needs all of the budget.
+	case afterFault && t.onSlowLine():
+	// On TCP the promise to resume is at risk if loss makes the group take twice as long as the last.
+	case afterFault && !l.Revocable && l.RTT >= worthSaving && t.took > 0 && t.took < left*2/3 && t.now.Sub(v.FailedAt)+2*t.took > fanout.ResumePromise:
+	// It would double the work of a relay that is behind. One that keeps up takes no such risk with the budget.
+	case t.lineIsBlameless() && t.now.Sub(v.UsuallyWhole) > StarvedWrite:
+	// Groups that are shorter than a round trip share one.
+	case t.credit > 0 && left >= creditRounds*l.RTT:
+		t.credit--
+	default:
+		return true
+	}
+	return false
+}
+
+// lineIsBlameless reports whether delays are the relay's own: it is starved, and the line was quick until then.
+// Timing the line would measure the relay's pauses, and cost it more of them.
+func (t *Turn) lineIsBlameless() bool { return t.quick > 0 && t.host.Starved() }
+
+func (t *Turn) shortGroups() bool { return t.View.Period > 0 && t.View.Period < 2*t.Line.RTT }
+
+// KeepsOrder reports whether a new group must finish after the last. On QUIC that holds the end of a group
+// shorter than a round trip for up to two, which a viewer that puts groups in order itself is spared.
+func (t *Turn) KeepsOrder() bool {
+	// Only a queue makes a round trip half as long as this, and then the order is most at risk.
+	const neverShort = 500 * time.Millisecond
+	return !t.Notices || !t.shortGroups() || t.View.Period >= neverShort
+}
+
+// finishWhole follows the group's last write.
+func (t *Turn) finishWhole() {
+	// TCP resends a last packet only after 200 ms, but within a round trip if a later one arrives.
+	const twoTimeouts = 650 * time.Millisecond
+	p, l, period := &t.Parcel, &t.Line, t.View.Period
+	if t.heldUntil = p.endAt; !p.endAt.IsZero() {
+		t.do(Action{Kind: Hold, At: p.endAt})
+	} else if t.OwedSignal() && !l.Revocable && t.left(p.Born) <= twoTimeouts && period >= twoTimeouts {
+		t.do(Action{Kind: Chase})
+	}
+	t.do(Action{Kind: Pass, At: p.endAt})
+	if t.took = max(t.now.Sub(p.began), 1); p.then.confirms() {
+		if t.credit = 0; t.shortGroups() && t.took < l.RTT+period {
+			t.credit = int(2 * l.RTT / period)
+		}
+	}
+	if t.Delivery != fanout.Early && t.endAt.IsZero() && !t.host.PausedSince(p.began) && !t.host.Starved() {
+		t.noteLead()
+	}
+	t.close()
+	t.next, t.failures, t.failedAt, t.unfit, t.served = p.Seq+1, 0, time.Time{}, time.Time{}, t.now
+	t.conclude()
+}
+
+// noteLead learns from the time that a group has just taken. One quick group says little of a lossy line.
+func (t *Turn) noteLead() {
+	if t.lead = t.lead * 7 / 8; t.took >= leastHeadStart {
+		t.lead, t.quick = max(t.lead, t.waited+t.took+min(t.took, lossAllowance)), max(t.quick-1, 0)
+		return
+	}
+	if t.lead < 2*leastHeadStart {
+		t.lead = 0
+	}
+	if t.Delivery == fanout.Whole {
+		t.quick = 2 // the next may meet a starved relay's first pauses
+	}
+}

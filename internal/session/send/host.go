@@ -1,0 +1,41 @@
+package send
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+)
+
+// tcpSession is what a qmux.Session has beyond transport.Session.
+type tcpSession interface {
+	Pad(size int, by time.Time) error
+	RestartBelow(rate float64) bool
+}
+
+// host is a Subscription as its cursor.Host.
+type host Subscription
+
+func (h *host) Starved() bool                 { return h.peer.sender.pauses.starved.Load() }
+func (h *host) PausedSince(t time.Time) bool  { return h.peer.sender.pauses.since(t) }
+func (h *host) StormedSince(t time.Time) bool { return h.peer.sender.Gate.Meter.Stormed(t) }
+func (h *host) Cleared() bool                 { return h.cleared() }
+func (h *host) MinRTT() time.Duration         { return h.peer.Session.Progress().MinRTT }
+
+func (h *host) ResumeTime() (needs time.Duration) {
+	const telling = 500 * time.Millisecond // a wait so long shows the speed of the sends
+	meter, seen := h.peer.sender.Gate.Meter, 0.0
+	if h.waited > telling {
+		seen = 8 * float64(meter.Begun()-h.begunBefore) / time.Since(h.queuedAt).Seconds()
+	}
+	meter.ForSend(func(r *room.Room, _ time.Time) { needs = r.ResumeTime(seen) })
+	return needs
+}
+
+// readRTT returns the round trip. Acknowledgements that waited out a pause of the relay swell the connection's figure for a while.
+func (s *Subscription) readRTT() time.Duration {
+	rtt := s.peer.Session.RTT()
+	if s.peer.sender.pauses.since(time.Now().Add(-2 * rttLifetime)) {
+		return min(rtt, max(s.cursor.Line.RTT, 2*s.peer.Session.Progress().MinRTT))
+	}
+	return rtt
+}
