@@ -4,10 +4,12 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // tcpSession is what a qmux.Session has beyond transport.Session.
 type tcpSession interface {
+	SendWhole(head []byte, frames []media.Frame) bool
 	Pad(size int, by time.Time) error
 	RestartBelow(rate float64) bool
 }

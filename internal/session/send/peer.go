@@ -26,6 +26,7 @@ type Peer struct {
 	Guesser fanout.Guesser
 
 	sender   *Sender
+	tcp      tcpSession // nil on QUIC
 	rank     uint64
 	linePace atomic.Uint64 // the bits of the cursor.Pace of a stock viewer's last large group
 	waits    waits
@@ -33,7 +34,8 @@ type Peer struct {
 
 // NewPeer returns the Peer for a session.
 func (s *Sender) NewPeer(party *admit.Party, wishes Wishes) *Peer {
-	return &Peer{Party: party, Wishes: wishes, sender: s, rank: s.ranks.Add(1)}
+	tcp, _ := party.Session.(tcpSession)
+	return &Peer{Party: party, Wishes: wishes, sender: s, tcp: tcp, rank: s.ranks.Add(1)}
 }
 
 // A Request is one subscription as its protocol has it.

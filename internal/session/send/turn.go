@@ -151,7 +151,7 @@ func (s *Subscription) apply(a *cursor.Action, t *cursor.Turn) {
 	case cursor.Unread:
 		s.noteUnread(&t.View)
 	case cursor.Restart:
-		if line, ok := s.peer.Session.(tcpSession); ok && line.RestartBelow(float64(a.Size)) {
+		if tcp := s.peer.tcp; tcp != nil && tcp.RestartBelow(float64(a.Size)) {
 			s.cursor.Restarted()
 		}
 	case cursor.Finish:

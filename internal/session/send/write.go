@@ -22,65 +22,89 @@ func (s *Subscription) write(a *cursor.Action, t *cursor.Turn) error {
 	}
 	var head []byte
 	if s.stream == nil {
-		if err := s.open(t, a.At); err != nil {
-			return err
-		}
-		head = s.request.AppendHeader(s.head[:0], t.Parcel.Seq)
+		head = s.begin(t.Parcel.Seq)
 	}
 	frames, differs := s.request.Encode(a.Frames)
 	if !differs && a.Joined != nil && s.cursor.Line.Revocable {
 		frames = a.Joined() // QUIC then copies nothing
 	}
-	_ = s.stream.SetWriteDeadline(a.At)
+	p := part{head: head, frames: frames, size: a.Size, then: a.Then, by: a.At, inOrder: t.KeepsOrder()}
 	if a.InParts {
-		return s.writeParts(head, frames, a)
+		return s.writeInParts(p)
 	}
-	return s.writeFrames(head, frames, a.Size, a.Then, a.At)
+	return s.writePart(&p)
 }
 
-func (s *Subscription) writeFrames(head []byte, frames []media.Frame, size int, then cursor.Then, by time.Time) (err error) {
+// part is one write to the group under way. It has a head if it opens the group.
+type part struct {
+	head    []byte
+	frames  []media.Frame
+	size    int
+	then    cursor.Then
+	by      time.Time
+	inOrder bool // see cursor.Turn.KeepsOrder
+}
+
+func (s *Subscription) writePart(p *part) error {
 	sender := s.peer.sender
-	w := sender.Gate.Meter.Send(s.peer.Session, size, s.prepaid, head != nil, lite.Bound(s.first.Load()) == s.opened)
-	switch s.prepaid = 0; then {
-	case cursor.LeaveOpen, cursor.End:
-		err = s.stream.WriteFrames(head, frames, then == cursor.End)
-	case cursor.Confirm:
-		err = s.stream.WriteConfirmed(head, frames)
-	case cursor.ConfirmAndEnd:
-		err = s.stream.FinishConfirmed(head, frames)
-	case cursor.ConfirmAndEndBehind: // the FIN is allowed what the frames took
-		if err = s.stream.WriteConfirmed(head, frames); err == nil && time.Until(by) < time.Since(w.Began)-s.cursor.Line.RTT {
-			err = context.DeadlineExceeded
-		} else if err == nil {
-			err = s.stream.Close()
-		}
-	}
+	w := sender.Gate.Meter.Send(s.peer.Session, p.size, s.prepaid, p.head != nil, lite.Bound(s.first.Load()) == s.opened)
+	s.prepaid = 0
+	err := s.transmit(p, w.Began)
 	if sender.Gate.Meter.Done(w, err); err == nil {
-		sender.bytes.Add(uint64(size))
+		sender.bytes.Add(uint64(p.size))
 	}
 	return err
 }
 
-// writeParts keeps the line busy, and leaves about a quarter of a group on it.
-func (s *Subscription) writeParts(head []byte, frames []media.Frame, a *cursor.Action) error {
+func (s *Subscription) transmit(p *part, began time.Time) error {
+	if p.head != nil {
+		if tcp := s.peer.tcp; tcp != nil && p.then == cursor.End && began.Before(p.by) && tcp.SendWhole(p.head, p.frames) {
+			return nil
+		}
+		if err := s.open(p); err != nil {
+			return err
+		}
+	}
+	switch _ = s.stream.SetWriteDeadline(p.by); p.then {
+	case cursor.LeaveOpen, cursor.End:
+		return s.stream.WriteFrames(p.head, p.frames, p.then == cursor.End)
+	case cursor.ConfirmAndEnd:
+		return s.stream.FinishConfirmed(p.head, p.frames)
+	case cursor.Confirm, cursor.ConfirmAndEndBehind:
+	}
+	if err := s.stream.WriteConfirmed(p.head, p.frames); err != nil || p.then == cursor.Confirm {
+		return err
+	}
+	if time.Until(p.by) < time.Since(began)-s.cursor.Line.RTT { // the FIN is allowed what the frames took
+		return context.DeadlineExceeded
+	}
+	return s.stream.Close()
+}
+
+// writeInParts keeps the line busy, and leaves about a quarter of a group on it.
+func (s *Subscription) writeInParts(rest part) error {
 	const parts = 8
-	for before := func() bool { return true }; ; head = nil {
+	most, by := max(rest.size/parts, fanout.SmallGroup), rest.by
+	for before := func() bool { return true }; ; {
 		n, size := 0, 0
-		for ; n < len(frames) && (n == 0 || size+len(frames[n]) <= max(a.Size/parts, fanout.SmallGroup)); n++ {
-			size += len(frames[n])
+		for ; n < len(rest.frames) && (n == 0 || size+len(rest.frames[n]) <= most); n++ {
+			size += len(rest.frames[n])
 		}
-		if n == len(frames) {
-			return s.writeFrames(head, frames, size, a.Then, a.At)
+		if n == len(rest.frames) {
+			return s.writePart(&rest)
 		}
-		if err := s.writeFrames(head, frames[:n], size, cursor.LeaveOpen, a.At); err != nil {
+		next := rest
+		next.frames, next.size, next.then = rest.frames[:n], size, cursor.LeaveOpen
+		rest.head, rest.frames, rest.size = nil, rest.frames[n:], rest.size-size
+		if err := s.writePart(&next); err != nil {
 			return err
 		}
 		read := s.peer.Session.Mark()
 		// If two more parts at that pace would be late, the line is left to empty. It may only have stalled.
-		if 2*s.await(before, a.At) >= time.Until(a.At) && s.await(read, a.At) >= time.Until(a.At) {
+		if 2*s.await(before, by) >= time.Until(by) && s.await(read, by) >= time.Until(by) {
 			return context.DeadlineExceeded
 		}
-		before, frames = read, frames[n:]
+		before = read
 	}
 }
 
@@ -95,8 +119,7 @@ func (s *Subscription) await(passed func() bool, by time.Time) time.Duration {
 }
 
 func (s *Subscription) pad(size int, by time.Time) (err error) {
-	line, ok := s.peer.Session.(tcpSession)
-	if !ok {
+	if s.peer.tcp == nil {
 		return nil
 	}
 	if meter := s.peer.sender.Gate.Meter; size > 0 {
@@ -104,7 +127,7 @@ func (s *Subscription) pad(size int, by time.Time) (err error) {
 		s.prepaid = 0
 		defer func() { meter.Done(w, err) }()
 	}
-	return line.Pad(size, by)
+	return s.peer.tcp.Pad(size, by)
 }
 
 // chaseEnd carries out a cursor.Chase.
@@ -127,24 +150,28 @@ var expired = func() context.Context {
 	return ctx
 }()
 
-// open opens a group's stream. It seldom has to wait, and only then pays for a timer.
-func (s *Subscription) open(t *cursor.Turn, by time.Time) error {
-	seq := t.Parcel.Seq
+// begin accounts for a group that is about to be opened, and returns its head.
+func (s *Subscription) begin(seq media.Seq) []byte {
 	s.markFirst(seq)
 	if s.dropBefore(seq); s.opened == 0 {
 		s.peer.endWait(s.track.Key)
 	}
 	s.opened = lite.At(seq)
+	return s.request.AppendHeader(s.head[:0], seq)
+}
+
+// open opens a group's stream. It seldom has to wait, and only then pays for a timer.
+func (s *Subscription) open(p *part) error {
 	stream, err := s.peer.Session.OpenUni(expired)
 	if err != nil {
 		s.peer.Session.Flush()
-		ctx, cancel := context.WithDeadline(context.Background(), by)
+		ctx, cancel := context.WithDeadline(context.Background(), p.by)
 		defer cancel()
 		if stream, err = s.peer.Session.OpenUni(ctx); err != nil {
 			return err
 		}
 	}
-	if t.KeepsOrder() {
+	if p.inOrder {
 		stream.JoinSeries(s.id, transport.Code(lite.CodeStale))
 	}
 	s.setStream(stream)

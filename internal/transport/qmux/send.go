@@ -199,7 +199,11 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			st.await()
 			continue
 		}
-		unsent := s.sock.Unsent()
+		enough := socket.MaxUnsent / 2
+		if slow || left > maxPayload {
+			enough = 0
+		}
+		unsent := s.sock.UnsentAtMost(enough)
 		if left > 0 && unsent > socket.MaxUnsent/2 {
 			s.congest(socket.MaxUnsent / 2)
 			continue
@@ -214,8 +218,7 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			n = 0
 		}
 		if bulk && n > 0 {
-			s.askForLife()
-			s.bulkAfter = s.pings
+			s.beginBulk()
 		}
 		if n < left || left > 0 && slow && then == finish {
 			st.emit(data, n, nothing)
@@ -229,24 +232,55 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 	}
 }
 
-// emit sends the next n bytes of data, for which there must be credit.
-func (st *stream) emit(data *mux.Gather, n int, then sequel) {
-	s := st.session
+// SendWhole opens a unidirectional stream, writes a few packets to it and finishes it, if that needs no wait,
+// and reports whether it did. It allocates nothing, so a collection cannot hold it up.
+func (s *Session) SendWhole(head []byte, frames []media.Frame) bool {
+	data := mux.NewGather(head, frames)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	room := min(s.send.room(), s.peer[paramUni], maxPayload)
+	if s.err != nil || s.congested || len(s.writers)+s.finsWaiting > 0 || s.opened[uni].room() == 0 || uint64(data.Len()) > room ||
+		s.sock.UnsentAtMost(socket.MaxUnsent/2) > socket.MaxUnsent/2 {
+		return false
+	}
+	if data.Len() > smallWrite {
+		s.beginBulk()
+	}
+	s.queueData(s.nextID(uni), 0, &data, data.Len(), true)
+	s.flush()
+	return s.err == nil
+}
+
+// beginBulk comes before the bytes of a large write.
+func (s *Session) beginBulk() {
+	s.askForLife()
+	s.bulkAfter = s.pings
+}
+
+// queueData adds the next n bytes of data, which continue a stream at offset, to what the next flush sends.
+func (s *Session) queueData(id, offset uint64, data *mux.Gather, n int, fin bool) {
 	s.send.used += uint64(n)
-	hold := s.holding && then != ping && s.sock.Queued()+n <= smallWrite
 	buf := newBuffer()
+	defer buffers.Put(buf)
 	for more := true; more && s.err == nil; more = n > 0 {
 		size := min(n, maxPayload)
 		n -= size
 		kind := uint64(frameStream | flagOffset | flagLength)
-		if then == finish && n == 0 {
+		if fin && n == 0 {
 			kind |= flagFin
 		}
-		frame := appendVarints(buf.begin(), kind, st.id, st.send.used, uint64(size))
+		frame := appendVarints(buf.begin(), kind, id, offset, uint64(size))
 		s.queueRecord(ws.OpBinary, buf, len(data.Append(frame, size)))
-		st.send.used += uint64(size)
+		offset += uint64(size)
 	}
-	buffers.Put(buf)
+}
+
+// emit sends the next n bytes of data, for which there must be credit.
+func (st *stream) emit(data *mux.Gather, n int, then sequel) {
+	s := st.session
+	hold := s.holding && then != ping && s.sock.Queued()+n <= smallWrite
+	s.queueData(st.id, st.send.used, data, n, then == finish)
+	st.send.used += uint64(n)
 	switch then {
 	case finish:
 		st.endSend(mux.ErrFinished)

@@ -218,8 +218,13 @@ func (s *Session) open(ctx context.Context, dir uint64) (mux.Stream, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
-	w.used++
-	return s.newStream((w.used-1)<<2 | dir<<1 | s.side), nil
+	return s.newStream(s.nextID(dir)), nil
+}
+
+// nextID takes the id of a stream that this end opens.
+func (s *Session) nextID(dir uint64) uint64 {
+	s.opened[dir].used++
+	return (s.opened[dir].used-1)<<2 | dir<<1 | s.side
 }
 
 func (s *Session) wakeOpeners() {

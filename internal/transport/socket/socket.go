@@ -54,6 +54,7 @@ type Conn struct {
 	taken    int                // the memory of those bytes
 	out      *[largeBuffer]byte // the pooled buffer that queued started in, or nil
 	queued   []byte
+	unsent   int // at the last reading, and all that has been queued since
 }
 
 // New wraps c.
@@ -156,6 +157,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 		c.out = buffers.Get().(*[largeBuffer]byte)
 		c.queued = c.out[:0]
 	}
+	c.unsent += len(p)
 	before := cap(c.queued)
 	if c.queued = append(c.queued, p...); c.draining && cap(c.queued) != before {
 		c.Account.Unsent(c.taken + cap(c.queued))
@@ -223,10 +225,20 @@ func (c *Conn) Drain(unsent int) error {
 }
 
 // Unsent is the number of bytes that the kernel has accepted and not yet sent.
-func (c *Conn) Unsent() int {
+func (c *Conn) Unsent() int { return c.UnsentAtMost(0) }
+
+// UnsentAtMost returns Unsent, or a bound on it that is less than enough, which saves a system call.
+func (c *Conn) UnsentAtMost(enough int) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.stack.Unsent()
+	if c.unsent < enough {
+		return c.unsent
+	}
+	n := c.stack.Unsent()
+	if c.unsent = n + len(c.queued); c.draining {
+		c.unsent += c.taken
+	}
+	return n
 }
 
 // Send writes p to secure, which writes to c, and returns when the kernel has it all. It is
