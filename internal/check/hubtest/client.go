@@ -112,6 +112,9 @@ func (c *Client) Pad(size int, by time.Time) error {
 	return (&Stream{Client: c, deadline: by}).WriteConfirmed(nil, []media.Frame{make(media.Frame, size)})
 }
 
+// SendWhole declines, as a TCP session may, so that every group has a Stream.
+func (*Client) SendWhole([]byte, []media.Frame) bool { return false }
+
 // OpenUni implements transport.Session.
 func (c *Client) OpenUni(context.Context) (transport.SendStream, error) {
 	c.Mu.Lock()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport/qmux"
 )
 
 // tcpSession is what a qmux.Session has beyond transport.Session.
@@ -13,6 +14,8 @@ type tcpSession interface {
 	Pad(size int, by time.Time) error
 	RestartBelow(rate float64) bool
 }
+
+var _ tcpSession = (*qmux.Session)(nil)
 
 // host is a Subscription as its cursor.Host.
 type host Subscription
