@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/cursor"
@@ -177,19 +178,31 @@ func draw(seed uint64) (r *run, steady bool) {
 	return r, steady
 }
 
+func check(t *testing.T, seed uint64) {
+	t.Helper()
+	r, steady := draw(seed)
+	r.toTheEnd()
+	first := media.Seq(calmFrom + 3)
+	if steady { // twice the bitrate carries a second copy too
+		first = 2
+	}
+	if i := slices.Index(r.got, first); i < 0 || len(r.got[i:]) != int(groups-first) {
+		r.fault("groups from %d on are missing", first)
+	}
+	if len(r.faults) > 0 {
+		t.Errorf("seed %d, %+v, lines %.1f: %s; it got %v", seed, r.Contract, r.lines, r.faults[0], r.got)
+	}
+}
+
 func TestEveryContractIsKeptOnAnyLine(t *testing.T) {
 	for seed := range *seeds {
-		r, steady := draw(seed)
-		r.toTheEnd()
-		first := media.Seq(calmFrom + 3)
-		if steady { // twice the bitrate carries a second copy too
-			first = 2
-		}
-		if i := slices.Index(r.got, first); i < 0 || len(r.got[i:]) != int(groups-first) {
-			r.fault("groups from %d on are missing", first)
-		}
-		if len(r.faults) > 0 {
-			t.Errorf("seed %d, %+v, lines %.1f: %s; it got %v", seed, r.Contract, r.lines, r.faults[0], r.got)
-		}
+		check(t, seed)
 	}
+}
+
+func TestAStockStreamsSecondCopyIsConfirmed(t *testing.T) { check(t, 4676) }
+
+func TestAStockViewerWhoseLineCollapsesInAFailoverGetsNoOldGroup(t *testing.T) {
+	knownbug.Always(t, `group 7 came at the age of 4\.2`)
+	check(t, 29524)
 }

@@ -110,7 +110,9 @@ func (t *Turn) needsConfirming() bool {
 	// A second copy on a slow line needs all of the budget.
 	case afterFault && t.onSlowLine():
 	// On TCP the promise to resume is at risk if loss makes the group take twice as long as the last.
-	case afterFault && !l.Revocable && l.RTT >= worthSaving && t.took > 0 && t.took < left*2/3 && t.now.Sub(v.FailedAt)+2*t.took > fanout.ResumePromise:
+	// A stream's last write says nothing of a whole group's time.
+	case afterFault && !l.Revocable && l.RTT >= worthSaving && (t.Notices || t.Delivery == fanout.Whole) &&
+		t.took > 0 && t.took < left*2/3 && t.now.Sub(v.FailedAt)+2*t.took > fanout.ResumePromise:
 	// It would double the work of a relay that is behind. One that keeps up takes no such risk with the budget.
 	case t.lineIsBlameless() && t.now.Sub(v.UsuallyWhole) > StarvedWrite:
 	// Groups that are shorter than a round trip share one.
