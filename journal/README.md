@@ -49,6 +49,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [head-start](head-start.md) | After an early fault, a slow line is sent the standby's group before it is whole |
 | [fanout](fanout.md), [quic-cost](quic-cost.md) | Viewers a core, round by round |
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
+| [short-of-cpu](short-of-cpu.md) | A relay that loses cores spends the rest on groups; what a thin group costs |
+| [cursor](cursor.md) | What a viewer is sent, as a pure state machine |
 | [thin-viewers](thin-viewers.md) | The garbage and packets of a crowd on thin channels, and of its handshakes |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
@@ -288,6 +290,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
 - [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
+- [A second copy that goes unconfirmed can reach a stock viewer past its budget](bugs/unconfirmed-second-copy-is-over-the-budget.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
 - [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
 - [A stock viewer that is held as a channel ends takes a cut group for a whole one](bugs/held-stock-viewer-takes-a-cut-group-for-whole.md)
