@@ -15,8 +15,8 @@ import (
 // so one process can run a whole mesh on simulated machines.
 type Machine struct {
 	Cores  int
-	Memory int64 // bytes
-	Files  int   // that may be open at once
+	Memory int64      // bytes
+	Files  func() int // that may be open at once, which an operator can change
 
 	// These are as in viewer.Options.
 	CPU      func() time.Duration
@@ -37,7 +37,7 @@ func ThisMachine() *Machine {
 	cores.SteadyHeap()
 	collector := new(cores.Collector)
 	return &Machine{
-		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit(),
+		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit,
 		CPU: cores.Spent, Stolen: new(cores.Steal).Ratio,
 		Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
 		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext,

@@ -112,7 +112,7 @@ func Start(cfg Config) (*Relay, error) {
 	}
 	var err error
 	r.listener, err = transport.Listen(cfg.Listen, transport.Config{
-		Bind: m.Bind, Files: m.Files,
+		Bind: m.Bind, Files: m.Files(),
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
 		Handler: r.withReadiness(r.hls), Balancers: cfg.Balancers,
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,

@@ -111,7 +111,7 @@ func (r *Relay) Conflicts() []string {
 func (r *Relay) Viewers() viewer.Stats {
 	stats := r.hub.Stats()
 	files, _, _ := r.sessions.FileUse()
-	files += transport.FileUse(r.listener.Answering(), r.hub.Files, transport.Move)
+	files += transport.FileUse(r.listener.Answering(), r.hub.Files(), transport.Move)
 	stats.Headroom = min(stats.Headroom, max(1-files, 0))
 	return stats
 }

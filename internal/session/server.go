@@ -132,7 +132,7 @@ func (srv *Server) FileUse() (movers, spares float64, few bool) {
 	srv.mu.Lock()
 	conns := srv.onTCP
 	srv.mu.Unlock()
-	files := srv.hub.Files
+	files := srv.hub.Files()
 	parked, relays := srv.hub.SparesOnTCP()
 	spares = transport.FileUse(conns, files, transport.Spare)
 	return transport.FileUse(conns-parked, files, transport.Move), spares, spares >= 1 || parked*relays >= files/2

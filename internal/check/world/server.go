@@ -84,7 +84,7 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 			p.occupy(time.Duration(float64(cost) / float64(s.Cores) / (1 - s.stolen)))
 		}
 		return daemon.Run(ctx, &relay.Machine{
-			Cores: s.Cores, Memory: int64(s.Cores) * 4 << 30, Files: s.MaxFiles,
+			Cores: s.Cores, Memory: int64(s.Cores) * 4 << 30, Files: func() int { return s.MaxFiles },
 			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting,
 			Bind: s.bind, Dial: s.Dial, Listen: func(_, addr string) (l net.Listener, err error) {
 				l, err = m.listenForAdmin(addr)

@@ -25,8 +25,9 @@ const MaxSubscriptions = 256
 
 // Options size a Hub. With the zero value it finds out for itself.
 type Options struct {
-	// Cores and Files are how many of each the relay may use. 0 means this process's.
-	Cores, Files int
+	// Cores and Files are how many of each the relay may use. Both default to this process's.
+	Cores int
+	Files func() int
 	// Capacity is the most that viewers may be sent, in bit/s over TLS, room for a
 	// dead neighbour's viewers included. Costlier transports count for more.
 	// 0 leaves it to what the cores are measured to do.
@@ -87,8 +88,10 @@ type Stats struct {
 type Hub struct {
 	*admit.Gate
 	*notice.Sides
-	Tracks       *fanout.Hub
-	Cores, Files int // as in Options
+	Tracks *fanout.Hub
+	// These are as in Options.
+	Cores int
+	Files func() int
 
 	sender     *send.Sender
 	directory  *Directory
@@ -106,7 +109,10 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	if opts.Runnable == nil {
 		opts.Runnable = cores.Waiting
 	}
-	opts.Cores, opts.Files = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0)), cmp.Or(opts.Files, socket.FileLimit())
+	if opts.Files == nil {
+		opts.Files = socket.FileLimit
+	}
+	opts.Cores = cmp.Or(opts.Cores, runtime.GOMAXPROCS(0))
 	ctx, stop := context.WithCancel(context.Background())
 	sender := send.NewSender(ctx, send.Config{
 		Gate: admit.Config{
