@@ -27,13 +27,19 @@ func (p *Policy) referred(c *conn, e Event) {
 	}
 }
 
-// adoptNeighbours keeps c's own relay too, which does not name itself and may not be listed.
+// adoptNeighbours keeps c's own relay too, which does not name itself and may not be listed. A crowd also keeps
+// the listed relays that its site has stopped hearing, or it would take them for another site's, and dial them first.
 func (p *Policy) adoptNeighbours(c *conn) {
-	near := slices.Clone(c.near)
-	if i := slices.IndexFunc(p.near, func(n Neighbour) bool { return n.Relay == c.relay }); i >= 0 {
-		near = append(near, p.near[i])
+	before := p.near
+	sameSite := p.gate.inCrowd() && slices.ContainsFunc(c.near, func(n Neighbour) bool { return p.isNear(n.Relay) })
+	p.near = slices.Clone(c.near)
+	for _, n := range before {
+		if n.Relay == c.relay {
+			p.near = append(p.near, n)
+		} else if sameSite && !p.isNear(n.Relay) && p.roster.lists(n.Relay) {
+			p.near = append(p.near, Neighbour{Relay: n.Relay})
+		}
 	}
-	p.near = near
 }
 
 func (p *Policy) isNear(relay string) bool {

@@ -256,3 +256,18 @@ func TestANewcomerOfALargeRefusedCrowdDoesNotGoRoundItsList(t *testing.T) {
 	}
 	w.share("refused-crowd")
 }
+
+func TestACrowdTakesNoSilentNeighbourForAnotherSite(t *testing.T) {
+	w := newWorld(t, "abcdef", "abcdef", inOrder)
+	w.site("abcdef")
+	w.each("abcdef", func(r *relay) { r.viewers, r.crowded, r.parks = 25_000, true, true })
+	w.watch()
+	w.until(8020)
+	w.tell(move.Event{Kind: move.Referral, Conn: w.conns[0].id, Name: "a", Near: w.relay("a").near[:2]})
+	w.dials = nil
+	w.each("abcdef", func(r *relay) { w.pause(r.name, forever) })
+	if w.after(8000); len(w.dials) != 1 {
+		t.Errorf("it dialled %v", w.dials)
+	}
+	w.share("shrunken-site")
+}

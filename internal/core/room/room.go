@@ -31,6 +31,8 @@ const (
 	untestedGain = 4
 	// kept times the newcomers' bits are always open to movers.
 	kept = 1.125
+	// surplusMean is the share of the port up to which movers beyond those are taken. The rest is for the refusals that must follow.
+	surplusMean = 0.86
 )
 
 // limits apply to the port and to the cores.
@@ -232,6 +234,8 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	l := limitsFor(mover)
 	if mover && r.mean.bits <= kept*r.filled {
 		l = keptLimits
+	} else if mover {
+		l.mean = surplusMean
 	}
 	used := max(r.portUsed(l, mover), r.coresUsed(l))
 	if r.cfg.Capacity > 0 {

@@ -19,9 +19,15 @@ export function referred(p: Policy, conn: Conn, { name = "", near: named = [], s
   if (park && !crossed) toldToPark(p, conn);
 }
 
-/** Keeps the connection's own relay too, which does not name itself and may not be listed. */
+/** Keeps the connection's own relay too, which does not name itself. A crowd also keeps the listed relays that its site has stopped hearing. */
 export function adoptNeighbours(p: Policy, conn: Conn): void {
-  p.near = conn.near.concat(p.near.find(({ relay }) => relay === conn.relay) ?? []);
+  const before = p.near;
+  const sameSite = p.gate.inCrowd && conn.near.some(({ relay }) => isNear(p, relay));
+  p.near = [...conn.near];
+  for (const n of before) {
+    if (n.relay === conn.relay) p.near.push(n);
+    else if (sameSite && !isNear(p, n.relay) && p.roster.queue.includes(n.relay)) p.near.push({ relay: n.relay });
+  }
 }
 
 export function isNear(p: Policy, relay: string): boolean {
