@@ -63,3 +63,5 @@ The tests give each relay a whole core, an eighth of the packets and a port of 2
 
 - A link that comes up on a busy relay measures a long round trip, and sends 8 MB of padding. That counted as forwarded load, and cut the relay's pace to a tenth. At 1/40, 329 viewers froze after an edge woke, and 3,032 after a gateway did.
 - [Two cases on slow links](bugs/slow-link-that-drops-packets.md) that proxies hide.
+- [Stock viewers refused at a gateway](bugs/full-gateway-refuses-stock-viewers.md), and [a freeze at a drain](bugs/viewer-freezes-at-a-crowded-drain.md).
+- Not traced: in one seed of `successors/real-bitrate.yaml` about 1% of groups came up to 0.5 s late with no fault, at a steady pace. So that drill is held only to the promises.

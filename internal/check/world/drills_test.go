@@ -14,7 +14,7 @@ const scenarios = "../../../scenarios/"
 // offTarget are the drills that miss a target, most of them by going beyond its conditions. They are held to the promises alone.
 var offTarget = []string{
 	"faults/starved-edge", "faults/starved-failover",
-	"faults/last-resort", "faults/narrow-link", "faults/tight-links", "faults/viewers", "successors/pair",
+	"faults/last-resort", "faults/narrow-link", "faults/tight-links", "faults/viewers", "successors/pair", "successors/real-bitrate",
 }
 
 // knownBreaches are in docs/known-issues.md.

@@ -9,7 +9,11 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-const refusedAtAGateway = "the only breach is that a gateway refused stock viewers"
+// The known bugs.
+const (
+	refusedAtAGateway = "the only breach is that a gateway refused stock viewers"
+	frozeAtADrain     = "up to five viewers froze at a drain"
+)
 
 var stockRefusal = regexp.MustCompile(`\(stock, \w+, from r0-[01]\).*refused as overload`)
 
@@ -21,12 +25,18 @@ func TestRegion(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, f := range s.Faults {
-		sweep(t, f.Name, world.Run{Scenario: s.Path, Only: f.Name}, 1, refusedAtAGateway, func(t *testing.T, r *judge.Report) {
-			var breaches []judge.Breach
+		sweep(t, f.Name, world.Run{Scenario: s.Path, Only: f.Name}, 1, refusedAtAGateway+"|"+frozeAtADrain, func(t *testing.T, r *judge.Report) {
+			refused, otherHarm := false, r.Skipped+len(r.Failures) > 0
 			for _, p := range r.Promises {
-				breaches = append(breaches, p.Breaches...)
+				for _, b := range p.Breaches {
+					refused, otherHarm = true, otherHarm || !stockRefusal.MatchString(b.Who+b.What)
+				}
 			}
-			if len(breaches) == 1 && r.Froze+r.Skipped+len(r.Failures) == 0 && stockRefusal.MatchString(breaches[0].Who+breaches[0].What) {
+			switch {
+			case otherHarm:
+			case r.Froze > 0 && r.Froze <= 5 && f.Do == scenario.Drain:
+				t.Fatal(frozeAtADrain)
+			case r.Froze == 0 && refused:
 				t.Fatal(refusedAtAGateway)
 			}
 			unharmed(t, r)
