@@ -15,8 +15,13 @@
 | A | 2a768fc0 | Void by a mistake: the sources were started on the wrong machines, so there were none. It did show that 300,000 dark viewers make 70,000 dials a second for good, which fills every relay's port. |
 | B | 2a768fc0, with no `egress`; 100 s | Valid. Half of all dials failed during the joins, and 8,000 viewers froze with no fault. The sources' death froze 10, and their return 1,210. The edge's crash collapsed the region: a third were playing 10 s later. |
 | C | 92692224, the first with successors; 140 s | Valid, and worse. It collapsed at 44 s with no fault, recovered by 100 s, and collapsed again at 116 s. Parked connections on quic-go took a relay to 148,000 goroutines and 5.6 GB, and a collection to 5-7 core-seconds. A relay that ran short then sent a tenth of its groups, and spent its cores on small packets. |
+| D | 096360b5; 140 s | Void from 101 s. The edge's crash cost no skip, and froze 1,758 of its viewers and 2 others. But each collection lasted 2 to 3 s and drove its relay's viewers away. Three at once, at 94 s, collapsed the region, and 40 s later 125,000 were playing. |
+| E | The first with our own QUIC server; 140 s | Void: one machine of the load stalled for 5 s. One relay's transmit queue overflowed at 1.2 Gbit/s, and its repairs kept it so. From 60 s nobody played, since edges kept asking starved gateways for groups that came too late. |
+| F | With a budget for QUIC's probes, and that storm of requests fixed; 140 s | Void from 68 s. The joins were clean at last: 40 froze, and all had parked by 55 s, on 3 of 8 cores. The sources' death then overflowed a gateway's port, as thin groups had been sent ahead and were sent again. Edges that lacked groups for 0.7 s sent 138,000 signs of life and answers a second, and the region collapsed. TLS viewers got groups 12 to 50 s old. |
 
-From C on, relays had `--egress 790Mbit`, which is the scenario's 750 with headers.
+Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs 1,000.
+
+**Huge pages.** In F every other machine had them. The collection at 25,000 viewers took 394 to 446 ms on four relays with them, and 539 to 762 ms on four without. Later runs had them everywhere.
 
 **The waves of moves were one relay's host.** In B it withheld 3 to 4.4 of that relay's 8 cores for the first minute, where other hosts withheld up to 1.3. That relay lost 26,160 viewers, and the others 5,400 to 9,700.
 Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0.5 to 0.9 s, every 4 to 14 s.
