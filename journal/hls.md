@@ -86,6 +86,8 @@ A source that states no run is known in URLs by its origin. The cost is a copy o
 
 Two faults showed on the way. A stand-in can have a number from before a leap and times from after it, so only a real group may fix the numbering. And `keepPace` never returned if one peer stood in for every number, which seeds 77 and 219 of `TestNonsenseFromASource` reach.
 
+Six seeds of 300 left a playlist standing still, as a source came back a few numbers behind the gaps, and its groups were dropped until it had caught up. A group that is a whole budget behind the gaps now starts a new count. A margin of two periods left three of the six.
+
 ## Counting players
 
 A relay keeps nothing about a player, and an id in the URL would defeat caches. Each player fetches each segment once, so the count is the most fetches that one of the last six has had, over all renditions.

@@ -12,6 +12,3 @@ This is open. hls.js and ffmpeg play through all four, and no Apple device has b
 **Tests.** `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity` and `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` in `internal/session/hls` are marked as expected to fail.
 
 **What avoids them.** A pair of one size, and a period in the line-up. Holding every segment back by 3 s would keep the second rule, and add that to every player's delay.
-
-**Seen since.** With 300 seeds, `TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens` has six (34, 70, 90, 205, 222, 271) in which a playlist stands still at a gap for over four periods. 2a768fc0 has the same six.
-The likely cause, not confirmed, is a source that resumes a few numbers behind the gaps.

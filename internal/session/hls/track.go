@@ -124,7 +124,9 @@ func (t *track) follows(s *segment) bool {
 		return true
 	case t.last != nil && (s.number <= t.last.number || s.start <= t.last.start):
 		return false
-	case s.number+t.length() < t.newest().number: // its source has fallen behind the gaps, and would never catch up
+	case t.newest().gap() && s.number+media.Seq(max(gapWait/t.period-1, 1)) <= t.newest().number: // a group so overdue would be stale, so its source counts anew
+		return false
+	case s.number+t.length() < t.newest().number: // it has fallen behind its stand-ins, and would never catch up
 		return false
 	case s.header.family != t.newest().header.family:
 		return false

@@ -395,7 +395,7 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 }
 
 func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			watched(t, func(t *testing.T, r *relay) {
