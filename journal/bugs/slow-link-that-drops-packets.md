@@ -12,3 +12,5 @@
 **Cause.** Not traced. In the first, each new subscription ends in `unavailable` after 3 s, so its groups may be waiting behind those of the last. The world's TCP is a model, and neither case has been run on the kernel's.
 
 **Open.** `TestTwins` in `internal/check/world` marks both.
+
+**Also seen once.** At c6e3e561, `faults/slow-links.yaml` froze 4 viewers of 400, with a hit of 982 ms against a target of 900. The promises held. Four runs of earlier builds froze nobody, so it may be new. `TestDrills` marks it.

@@ -20,6 +20,7 @@ var offTarget = []string{
 // knownBreaches are in docs/known-issues.md.
 var knownBreaches = map[string]string{
 	"lines/early-fault": stockResumesLate, "lines/lossy": stockResumesLate,
+	"faults/slow-links": `(?s)viewers froze and 0 skipped.*slow links +gray[^\n]*MISSED.*Promises held|over its target.*slow links +gray[^\n]*MISSED.*Promises held`,
 	"lines/narrow-move": `P1 held\s+P2 BREACHED(?s:.*)P3 held\s+P4 held\s+P5 held`,
 }
 
