@@ -62,8 +62,8 @@ func (t *Turn) planEnd() {
 		t.checkPacing()
 	}
 	if end := t.endTime(); end.Sub(t.now) > leastHold {
-		// A long hold that nothing went ahead of has room to time the line again.
-		if p.endAt = end; confirm || !t.writing && line >= 2*slowLine {
+		// A long hold that nothing went ahead of has room to time the line again, unless a fault has taken that.
+		if p.endAt = end; confirm || !t.writing && line >= 2*slowLine && v.FailedAt.IsZero() {
 			p.then = Confirm
 		}
 		t.do(Action{Kind: Announce, At: end})

@@ -355,3 +355,19 @@ func TestOneSlowBatchDoesNotMakeALineSlowForGood(t *testing.T) {
 		}
 	})
 }
+
+// The copy comes all at once, at 10.42 s, so none of it has gone ahead. The line has time for it, but not for an answer too.
+func TestASecondCopyThatJustFitsIsNotLostToTimingTheLine(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.WatchAhead(1.3, lite.Terms{})
+		hubtest.Play(sink, 0, 3)
+		g := hubtest.Open(sink, 4, hubtest.Frames)
+		hubtest.Sleep(420 * ms)
+		sink.Cut()
+		sink.Deliver(g)
+		hubtest.Sleep(hubtest.Period)
+		if late := c.Lateness(4); len(late) != 1 || late[0] > hubtest.Period {
+			r.Errorf("the copy was late by %v", late)
+		}
+	})
+}
