@@ -53,6 +53,13 @@ func (r *Room) Cut(rate float64, period time.Duration) Cut {
 	return Cut{last, last}
 }
 
+// LeavesWhole reports whether groups of so many bits should not be Cut just now. A second write doubles a thin
+// group's packets, and in a failover adds a reset. So it waits until whole groups would nearly fill a burst.
+func (r *Room) LeavesWhole(size float64) bool {
+	const nearlyFull = 800 * time.Millisecond
+	return size <= thinGroup && r.whole.needs(nearlyFull).bits <= r.port().Rate()
+}
+
 // Thin reports whether the groups are only a few packets each.
 func (p Price) Thin() bool { return p.Size <= thinGroup }
 

@@ -144,6 +144,7 @@ type Room struct {
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
 	uncut                 bursts        // the part of those that is groups in one write
+	whole                 bursts        // what they would be if every group were
 	sent                  float64       // bits, since the last reading
 	stalled               bool          // at that reading the cores were busy, yet most viewers got nothing
 	usualWait             time.Duration // of whole groups, burst after burst, at the last reading
@@ -166,6 +167,9 @@ func (r *Room) count(p Price, n float64) {
 		r.stale = true
 		r.mean.add(p.of(p.Size), n/p.Period.Seconds())
 		r.bursts.add(p, n)
+		inOne := p
+		inOne.AtEnd = p.Size
+		r.whole.add(inOne, n)
 		if p.AtEnd == p.Size {
 			r.uncut.add(p, n)
 		}
@@ -329,6 +333,7 @@ func (r *Room) Leave(s *Seat) {
 	r.count(s.class.price, -1)
 	s.class.viewers--
 	if r.viewers--; r.viewers == 0 { // drop the rounding errors
+		r.whole = bursts{}
 		r.mean, r.unordered, r.resuming, r.bursts, r.uncut, r.schedule = demand{}, 0, 0, bursts{}, bursts{}, schedule{}
 	}
 }

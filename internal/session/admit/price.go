@@ -60,6 +60,9 @@ func (t *Prices) Reprice(v *fanout.View) {
 func (t *Prices) sizeBatches(r *room.Room, v *fanout.View) {
 	const most = 8 * fanout.MaxBatch
 	cut := cmp.Or(r.Cut(v.Rate, v.Period), room.Cut{Batch: most, Last: most})
+	if r.LeavesWhole(v.GroupBits()) {
+		cut = room.Cut{Batch: most, Last: most}
+	}
 	t.last = min(cut.Last, most)
 	t.track.SetBatchSize(int(math.Ceil(min(cut.Batch, most) / 8)))
 }

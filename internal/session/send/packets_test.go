@@ -47,13 +47,20 @@ func endsArePaced(t *testing.T, rate int) {
 }
 
 func TestAThinGroupIsOneWriteUntilBurstsGrowLongAndThenTwo(t *testing.T) {
+	thinGroupsAreOneWrite(t, 350, 350)
+	thinGroupsAreOneWrite(t, 750, 45)
+}
+
+// thinGroupsAreOneWrite checks that for at least so many of the viewers, on a port that carries 1,000.
+func thinGroupsAreOneWrite(t *testing.T, viewers, least int) {
+	t.Helper()
 	const rate = 20_000
 	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(1000 * rate)}, func(r *hubtest.Rig) {
 		sink := r.SinkWith("video", hubtest.Period)
 		play := func(seq media.Seq) { sink.Deliver(hubtest.OpenSmall(sink, seq, time.Now(), rate, hubtest.Frames)) }
 		play(0)
 		var all []*hubtest.Client
-		for range 750 {
+		for range viewers {
 			all = append(all, r.WatchAhead(0, lite.Terms{}))
 		}
 		for seq := range media.Seq(4) {
@@ -68,7 +75,7 @@ func TestAThinGroupIsOneWriteUntilBurstsGrowLongAndThenTwo(t *testing.T) {
 				}
 			}
 		}
-		if byWrites[1] < 45 || byWrites[1]+byWrites[2] != len(all) {
+		if byWrites[1] < least || byWrites[1]+byWrites[2] != len(all) {
 			r.Errorf("viewers, by the writes of their group: %v", byWrites)
 		}
 	})
