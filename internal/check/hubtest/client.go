@@ -39,6 +39,7 @@ type Client struct {
 
 	Pacing   float64 // the kernel's, in bytes a second; 0 is unlimited
 	Restarts int
+	Expiry   time.Duration
 	Marks    int
 
 	Over      transport.Kind
@@ -114,6 +115,13 @@ func (c *Client) Pad(size int, by time.Time) error {
 
 // SendWhole declines, as a TCP session may, so that every group has a Stream.
 func (*Client) SendWhole([]byte, []media.Frame) bool { return false }
+
+// Expire records the time.
+func (c *Client) Expire(at time.Time) {
+	c.Mu.Lock()
+	defer c.Mu.Unlock()
+	c.Expiry = at.Sub(c.rig.Start)
+}
 
 // OpenUni implements transport.Session.
 func (c *Client) OpenUni(context.Context) (transport.SendStream, error) {

@@ -26,6 +26,8 @@ const (
 	Release
 	// Pass follows a group that was finished, or is held until At.
 	Pass
+	// Expire follows an end that must not arrive after At, and that a reset cannot take back.
+	Expire
 	// Chase sends pings behind an end that has no time to be lost.
 	Chase
 	// Cut resets the group under way, whose source has failed.

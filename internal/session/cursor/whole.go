@@ -148,6 +148,9 @@ func (t *Turn) finishWhole() {
 	} else if t.OwedSignal() && !l.Revocable && t.left(p.Born) <= twoTimeouts && period >= twoTimeouts {
 		t.do(Action{Kind: Chase})
 	}
+	if !t.State && !l.Revocable {
+		t.do(Action{Kind: Expire, At: p.Born.Add(t.Terms.MaxLatency)})
+	}
 	t.do(Action{Kind: Pass, At: p.endAt})
 	if t.took = max(t.now.Sub(p.began), 1); p.then.confirms() {
 		if t.credit = 0; t.shortGroups() && t.took < l.RTT+period {

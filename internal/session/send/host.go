@@ -11,6 +11,7 @@ import (
 // tcpSession is what a qmux.Session has beyond transport.Session.
 type tcpSession interface {
 	SendWhole(head []byte, frames []media.Frame) bool
+	Expire(at time.Time)
 	Pad(size int, by time.Time) error
 	RestartBelow(rate float64) bool
 }

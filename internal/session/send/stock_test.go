@@ -98,3 +98,13 @@ func TestPingsFollowAStockViewersEndThatHasNoTimeToBeLost(t *testing.T) {
 		})
 	}
 }
+
+func TestAGroupsEndOnTCPExpiresWithItsBudget(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, stock, library := r.Sink("video"), r.Connect(0, false), r.WatchAhead(0, lite.Terms{})
+		stock.Watch("video", lite.Terms{})
+		if hubtest.Play(sink, 0, 1); stock.Expiry != hubtest.Period+4*time.Second || library.Expiry != stock.Expiry {
+			r.Errorf("they expire at %v and %v", stock.Expiry, library.Expiry)
+		}
+	})
+}

@@ -134,6 +134,10 @@ func (s *Subscription) apply(a *cursor.Action, t *cursor.Turn) {
 		s.holdEnd(&t.Parcel, a.At)
 	case cursor.Release:
 		s.releaseEnd()
+	case cursor.Expire:
+		if tcp := s.peer.tcp; tcp != nil {
+			tcp.Expire(a.At)
+		}
 	case cursor.Chase:
 		go s.chaseEnd()
 	case cursor.Pass:

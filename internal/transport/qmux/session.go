@@ -101,6 +101,7 @@ type Session struct {
 	onBidi  func(mux.Stream)
 	backlog []*stream // opened by the peer before Accept
 
+	expiries  expiries
 	holding   bool      // see Hold
 	congested bool      // a drain goroutine is waiting for the socket
 	writers   []*stream // those with credit, in the order of their turns

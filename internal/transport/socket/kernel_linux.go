@@ -134,6 +134,13 @@ func (k *kernel) AwaitRoom() error {
 // RTT is the kernel's smoothed round-trip time, or 0.
 func (c *Conn) RTT() time.Duration { return time.Duration(c.stack.Info().Rtt) * time.Microsecond }
 
+// BacksOff reports whether the peer lacks some of the first n bytes, and TCP has sent them again in vain after two timeouts.
+func (c *Conn) BacksOff(n uint64) (lacks, backsOff bool) {
+	info := c.stack.Info()
+	lacks = info.Bytes_acked > 0 && info.Bytes_acked < n
+	return lacks, lacks && info.Retransmits >= 2
+}
+
 // Progress reads the kernel's counters.
 func (c *Conn) Progress() mux.Progress {
 	info := c.stack.Info()

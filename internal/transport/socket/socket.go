@@ -54,6 +54,7 @@ type Conn struct {
 	taken    int                // the memory of those bytes
 	out      *[largeBuffer]byte // the pooled buffer that queued started in, or nil
 	queued   []byte
+	written  uint64
 	unsent   int // at the last reading, and all that has been queued since
 }
 
@@ -144,7 +145,7 @@ func (c *Conn) Cork() {
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
-	if !c.corked {
+	if c.written += uint64(len(p)); !c.corked {
 		c.mu.Unlock()
 		return c.Conn.Write(p)
 	}
@@ -163,6 +164,13 @@ func (c *Conn) Write(p []byte) (int, error) {
 		c.Account.Unsent(c.taken + cap(c.queued))
 	}
 	return len(p), nil
+}
+
+// Written is the number of bytes that have been given to Write.
+func (c *Conn) Written() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.written
 }
 
 // Queued is the number of bytes that wait for Flush.
