@@ -181,11 +181,22 @@ func (v *Viewer) TrackInfo(s transport.Stream, m lite.TrackRequest) {
 	if m.Path != lite.NoticePath {
 		info, code = v.awaitInfo(m)
 	}
-	if info.Timescale != 0 {
-		_ = s.SetWriteDeadline(time.Now().Add(readTimeout))
-		_ = s.WriteFrames(lite.TrackInfo{Info: info, MaxLatency: media.MaxBudget}.Append(nil), nil, true)
+	if info.Timescale == 0 {
+		v.end(s, code)
+		return
 	}
-	v.end(s, code)
+	_ = s.SetWriteDeadline(time.Now().Add(readTimeout))
+	if s.WriteFrames(lite.TrackInfo{Info: info, MaxLatency: media.MaxBudget}.Append(nil), nil, true) != nil {
+		v.end(s, code)
+		return
+	}
+	// Firefox throws away an unread answer when its own side is stopped, so the client is left to end that.
+	v.requests.Add(-1)
+	late := time.AfterFunc(readTimeout, func() { Refuse(s, code) })
+	s.WhenReadable(func() {
+		late.Stop()
+		Refuse(s, code)
+	})
 }
 
 // awaitInfo returns a track's info, or else why there is none.
