@@ -65,3 +65,19 @@ func TestAStockViewerOfARefusedCrowdWaitsForItsNextRefusal(t *testing.T) {
 		again.ExpectEnd("overloaded", 5*time.Second)
 	})
 }
+
+func TestASwampedRelayRefusesASpareWithoutFetchingItsTrack(t *testing.T) {
+	hubtest.Run(t, viewer.Options{Capacity: 2.085 * hubtest.Bitrate}, func(r *hubtest.Rig) {
+		hubtest.Play(r.Sink("video"), 0, 0)
+		for range 2 {
+			r.ConnectAs(0, viewer.Config{Mover: true}).Watch("video", lite.Terms{})
+		}
+		for range 100_000 {
+			r.Hub.Retry(true)
+		}
+		control := r.ConnectAs(0, viewer.Config{Mover: true, Spare: true}).Watch("other", lite.Terms{})
+		if control.ExpectEnd("overloaded", 2*time.Second); r.Hub.Stats().Tracks != 1 {
+			r.Errorf("%+v", r.Hub.Stats())
+		}
+	})
+}

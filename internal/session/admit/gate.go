@@ -127,8 +127,14 @@ func (g *Gate) Busy(mover bool) bool {
 		return true
 	}
 	var full bool
-	g.Meter.Locked(func(r *room.Room, now time.Time) { full = r.Full(mover, now) })
+	g.Meter.Locked(func(r *room.Room, now time.Time) { full = r.Full(mover, now) || r.Late(0) })
 	return full || g.lagging(mover) || g.memory.left(mover) < memorySliver
+}
+
+// Swamped reports whether movers should be refused before their tracks are fetched or their turns come: the relay is Busy, and in a storm.
+func (g *Gate) Swamped() (stormed bool) {
+	g.Meter.Locked(func(r *room.Room, now time.Time) { stormed = r.Stormed(now) })
+	return stormed && g.Busy(true)
 }
 
 // AdmitPlayer reports whether there is room for a new HLS player. Those hold no

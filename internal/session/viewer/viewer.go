@@ -246,6 +246,11 @@ func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
 		v.serveNotices(s, m)
 		return
 	}
+	if v.Spare && !v.peer.Admitted() && v.hub.Swamped() {
+		v.peer.CountRefusal()
+		v.refuse(s, m, lite.CodeOverloaded, v.hub.Refusal("this relay is full", true))
+		return
+	}
 	held, code, err := v.acquire(m.Path, m.Track, m.MaxLatency)
 	var leave func()
 	if err == nil {
@@ -255,8 +260,7 @@ func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
 		}
 	}
 	if err != nil {
-		v.notices.Tell(&lite.Notice{Kind: lite.NoticeSignal, Path: m.Path, Track: m.Track, Code: code, Text: err.Error()})
-		v.end(s, code)
+		v.refuse(s, m, code, err.Error())
 		return
 	}
 	sub := v.peer.NewSubscription(&request{v, s, m.ID, leave}, m.ID, m.Path, held, m.Terms)
@@ -268,6 +272,14 @@ func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
 	}
 	sub.Start()
 	v.follow(s, sub.Update, func() { sub.Stop(lite.CodeCancel) })
+}
+
+// refuse ends a subscription that has not started, in one packet.
+func (v *Viewer) refuse(s transport.Stream, m lite.Subscribe, code lite.Code, reason string) {
+	v.Session.Hold()
+	defer v.Session.Flush()
+	v.notices.Tell(&lite.Notice{Kind: lite.NoticeSignal, Path: m.Path, Track: m.Track, Code: code, Text: reason})
+	v.end(s, code)
 }
 
 func (v *Viewer) add(id uint64, sub *send.Subscription) bool {
