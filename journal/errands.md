@@ -81,3 +81,5 @@ The faster return to a relay that has room, and the allowance for a lost FIN bel
   then costs 200 ms. That is inferred from the ages. In a storm the relay now keeps 250 ms more back. Outside one, and for a longer stall, it can still happen.
 - **The viewers who got nothing for 8 s at ae1f77f5** were newcomers with one relay, whose dial hung until its limit of 10 s: the one record that was kept has no request before that. They came in bunches,
   and that one dialled during a burst. Reading the relay's handshake found no cause.
+
+[one-measure.md](one-measure.md) and [recovery.md](recovery.md) go on from this list.

@@ -21,6 +21,7 @@ type Machine struct {
 	// These are as in viewer.Options.
 	CPU      func() time.Duration
 	Stolen   func() float64
+	Dropped  func() uint64
 	Runnable func() int
 	Held     func() (bytes, collection uint64)
 	Collect  func()
@@ -38,7 +39,7 @@ func ThisMachine() *Machine {
 	collector := new(cores.Collector)
 	return &Machine{
 		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit,
-		CPU: cores.Spent, Stolen: new(cores.Steal).Ratio,
+		CPU: cores.Spent, Stolen: new(cores.Steal).Ratio, Dropped: cores.Dropped,
 		Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
 		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext,
 	}

@@ -34,3 +34,5 @@ with the fix or without; the load ran late in most of those runs. A ration on fi
 
 Nor can all of them have their signal. `overloaded` takes a handshake, and 6,000 of those count for 14 s of a core, of which a full one has 4 s to spare in P4's ten.
 `TestAFullRelayPacesItsRefusalsOfOtherClients` is expected to fail.
+
+**Since.** A refused stock viewer now waits 3 s for its next refusal. A ration on its handshakes was tried again, and failed again: see [one-measure.md](../one-measure.md#refused-stock-viewers).

@@ -66,7 +66,7 @@ func (p Price) Thin() bool { return p.Size <= thinGroup }
 // InOneWrite reports whether a viewer who could be sent its groups ahead had better get each whole, at price p.
 // That halves the packets of a thin group. It is done until such groups make a burst, and for as long as the cores are fuller than the port.
 func (r *Room) InOneWrite(p Price) bool {
-	const most = 100 * time.Millisecond // journal/errands.md
+	const most = 100 * time.Millisecond // journal/one-measure.md
 	if !p.Thin() {
 		return false
 	}

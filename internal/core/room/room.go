@@ -149,6 +149,7 @@ type Room struct {
 	stalled               bool          // at that reading the cores were busy, yet most viewers got nothing
 	usualWait             time.Duration // of whole groups, burst after burst, at the last reading
 	alarms
+	brake   brake
 	errands errands
 	storm   storm
 	calm    calm

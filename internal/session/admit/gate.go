@@ -21,6 +21,8 @@ type Config struct {
 	CPU func() time.Duration
 	// Stolen, if set with CPU, returns room.Reading.Stolen since its last call.
 	Stolen func() float64
+	// Dropped, if set with Forwarded, counts the outgoing packets that the machine has dropped.
+	Dropped func() uint64
 	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
 	Forwarded func() uint64
 	// Arrived, if set, is called for each new session. It must not block.
@@ -73,6 +75,9 @@ func NewGate(ctx context.Context, cfg Config, sends Sends) *Gate {
 	}
 	if cfg.CPU != nil {
 		go g.Meter.read(ctx, cfg.CPU(), cfg)
+	}
+	if cfg.Forwarded != nil {
+		go g.glance(ctx, cfg)
 	}
 	return g
 }

@@ -1,0 +1,34 @@
+package room
+
+import "time"
+
+// GlanceEvery is how often a Room should be given a Glance while it sends. Readings and probes take seconds, in which a full queue starves the links.
+const GlanceEvery = 20 * time.Millisecond
+
+// Glance is what has happened at the port since the last one.
+type Glance struct {
+	Forwarded float64 // bits that went to other relays
+	Dropped   bool    // the machine's own transmit queue overflowed
+}
+
+// brake holds the pace below the port's rate for a moment.
+type brake struct {
+	glancedAt time.Time
+	dropping  float64 // the share of the pace that is given up for drops
+	stretch   float64 // the further time for which each bit holds the port, as a share of its own
+}
+
+// Glance takes one.
+func (r *Room) Glance(g Glance, now time.Time) {
+	const step, most, recovery = 0.1, 0.5, 4 * time.Second
+	b, p := &r.brake, r.port()
+	span, pace := now.Sub(b.glancedAt).Seconds(), p.Pace()
+	if b.glancedAt, b.stretch = now, 0; pace == 0 || span <= 0 {
+		return
+	}
+	if b.dropping = max(b.dropping-most*span/recovery.Seconds(), 0); g.Dropped {
+		b.dropping = min(b.dropping+step, most)
+	}
+	left := pace*(1-b.dropping) - max(g.Forwarded/span-r.cores.forwarded, 0)
+	b.stretch = max(pace/max(left, r.mean.bits/moverLimits.mean, pace/4)-1, 0) // any slower, and the viewers would fall behind for good
+}

@@ -1,0 +1,30 @@
+package room_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
+)
+
+func TestLinksAndDropsComeOffThePaceAtOnce(t *testing.T) {
+	const pace = 0.95e9
+	for glance, want := range map[room.Glance]float64{{}: 1, {Dropped: true}: 0.7, {Forwarded: 0.4 * pace * room.GlanceEvery.Seconds()}: 0.6} {
+		now := time.Unix(0, 0)
+		r := room.New(room.Config{Cores: 1, Egress: 1e9}, now)
+		share := func() float64 {
+			r.Book(pace, now)
+			return 1 / r.Wait(now).Seconds()
+		}
+		for range 3 {
+			now = now.Add(room.GlanceEvery)
+			r.Glance(glance, now)
+		}
+		during := share()
+		now = now.Add(5 * time.Second)
+		if r.Glance(room.Glance{}, now); math.Abs(during-want) > 0.01 || share() < 0.99 {
+			t.Errorf("%+v left %.2f of the pace, or that lasted", glance, during)
+		}
+	}
+}

@@ -1,0 +1,58 @@
+# A cheaper burst, and one measure of room
+
+All real-time figures here come from a machine whose other cores were busy, and are single runs unless they say otherwise.
+
+## Thin groups
+
+With `egress` set, a 5 KB group was three writes and a held end. One edge on four cores, with 12,000 such viewers, 36% on QUIC, and 360 Mbit/s:
+
+| Groups in one write, until their burst takes | Packets a group, out and in | Send window |
+|---|---|---|
+| 0.4 s, and two writes for the rest | 2.75 and 1.68 | 0.87 s |
+| 0.1 s | 2.93 and 1.86 | 0.69 s |
+
+The second was kept. On real machines two writes then left the port no lull, and made a failover send resets and second copies. So groups now stay whole while the port can carry their burst, or the cores are the fuller.
+
+Before this, the same run admitted only 8,700 of its viewers, since newcomers' handshakes gave way to batches, of which some were always waiting. They now give way only to whole groups.
+Dropping their limit on the cores was a mistake: on real machines parking took the cores from late groups. It is back, from 250 ms later than the bursts usually are.
+
+## Garbage collection
+
+A collection cost 1.2 core-seconds for 300 MB, and its assists were as long as its own work. Each goroutine that allocates during one first marks 64 KB at least, whatever the goal, so thousands of connections stand still.
+Go has no setting for that. A lull also followed the batches, which put a collection just before the real burst.
+
+| Change | Result in the run above |
+|---|---|
+| A lull follows only whole groups, and the runtime's goal is raised while there are lulls or a crowd | Collections every 20 s, not 9, and under 6 ms of assists in place of 570 or more |
+| A heap that is dear to collect waits for eight times what is scanned | Rarer still. But on real machines with quic-go each one still lasted 2-3 s and tipped its relay, and fresh pages took 10-20% of the CPU in a collapse. |
+
+## Joins
+
+`bench/moves -viewers 1500 -rounds 1`, three alternating runs, in µs of the relay's CPU:
+
+| | TLS | QUIC |
+|---|---|---|
+| Before | 829-1,004 | 1,687-1,977 |
+| No collection in a crowd | 759-886 | 1,625-2,070 |
+| And a ticket (`-resume`) | 597-821 | 1,307-1,465 |
+
+That is a quarter, not a half. The profile is flat: the token's signature is 9% on TLS, and the certificate's 9%. Tickets help only a second connection, and only between relays with one certificate, since crypto/tls checks the name.
+A pass in place of the token was not built. It would save that 9% of a second connection, and need a secret for each site and a change to both libraries.
+
+## Refused stock viewers
+
+One core had 1,300 library viewers of 3 Mbit/s, and 2,000 stock viewers then asked on QUIC.
+
+| Tried | Result |
+|---|---|
+| Their handshakes get only the cores' spare time while most are refused | One run of three held. In two, 310 and 749 viewers went without, and up to 1,400 dials a second failed. Removed. |
+| A session's next refusal waits 3 s | Kept. Refusals fell by about two thirds. In three pairs 8 to 348 viewers froze, against 11 to 1,288, but all six runs breached P2 and P4. |
+
+A library newcomer's wait now grows to 6 s while nobody gets in. `fanout/port-crowd.yaml` has 3,300 to 3,500 refusals in `bench/world`. Real runs had 11,500 before, and 1,900 at ae1f77f5.
+
+## No trial withholds groups
+
+Without `egress`, a relay whose viewers all lost their groups sent some of them none, to see whether the rest then played. That kept healed lines dark for 14 s, and took a shared line for the port. It is deleted.
+The cost is that [a small port which a crowd has overfilled](bugs/overfilled-port-never-recovers.md) stays so until viewers leave, unless `egress` is set.
+
+The other ways of finding a port moved to `core/egress` unchanged. With `egress` set they run only below it.
