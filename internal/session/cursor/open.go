@@ -120,8 +120,5 @@ func (t *Turn) lineTakes(b *fanout.Batch) bool {
 	case t.now.Before(v.Due.Add(stallNoticed)) && through.After(v.Due):
 		return false
 	}
-	if through.After(t.heldUntil) {
-		t.do(Action{Kind: Release}) // behind this batch it could be stale
-	}
 	return true
 }

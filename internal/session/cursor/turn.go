@@ -163,8 +163,18 @@ func (t *Turn) write(end int, then Then, awaits step) {
 		t.writing, t.joined, t.placed, t.next, t.seq, t.since = true, true, true, p.Seq, p.Seq, t.now
 	}
 	t.sent, t.awaits, p.joined = end, awaits, nil
-	t.Line.write(a.Size, groupSize(&t.View), t.now)
+	if t.Line.write(a.Size, groupSize(&t.View), t.now); t.onSlowLine() && t.Line.free.After(t.heldUntil) {
+		t.release() // behind these bytes it could be stale
+	}
 	t.do(a)
+}
+
+// release ends the group that is held, if there is one.
+func (t *Turn) release() {
+	if !t.heldUntil.IsZero() {
+		t.heldUntil = time.Time{}
+		t.do(Action{Kind: Release})
+	}
 }
 
 func (t *Turn) pad(size int, awaits step) {

@@ -371,3 +371,19 @@ func TestASecondCopyThatJustFitsIsNotLostToTimingTheLine(t *testing.T) {
 		}
 	})
 }
+
+// The standby takes over as group 4 begins, and has most of it at once.
+func TestAHeadStartDoesNotMakeAHeldEndStale(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.WatchAhead(1.3, lite.Terms{})
+		hubtest.Play(sink, 0, 3)
+		born := time.Now()
+		hubtest.Sleep(1400 * ms)
+		sink.Failover()
+		takeOver(sink, 4, born, 0, 7)
+		hubtest.Sleep(hubtest.Period)
+		if late := c.Lateness(2); len(late) != 2 || late[1] > late[0]+50*ms {
+			r.Errorf("groups 2 and 3 were late by %v", late)
+		}
+	})
+}
