@@ -14,6 +14,8 @@ import (
 const (
 	moveInterval, switchInterval = 500 * time.Microsecond, 120 * time.Microsecond
 	maxSpread                    = 10 * time.Second
+	// Each also has the port's time for leavingBits, since its small packets would crowd out a burst.
+	leavingBits = 12 * 8 * 1500
 )
 
 // Drain refuses new sessions, and asks those that it has to move: sources at
@@ -34,7 +36,7 @@ func (srv *Server) Drain(ctx context.Context) {
 	if deadline, ok := ctx.Deadline(); ok {
 		spread = min(spread, time.Until(deadline)/2)
 	}
-	for s, wait := range drainTimes(srv.list(), spread) {
+	for s, wait := range drainTimes(srv.list(), srv.hub.Stats().Pace, spread) {
 		defer time.AfterFunc(wait, s.askToMove).Stop()
 	}
 	select {
@@ -49,8 +51,12 @@ func (srv *Server) Drain(ctx context.Context) {
 	closing.Wait()
 }
 
-// drainTimes returns when to ask each session to move. Other relays' viewers who are only parked here come last.
-func drainTimes(sessions []*session, spread time.Duration) map[*session]time.Duration {
+// drainTimes returns when to ask each session to move, given the port's rate or 0. Other relays' viewers who are only parked here come last.
+func drainTimes(sessions []*session, port float64, spread time.Duration) map[*session]time.Duration {
+	quick := switchInterval
+	if port > 0 {
+		quick = max(quick, time.Duration(leavingBits/port*float64(time.Second)))
+	}
 	times, end := make(map[*session]time.Duration, len(sessions)), time.Duration(0)
 	var parked []*session
 	for _, s := range sessions {
@@ -60,13 +66,13 @@ func drainTimes(sessions []*session, spread time.Duration) map[*session]time.Dur
 		case s.isParked():
 			parked = append(parked, s)
 		case s.isReady() && s.viewer.HasSuccessor():
-			times[s], end = end, end+switchInterval
+			times[s], end = end, end+quick
 		default:
-			times[s], end = end, end+moveInterval
+			times[s], end = end, end+max(quick, moveInterval)
 		}
 	}
 	for _, s := range parked {
-		times[s], end = end, end+switchInterval
+		times[s], end = end, end+quick
 	}
 	if end > spread {
 		for s, at := range times {

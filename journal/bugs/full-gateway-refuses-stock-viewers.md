@@ -4,4 +4,6 @@
 
 **Cause.** A gateway keeps room for what it forwards, so it fills before the other relays. Library newcomers then go elsewhere. A stock viewer knows only that relay, and nothing makes room for it in time.
 
-**Open.** `TestRegion` in `internal/check/world` marks it.
+**Fix.** A relay with under 5% of its room left sends library newcomers on to a neighbour that has more.
+
+**Test.** `TestRegion` in `internal/check/world`, and `TestARelayThatIsNearlyFullSendsNewcomersOnAndMovesNobodyElse` in `internal/core/site`.

@@ -1,7 +1,6 @@
 package world_test
 
 import (
-	"regexp"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
@@ -9,13 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-// The known bugs.
-const (
-	refusedAtAGateway = "the only breach is that a gateway refused stock viewers"
-	frozeAtADrain     = "up to five viewers froze at a drain"
-)
-
-var stockRefusal = regexp.MustCompile(`\(stock, \w+, from r0-[01]\).*refused as overload`)
+const frozeAtADrain = "up to five viewers froze at a drain"
 
 // Each fault has a run to itself, so that they can use a core each.
 func TestRegion(t *testing.T) {
@@ -25,19 +18,9 @@ func TestRegion(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, f := range s.Faults {
-		sweep(t, f.Name, world.Run{Scenario: s.Path, Only: f.Name}, 1, refusedAtAGateway+"|"+frozeAtADrain, func(t *testing.T, r *judge.Report) {
-			refused, otherHarm := false, r.Skipped+len(r.Failures) > 0
-			for _, p := range r.Promises {
-				for _, b := range p.Breaches {
-					refused, otherHarm = true, otherHarm || !stockRefusal.MatchString(b.Who+b.What)
-				}
-			}
-			switch {
-			case otherHarm:
-			case r.Froze > 0 && r.Froze <= 5 && f.Do == scenario.Drain:
+		sweep(t, f.Name, world.Run{Scenario: s.Path, Only: f.Name}, 1, frozeAtADrain, func(t *testing.T, r *judge.Report) {
+			if held(t, r); r.Skipped == 0 && r.Froze > 0 && r.Froze <= 5 && f.Do == scenario.Drain {
 				t.Fatal(frozeAtADrain)
-			case r.Froze == 0 && refused:
-				t.Fatal(refusedAtAGateway)
 			}
 			unharmed(t, r)
 		})

@@ -11,8 +11,6 @@ const (
 	lineGap Time = 500
 	// leastOverdue is how late a long group must be, since 3 s leave it no time anyway.
 	leastOverdue Time = 600
-	// Viewers who have a successor wait another millisecond for each stayingPerMilli of them.
-	stayingPerMilli Time = 15
 	// sendWindow is how long a full relay may take to send a group that has just reached it.
 	sendWindow Time = 1600
 	// A group that reaches the relay this long after it usually reaches the viewer was late upstream.
@@ -282,13 +280,9 @@ func (l *leg) judgeDelay() Time {
 		if limit = max(limit, l.excused); l.conn.tardy < s.usualArrival() {
 			limit = max(limit, l.upstream)
 		}
-		// A crowd that left for lateness alone would make the other relays late too. So it stays until a move would only
-		// just be in time, or if that needs no handshake, for longer the larger it is.
-		switch c := l.conn; {
-		case c.guarded():
-			limit = max(limit, min(c.leaveBy(), limit+c.crowd/stayingPerMilli))
-		case c.crowd >= leastCrowd:
-			limit = max(limit, c.leaveBy())
+		// In a crowd lateness alone starts no handshake, until a move would only just be in time.
+		if l.conn.crowd >= leastCrowd && !l.conn.guarded() {
+			limit = max(limit, l.conn.leaveBy())
 		}
 	}
 	limit = max(limit, l.conn.fed+lineGap, p.awake)

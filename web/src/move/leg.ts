@@ -13,7 +13,6 @@ export const retryInterval = 1000;
 const relayGivesUp = 6000;
 export const lineGap = 500;
 const leastOverdue = 600;
-const stayingPerMilli = 15;
 const sendWindow = 1600;
 const noticeablyLate = 50;
 const unpunctual = 150;
@@ -249,8 +248,7 @@ export class Leg {
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
       limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
-      if (guarded(p, this.conn)) limit = Math.max(limit, Math.min(leaveBy(this.conn), limit + share(this.conn.crowd, 1, stayingPerMilli)));
-      else if (this.conn.crowd >= leastCrowd) limit = Math.max(limit, leaveBy(this.conn));
+      if (this.conn.crowd >= leastCrowd && !guarded(p, this.conn)) limit = Math.max(limit, leaveBy(this.conn));
     }
     limit = Math.max(limit, this.conn.fed + lineGap, p.awake);
     this.overdue = p.now >= limit;
