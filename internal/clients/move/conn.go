@@ -221,7 +221,9 @@ func (c *conn) check() Time {
 		if at := due + c.crowd/firstSpacing; p.now < at {
 			return at
 		}
-		c.ask()
+		if !c.witnessed() {
+			c.ask()
+		}
 		limit = due + max(SilenceLimit, c.crowd/2)
 	}
 	if p.now < limit {

@@ -140,8 +140,9 @@ func (s *subscription) tryAbsent(hope Time) Time {
 		return p.now
 	}
 	// It may have answered another track's dial.
+	cutUntil, _ := s.sharesCutUntil()
 	if c := find(p.conns, func(c *conn) bool {
-		return c.answers > 0 && c.usable() && s.legAt(c) == nil && !slices.Contains(s.triedAt, c.id)
+		return c.answers > 0 && c.usable() && s.legAt(c) == nil && !slices.Contains(s.triedAt, c.id) && p.now >= cutUntil
 	}); c != nil {
 		return unpaced(c)
 	}
@@ -269,11 +270,15 @@ func (s *subscription) untried() bool {
 // open. If there is none it returns when to ask again.
 func (s *subscription) pick() (*conn, Time) {
 	p, again := s.p, Never
+	cutUntil, farAt := s.sharesCutUntil()
 	for _, c := range append([]*conn{p.home}, p.conns...) {
 		if c == nil || !c.usable() || s.legAt(c) != nil {
 			continue
 		}
 		until := p.gate.askAt(c.relay)
+		if c == p.spares.conn {
+			until = max(until, cutUntil)
+		}
 		if until <= p.now {
 			return c, Never
 		}
@@ -285,13 +290,13 @@ func (s *subscription) pick() (*conn, Time) {
 		}
 		return p.gate.dialAt(relay)
 	}
-	nearAt := s.nearAt()
+	nearAt := max(s.nearAt(), cutUntil)
 	for _, allowed := range []func(string) Time{p.dialAt, replaceAt} {
 		turn := func(relay string) Time {
 			if p.isNear(relay) && relay != s.lastRelay {
 				return max(allowed(relay), nearAt)
 			}
-			return allowed(relay)
+			return max(allowed(relay), farAt)
 		}
 		// After silence or a cut, every other try goes to another site, since this one may have failed whole.
 		for _, relays := range p.candidates(s.sweep || s.urgent && s.tries%2 == 1) {

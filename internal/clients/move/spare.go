@@ -5,6 +5,8 @@ import "slices"
 const (
 	// spareKeepAlive is how often a spare asks for the clock. Most NATs remember a silent UDP flow for 30 s.
 	spareKeepAlive Time = 25_000
+	// Viewers wait a millisecond for each stayingPerMilli of them before they ask a successor that may be cut off too.
+	stayingPerMilli Time = 12
 	// A viewer that picks its own successor waits up to spareSpread, or a millisecond for each of its crowd.
 	spareSpread Time = 10_000
 
@@ -155,4 +157,18 @@ func (s *subscription) successorPatience(l *leg) Time {
 	default:
 		return max(min(l.opened+p.gate.crowd/firstSpacing, s.lastHeard()+p.timeToLeave()), l.opened+urgentPatience)
 	}
+}
+
+// sharesCutUntil returns until when a crowd takes its relay's cut to be the whole site's, and so goes nowhere near.
+// Had the relay alone lost its links, the successor would raise the alarm.
+func (s *subscription) sharesCutUntil() (near, far Time) {
+	p := s.p
+	l := s.legAt(p.home)
+	if l == nil || l.doubt() != NoPath || l.overdue || !l.conn.witnessed() || p.now-p.spares.conn.alarmed < resumeWithin {
+		return longAgo, longAgo
+	}
+	if near = l.cutOff + l.conn.crowd/stayingPerMilli; l.playing() {
+		near = min(near, s.lastChance())
+	}
+	return near, min(near, l.cutOff+urgentPatience) // the alarm may be on its way
 }

@@ -271,3 +271,30 @@ func TestACrowdTakesNoSilentNeighbourForAnotherSite(t *testing.T) {
 	}
 	w.share("shrunken-site")
 }
+
+func TestACrowdAsksNothingOfASiteWhoseFeedsAreAllLateForASecond(t *testing.T) {
+	w := parked(t, 25_000)
+	w.relay("z").refuses = move.Gone
+	w.until(9800)
+	w.requests, w.questions = 0, 0
+	w.each("abc", func(r *relay) { r.cutOff = true })
+	w.until(11_000)
+	w.each("abc", func(r *relay) { r.cutOff = false })
+	if w.until(13_000); w.requests+w.questions > 0 {
+		t.Errorf("%d requests and %d questions", w.requests, w.questions)
+	}
+	w.expectPlaying("a", 1000)
+	w.share("successor-shares-cut")
+}
+
+func TestACrowdLeavesAtOnceARelayThatTheSiteHasLost(t *testing.T) {
+	w := parked(t, 25_000)
+	w.until(9800)
+	w.relay("a").cutOff = true
+	w.until(9900)
+	w.notice(w.conns[1], move.Event{Kind: move.Alarm})
+	w.until(10_050)
+	w.expectPlaying("b", 60)
+	w.expect("dials", w.dials, "a b:spare:quic")
+	w.share("successor-isolated")
+}

@@ -143,7 +143,7 @@ func (s *scheduler) next(waited, now time.Duration) job {
 		s.signs.earn(sub.track.Size())
 		return sub
 	case coresFree:
-		return s.signs.pop()
+		return s.pacedSign(now)
 	}
 	return nil
 }

@@ -1,5 +1,7 @@
 package send
 
+import "time"
+
 import "github.com/hitless/hitless/internal/session/cursor"
 
 // A sign of life costs as much as a thin group, and a relay that is short of CPU owes one to every viewer.
@@ -11,6 +13,7 @@ const signShare, signBytes = 1.0 / 8, 16 << 10
 
 // signs is the subscriptions that are owed one, in order. The scheduler's lock guards it.
 type signs struct {
+	freeAt time.Duration // when the port will have passed those sent so far
 	owed   []*Subscription
 	earned float64
 }
@@ -28,6 +31,21 @@ func (s *scheduler) oweSign(sub *Subscription) {
 		sub.awaitsSign, s.signs.owed = true, append(s.signs.owed, sub)
 	}
 	s.addRunners(1)
+}
+
+// pacedSign returns the next sign, unless it must wait for the port. When a crowd's groups are all late, their signs fall due together.
+func (s *scheduler) pacedSign(now time.Duration) job {
+	const idleGain, grain = 4, 2 * time.Millisecond // an idle port has four times their usual share
+	q := &s.signs
+	if len(q.owed) > 0 && q.freeAt > now+grain {
+		s.wakeBy(q.freeAt-grain/2, now)
+		return nil
+	}
+	sign := q.pop()
+	if sign != nil {
+		q.freeAt = max(q.freeAt, now) + s.meter.SignSpacing()/idleGain
+	}
+	return sign
 }
 
 // earn follows a turn that sends size bytes.

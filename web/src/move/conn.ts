@@ -6,7 +6,7 @@ import { referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
-import { guarded, spareKeepAlive } from "./spare.ts";
+import { guarded, spareKeepAlive, witnessed } from "./spare.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
@@ -139,7 +139,7 @@ export class Conn {
       if (!this.silent) return Math.min(due, refresh);
       const at = due + share(this.crowd, 1, firstSpacing);
       if (now < at) return at;
-      this.ask();
+      if (!witnessed(this.#p, this)) this.ask();
       limit = due + Math.max(silenceLimit, share(this.crowd, 1, 2));
     }
     if (now < limit) return limit;

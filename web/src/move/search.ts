@@ -5,7 +5,7 @@ import { Leg } from "./leg.ts";
 import { candidates, isNear, known, tried } from "./near.ts";
 import { settle } from "./plan.ts";
 import { doubled, share, without } from "./roster.ts";
-import { successorPatience } from "./spare.ts";
+import { sharesCutUntil, successorPatience } from "./spare.ts";
 import { type Subscription, unavailableAfter } from "./subscription.ts";
 
 export const [urgentPatience, calmPatience] = [200, 700];
@@ -103,7 +103,7 @@ function tryAbsent(sub: Subscription, hope: Time): Time {
     [search.tries, search.lastTry] = [tries, lastTry];
     return p.now;
   };
-  const answered = p.conns.find((conn) => conn.answers > 0 && conn.usable && !sub.legAt(conn) && !search.triedAt.has(conn));
+  const answered = p.conns.find((conn) => conn.answers > 0 && conn.usable && !sub.legAt(conn) && !search.triedAt.has(conn) && p.now >= sharesCutUntil(sub)[0]);
   if (answered) return unpaced(answered);
   const [relay, again] = p.roster.take([...p.gate.absent], p.now, (relay) => Math.max(p.dialAt(relay), relay === sub.lastRelay ? longAgo : hope));
   return relay === undefined ? again : unpaced(dial(sub, relay));
@@ -183,16 +183,17 @@ function untried({ p, legs }: Subscription): boolean {
 function pick(sub: Subscription): Conn | Time {
   const { p, search } = sub;
   let again = never;
+  const [cutUntil, farAt] = sharesCutUntil(sub);
   for (const conn of [p.home, ...p.conns]) {
     if (!conn?.usable || sub.legAt(conn)) continue;
-    const until = p.gate.askAt(conn.relay);
+    const until = Math.max(p.gate.askAt(conn.relay), conn === p.spares.conn ? cutUntil : longAgo);
     if (until <= p.now) return conn;
     again = Math.min(again, until);
   }
   const replaceAt = (relay: string): Time => (p.connTo(relay)?.expired ? p.gate.dialAt(relay) : never);
-  const held = nearAt(sub);
+  const held = Math.max(nearAt(sub), cutUntil);
   for (const allowed of [(relay: string) => p.dialAt(relay), replaceAt]) {
-    const turn = (relay: string): Time => Math.max(allowed(relay), isNear(p, relay) && relay !== sub.lastRelay ? held : longAgo);
+    const turn = (relay: string): Time => Math.max(allowed(relay), isNear(p, relay) && relay !== sub.lastRelay ? held : farAt);
     for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
       const [relay, at] = p.roster.take(relays, p.now, turn);
       again = Math.min(again, at);

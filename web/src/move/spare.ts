@@ -1,15 +1,17 @@
 // Parks an idle connection at a second relay, the successor, which also says at once when the site stops hearing the first.
-import { type Conn, timeToLeave } from "./conn.ts";
+import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
 import { longAgo, type Neighbour, never, type Time } from "./event.ts";
 import { firstSpacing } from "./gate.ts";
-import { lastChance, needsSpare } from "./haste.ts";
+import { lastChance, needsSpare, playing } from "./haste.ts";
 import type { Leg } from "./leg.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { lastHeard, urgentPatience } from "./search.ts";
+import type { Subscription } from "./subscription.ts";
 
 export const spareKeepAlive = 25_000;
+const stayingPerMilli = 12;
 const spareSpread = 10_000;
 const [maxSpareFailures, absentFailures] = [5, 1];
 
@@ -115,4 +117,13 @@ export function successorPatience({ sub, conn, answered, opened, request }: Leg)
   if (conn !== p.spares.conn || !p.gate.inCrowd) return longAgo;
   if (answered !== never && (request.spoken || !sub.search.cut)) return lastChance(sub);
   return Math.max(Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p)), opened + urgentPatience);
+}
+
+/** Until when a crowd takes its relay's cut to be the whole site's and goes nowhere near; and until when it goes nowhere at all. */
+export function sharesCutUntil(sub: Subscription): [Time, Time] {
+  const { p } = sub;
+  const leg = p.home && sub.legAt(p.home);
+  if (leg?.doubt !== "cut-off" || leg.overdue || !witnessed(p, leg.conn) || p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin) return [longAgo, longAgo];
+  const near = Math.min(leg.cutOff + share(leg.conn.crowd, 1, stayingPerMilli), playing(leg) ? lastChance(sub) : never);
+  return [near, Math.min(near, leg.cutOff + urgentPatience)];
 }
