@@ -47,17 +47,19 @@ type leg struct {
 
 // request is one moq-lite subscription. A leg asks again when the relay ends it.
 type request struct {
-	asking  bool
-	sent    Time
-	bounded bool // it names a start group
-	spoken  bool // the relay has said something of the track
-	promise Time
-	floor   uint64 // the relay is done with the groups below
-	owes    bool   // it has vouched for a group that has not all come
-	vouched Time   // when it last vouched for one
-	written Time   // and when it wrote that; Never if that was for an earlier group
-	expects Time   // when to ask whether it lives, unless bytes come first
-	recheck Time   // if it lasts until then, an old state that it brought means that the channel is back
+	asking    bool
+	sent      Time
+	bounded   bool // it names a start group
+	spoken    bool // the relay has said something of the track
+	promise   Time
+	floor     uint64 // the relay is done with the groups below
+	owes      bool   // it has vouched for a group that has not all come
+	owedSince Time   // and when
+	had       Time   // since when it has had a group that is wanted, by its signs of life; Never if it has not said
+	vouched   Time   // when it last vouched for one
+	written   Time   // and when it wrote that; Never if that was for an earlier group
+	expects   Time   // when to ask whether it lives, unless bytes come first
+	recheck   Time   // if it lasts until then, an old state that it brought means that the channel is back
 
 	bytes int  // of the groups under way
 	began Time // when there were first any
@@ -67,7 +69,7 @@ type request struct {
 }
 
 func noRequest() request {
-	return request{promise: Never, written: Never, expects: Never, recheck: Never, fed: longAgo}
+	return request{promise: Never, written: Never, had: Never, expects: Never, recheck: Never, fed: longAgo}
 }
 
 // doubt returns why another relay should be tried, or "".
@@ -110,7 +112,7 @@ func (l *leg) handle(e Event) {
 	case Group:
 		l.owes, l.floor, l.pause, l.lastPause = false, max(l.floor, e.Seq+1), 0, l.pause
 		s.crossing.crossed(l)
-		l.written = Never
+		l.written, l.had = Never, Never
 		s.arrived(l, e)
 	case Closing:
 		l.promise, l.answered = Never, min(l.answered, now)
@@ -155,6 +157,9 @@ func (l *leg) notice(e Event) {
 			l.excused = max(l.excused, l.promise+lineGap)
 		}
 	case Vouched:
+		if !l.owes {
+			l.owedSince = now
+		}
 		l.owes, l.vouched, l.conn.crowded = l.owes || e.Seq >= l.floor, now, e.Spare
 		l.written = e.At
 	case Alive:
@@ -180,7 +185,8 @@ func (l *leg) excuse(e Event, promised Time) {
 	case e.Seq < max(l.sub.next, l.floor):
 		l.upstream = max(l.upstream, l.promise+sendWindow)
 	case had > l.sub.usualArrival()+noticeablyLate:
-		l.upstream = max(l.upstream, had+sendWindow)
+		l.had = min(l.had, had) // later groups excuse nothing more
+		l.upstream = max(l.upstream, l.had+sendWindow)
 	}
 }
 
@@ -274,7 +280,7 @@ func (l *leg) judgeDelay() Time {
 	switch {
 	case l.promise == Never:
 	case l.owes && l.bytes > 0:
-		limit = l.vouched + lineGap // the notice may overtake the last bytes, after a long hold
+		limit = l.owedSince + lineGap // the notice may overtake the last bytes, after a long hold
 	case l.proven && s.period != 0 && !s.sparse:
 		limit = s.usualArrival() + max(p.timeToLeave()-s.period, leastOverdue)
 		if limit = max(limit, l.excused); l.conn.tardy < s.usualArrival() {

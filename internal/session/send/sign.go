@@ -1,8 +1,10 @@
 package send
 
-import "time"
+import (
+	"time"
 
-import "github.com/hitless/hitless/internal/session/cursor"
+	"github.com/hitless/hitless/internal/session/cursor"
+)
 
 // A sign of life costs as much as a thin group, and a relay that is short of CPU owes one to every viewer.
 // So signs wait in a queue of their own, and while turns wait for the cores they get only a share of those.

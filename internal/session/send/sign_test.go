@@ -98,3 +98,21 @@ func TestTheAnswerToAViewerWhoIsOwedASignGoesWithThatOrWithItsGroup(t *testing.T
 		}
 	})
 }
+
+func TestSignsThatFallDueTogetherLeaveAtThePortsPace(t *testing.T) {
+	inShortage(t, func(r *hubtest.Rig, all []*asker) {
+		r.Runnable.Store(0)
+		hubtest.Sleep(time.Second)
+		from := time.Since(r.Start)
+		hubtest.Sleep(2 * time.Second) // and no group comes
+		sent := map[time.Duration]int{}
+		for _, a := range all {
+			sent[a.first(lite.NoticeAlive, from).Truncate(ms)]++
+		}
+		for at, signs := range sent {
+			if at == 0 || signs > 125 {
+				r.Errorf("%d first signs at %v", signs, at)
+			}
+		}
+	})
+}

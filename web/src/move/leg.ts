@@ -33,9 +33,12 @@ class Request {
   floor = 0;
   /** It has vouched for a group that has not all come. */
   owes = false;
+  owedSince = 0;
   vouched = 0;
   /** When it wrote that; never if that was for an earlier group. */
   written: Time = never;
+  /** Since when it has had a group that is wanted, by its signs of life. */
+  had: Time = never;
   /** When to ask whether it lives, unless bytes come first. */
   expects: Time = never;
   /** If it lasts until then, an old state that it brought means that the channel is back. */
@@ -124,7 +127,7 @@ export class Leg {
       [request.owes, request.floor] = [false, Math.max(request.floor, (event.seq ?? 0) + 1)];
       [request.pause, request.lastPause] = [0, request.pause];
       sub.crossing.crossed(this);
-      request.written = never;
+      request.written = request.had = never;
       sub.arrived(this, event);
     } else if (event.kind === "closing") {
       [request.promise, this.answered] = [never, Math.min(this.answered, now)];
@@ -199,6 +202,7 @@ export class Leg {
     if (event.kind === "cut-off") this.cutOff = Math.min(this.cutOff, now);
     if (event.kind === "stay") this.cutOff = never;
     if (event.kind === "opened" && event.held && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + lineGap);
+    if (event.kind === "vouched" && !request.owes) request.owedSince = now;
     if (event.kind === "vouched") [request.owes, request.vouched, conn.crowded] = [request.owes || seq >= request.floor, sub.p.now, event.spare ?? false];
     if (event.kind === "vouched") request.written = event.at ?? 0;
     if (event.kind !== "alive") return;
@@ -213,7 +217,10 @@ export class Leg {
     if (at - promised > unpunctual && this.conn.crowd < leastCrowd) this.conn.tardy = sub.p.now;
     if (at - promised > unpunctual || request.promise === never) return;
     if (seq < Math.max(sub.next, request.floor)) this.#upstream = Math.max(this.#upstream, request.promise + sendWindow);
-    else if (had > sub.usualArrival + noticeablyLate) this.#upstream = Math.max(this.#upstream, had + sendWindow);
+    else if (had > sub.usualArrival + noticeablyLate) {
+      request.had = Math.min(request.had, had);
+      this.#upstream = Math.max(this.#upstream, request.had + sendWindow);
+    }
   }
 
   #over(cause: Verdict | Failure, retry: Time): void {
@@ -244,7 +251,7 @@ export class Leg {
     const [{ sub, request }, { p }] = [this, this.sub];
     let limit = never;
     if (request.promise !== never && request.owes && request.bytes > 0) {
-      limit = request.vouched + lineGap;
+      limit = request.owedSince + lineGap;
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
       limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
