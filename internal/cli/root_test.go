@@ -12,9 +12,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/spf13/pflag"
+	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/check/manual"
 	"github.com/hitless/hitless/internal/daemon/config"
 )
 
@@ -132,16 +133,10 @@ func TestASourceWarnsInItsTokensLastTwoWeeks(t *testing.T) {
 	})
 }
 
-func TestEveryRelayFlagIsInTheReference(t *testing.T) {
-	reference, err := os.ReadFile("../../docs/configuration.md")
-	if err != nil {
-		t.Fatal(err)
+func TestManualHasEveryFlag(t *testing.T) {
+	for _, cmd := range []*cobra.Command{newRelay(), newIngest(), newPublish(), newWatch()} {
+		manual.Check(t, "../../docs/settings.md", cmd.Name(), manual.Flags(cmd.Flags()))
 	}
-	newRelay().Flags().VisitAll(func(f *pflag.Flag) {
-		if !strings.Contains(string(reference), "| `"+f.Name+"` |") {
-			t.Errorf("docs/configuration.md lacks %s", f.Name)
-		}
-	})
 }
 
 func TestTablesKeepNamesFromDrivingTheTerminal(t *testing.T) {

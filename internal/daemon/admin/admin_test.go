@@ -18,6 +18,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/hitless/hitless/internal/check/manual"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
@@ -146,11 +147,11 @@ func TestAlertsAndManualAgreeWithMetrics(t *testing.T) {
 		}
 		return string(data)
 	}
-	alerts, manual := read("packaging/alerts.yaml"), read("docs/deployment.md")+read("docs/runbook.md")
+	manual.Check(t, "../../../docs/metrics.md", "metrics", manual.Metrics(metrics))
+	alerts, runbook := read("packaging/alerts.yaml"), read("docs/runbook.md")
 	for _, c := range []struct{ pattern, in, also, problem string }{
 		{`(hitless_\w+)`, alerts, metrics, "an alert uses %s, which is no metric"},
-		{`alert: (\w+)`, alerts, manual, "the manual lacks the alert %s"},
-		{`TYPE hitless_(\w+)`, metrics, manual, "the manual lacks the metric %s"},
+		{`alert: (\w+)`, alerts, runbook, "the runbook lacks the alert %s"},
 	} {
 		for _, m := range regexp.MustCompile(c.pattern).FindAllStringSubmatch(c.in, -1) {
 			if !regexp.MustCompile(`\b` + m[1] + `\b`).MatchString(c.also) {

@@ -83,7 +83,7 @@ func (c collector) collectChannels(out samples) {
 		out.gauge("channels_"+string(risk), help, float64(t.Risks[risk]))
 	}
 	for _, health := range []string{"working", "stalled", "unknown", "lost"} {
-		out.gauge("sources", "Sources in the mesh, by what their ingresses say of them, and those that vanished lately.", float64(t.Sources[health]), "health", health)
+		out.gauge("sources", "Sources in the mesh by their health; lost counts those that vanished in the last hour without finishing.", float64(t.Sources[health]), "health", health)
 	}
 	out.gauge("sources_guessed", "Sources in the mesh whose timing is estimated.", float64(t.Guessed))
 	n := c.relay.Counters()
@@ -148,7 +148,7 @@ func (c collector) collectViewers(out samples) {
 	out.gauge("send_window_seconds", "The longest that a whole group has lately waited to be sent.", v.Window.Seconds())
 	out.gauge("core_use_ratio", "Share of the cores that was lately busy, handshakes aside.", v.CoreUse)
 	out.gauge("memory_use_ratio", "Share of the process's memory that is held.", v.MemoryUse)
-	out.gauge("move_destinations", "The other relays that the libraries' viewers would spread over if this one failed, each in proportion to the one that would get most.", v.Destinations)
+	out.gauge("move_destinations", "How many successors this relay's viewers would spread over if it failed.", v.Destinations)
 	out.gauge("send_pace_bits_per_second", "The rate that sends are held to, as set or as learnt from the network; 0 if none.", v.Pace)
 	out.gauge("port_below_egress", "Whether the port has been found much slower than the egress setting.", flag(v.Narrow))
 	out.gauge("network_jam_seconds", "The longest that the network has lately delayed every viewer.", v.Jam.Seconds())
