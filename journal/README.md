@@ -227,6 +227,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)
 - [A relay gives no warning that a changed `address` waits for a restart](bugs/changed-address-waits-for-a-restart-unannounced.md)
 - [A relay refuses viewers with half of its port free, or movers by a hair](bugs/port-is-underrated-for-half-a-minute.md)
+- [A relay that announces short groups and sends none is not left](bugs/relay-that-announces-groups-and-sends-none-is-not-left.md)
 - [A relay that is behind gives an HLS player the header from before a restart](bugs/hls-relay-that-is-behind-serves-the-old-header.md)
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)

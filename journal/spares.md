@@ -9,7 +9,7 @@ and 1,250 for a pause, and 1,441 viewers froze. [Cheaper handshakes](moves.md) s
 | Every viewer keeps one | Built, as `Spare`. It doubles the connections of every relay, though a few hundred movers are in time without. |
 | A relay with 500 viewers advises its own to keep one | Chosen. The advice rides in each group's notice, and the dials are spread over 10 s. |
 
-At full density they [lose](site.md#spares-lose-at-full-density), so the advice now stops at 1,000 viewers a core.
+[Successors](successors.md) have since replaced this design. At full density spares [lost](site.md#spares-lose-at-full-density), so the advice stopped at 1,000 viewers a core.
 
 ## What they give
 

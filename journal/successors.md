@@ -20,4 +20,65 @@ docs/moves.md describes it. These were the choices.
 | Who sends the keep-alive? | The viewer, as its question for the clock, which also renews a NAT's mapping. | |
 | When does a TLS viewer park on QUIC? | When spares on TCP hold half the files, divided by the number of relays that they stand by for. | A flat 5% came first. The survivor of a pair would then have had to carry nearly all of its twin's viewers on QUIC. |
 | How does it get back to TLS? | By a planned move within the same relay, which keeps its new successor. | Moving on to a third relay and keeping the QUIC connection as the spare saves a handshake, but needs a message to change whom a spare stands by for. |
-| Does lateness send a crowd to its successors? | Only when the group is about to be lost. | Spares used to be asked at 0.6 s. If a whole site is late, that doubles its load. |
+| Does lateness send a crowd to its successors? | Yes, after 0.6 s, since that takes no handshake. | Waiting longer the larger the crowd; see below. |
+
+## What it gives
+
+In [the world](world.md), one seed each, with the earlier library and the new one on the same relays. Hits are p50 / max in ms, for the viewers of the relay that fails. Nobody froze or skipped.
+
+| `scenarios/successors/` | Fault | Before | With successors |
+|---|---|---|---|
+| `few-files` | Crash; pause | 0 / 248; 247 / 252 | 0 / 2; 0 / 145 |
+| `real-bitrate` | Crash; pause | 0 / 245; 123 / 254 | 0 / 0; 0 / 195 |
+| `no-udp` | Pause | 247 / 255 | 0 / 153 |
+| `restarted` | Pause | 248 / 253 | 193 / 250 |
+| `failed` | Two pause | 250 / 454 | 143 / 254 |
+| `gateways` | Both pause | 295 / 486 | 67 / 444 |
+| `nat` | Pause | 248 / 252 | 246 / 250 |
+| `alone`, which had spares before | Pause | 340 / 342 | 355 / 358 |
+| `pair`, likewise | Crash; pause | 375 / 624; 355 / 823 | 355 / 596; 360 / 782 |
+
+The scenarios of `lines/` have no site, and were alike but for the draw of lost packets: the worst hits of `lossy-move` were 719 and 776 ms, and of `lossy` 482 and 663.
+
+On twelve real relays of 25,000 viewers, an edge's crash once cost no skip, and froze 1,758 of its own viewers and 2 others. About 30% of the site had no spare then, after earlier trouble.
+**That run and three others collapsed for other reasons,** which follow. [scale.md](scale.md) is the place for later runs.
+
+## What failed
+
+| First version | What happened | Now |
+|---|---|---|
+| 150 handshakes a second for each core, less the newcomers' | On real machines a spare on quic-go cost about 4 ms, with its collections and fresh pages. Relays ran at 5 to 6 of 8 cores while viewers joined, and the region collapsed at 44 s with no fault. | The rate falls with the measured use of the cores, and with the run queue. |
+| Newcomers are sent on to any relay that has a tenth fewer, as before | Up to 5,000 dials a second failed. The whole site's newcomers were going to one relay. | They are paced too. The next run had almost none fail until a relay was late. |
+| Every neighbour is a successor | A gateway's collection took 2.5 s, and made every edge late. | A large site's gateways take no spares. |
+| Spares on quic-go at all | Each collection took 2 to 3 s and emptied its relay. Three at once collapsed the region. | With the relay's own QUIC server, everybody had parked by 55 s at 3 cores, and collections took under 0.8 s. |
+| A relay that says it is cut off is left at once | When the gateways' ports overflowed, every edge lacked its groups, and all their viewers asked their successors. An edge then sent 138,000 small packets a second. | Without the successor's alarm a crowd takes the cut for the site's. Signs of life are paced, since those that are lost send their viewers away. |
+| A spare that is silent or refuses is closed | Spares fell from 13,000 to 2,500 a relay just when they were needed. | A crowd keeps them. |
+| All park again within a second of a small site's fault | On eight shared cores, other viewers' hit rose to 300 to 400 ms. | It is spread over at least 8 s. |
+| The successor is given 200 ms before any dial | Behind a NAT that had forgotten the spare, the hit rose from 252 to 447 ms. | Under 500 viewers, one that has raised no alarm is not waited for. |
+| A late relay's crowd waits 1 ms more for each 15 viewers | A relay at half speed froze 720 of its 3,107 viewers. Without the wait it froze 93, and 39 elsewhere. | No wait. |
+| A drain asks a viewer every 120 µs | In the scaled region one viewer froze, probably for packets lost at the port. | Each also takes the port's time for 12 packets. |
+
+Several of these changes reached the real machines together, so their separate gains there are not known. The handing over of viewers by a saturated relay has only its unit tests: in the world, all left a relay at half speed within 4 s.
+
+## What could not be deleted
+
+The room to move went, with `others=`, the hello for viewers who are alone, and the limit on spares by density. The policy was meant to shrink to 1,800 lines of Go, and grew from 2,531 to 2,724.
+Viewers with no successor remain: in sites of one relay, with a list in its own order, and for some seconds after each move. Switching off each older mechanism broke a test of such a viewer:
+
+| Off | What breaks |
+|---|---|
+| Asking when bytes stop | A death shows only when the group is due. A viewer with a successor in its site no longer asks. |
+| The stalled whole group | A joiner stays with a relay that froze in mid-group. |
+| The overdue group, and distrust of late signs | A starved relay is not left. |
+| Check-ups | A viewer on a modest line resumes late. |
+| The jam | A narrow line fills with copies. |
+| Waves of dials | Another site is not reached before `unavailable`. |
+| Dialling in the order in which groups are due | A crowd with no spares dials all at once. |
+| A crowd's extra patience with silence | Lateness starts handshakes. |
+| Learning how late a relay speaks | No test of the policy. It was kept, as it was not tried in drills. |
+
+## Open
+
+- A viewer can't tell its relay's lateness from the failure of its own path or of the whole site, so it needs one sign of life within 2.6 s of its last group. A relay that can send neither loses all its viewers at once.
+- A NAT that forgets a flow in under 25 s blocks the alarm. Its viewer moves as if it had no spare.
+- A viewer that has moved has to park again, since a spare can't be told to stand by for another relay.

@@ -31,3 +31,16 @@ func TestARelayThatAnnouncesShortGroupsAndSendsNoneIsLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstOfTheGroupsThatARelaySitsOnExcusesIt(t *testing.T) {
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.watch()
+	w.until(3900)
+	w.pause("a", forever) // the test speaks for it
+	for c, seq := w.conns[0], w.last+1; w.now < joinsAt+6200 && len(w.dials) == 1; seq++ {
+		w.notice(c, move.Event{Kind: move.Alive, Sub: 1, Seq: seq, At: w.now, Promise: w.now + 200})
+		w.after(200)
+	}
+	w.expect("dials", w.dials, "a b")
+	w.share("unpaid")
+}
