@@ -74,7 +74,8 @@ type SubscribeOptions struct {
 	// application can take them back. See journal/whole-or-stream.md.
 	Early bool
 	// Sparse is for a track of events, such as captions or cues. Only a relay can then say that it is
-	// unavailable, where 8 s without a group would otherwise do.
+	// unavailable, where 8 s without a group would otherwise do. It is off because media needs that
+	// deadline. It has no gain to measure. journal/one-clock.md says how relays judge such tracks.
 	Sparse bool
 }
 

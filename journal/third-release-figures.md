@@ -85,3 +85,31 @@ At 70% of a 1 Gbit/s port, when one source failed, the second release breached P
 | Sends, out and in; a run of packets counts once | 1.23 and 1.26 | 1.23 and 1.26 |
 | Garbage, KB | 1.7 | 4.0 |
 | Heap and stacks for each viewer, KB | 34 | 33 |
+
+## Crowds, before successors
+
+These left the manual when admission, spare connections and the sender were replaced. They are of 9e1a9ae unless they name a build.
+
+Two [models of a region's density](crowded-pause.md) ran on one 32-core machine at 14c768da, and kept P1-P5 with no skip. In `region-small`, 50,000 viewers on 8 relays of 2 cores,
+**1,740 froze** and the hits were **285-1,010**. In `region-ports`, 6,000 viewers on 12 relays with bursts of 0.8 s, nobody froze. [journal/scale.md](scale.md) has other runs.
+
+**Crowds.** `bench/pinned-drill CORES scenarios/fanout/NAME.yaml`. Nobody skipped or froze, and P1-P5 held but where it says.
+
+| Scenario | The edge's cores | Raw lateness p99 | Also |
+|---|---|---|---|
+| `overload`: 7,000 are offered; at 3d44251 | 2 | | 2,623 were admitted. **Joins missed their targets**, at up to 3.5 s |
+| `dead-neighbour`: 750 move onto 3,000; at 94c2765 | 2 | | All were admitted. The others' hit p99 was **247** ms. An earlier run was **void** |
+| `not-reading`: a tenth of 3,000 | 2 | 0.81 s | The slowest join took **3.1 s** |
+| `join-storm`, four runs | 1 | 0.42-0.46 s | |
+| `flash-crowd`: 11,000 viewers | 3 | 0.64 s | **Void** |
+
+On QUIC, **P2 was breached in one of five runs on a busy machine**, where a full relay refused 9 of 45 movers for 4 s. A host that withheld the cores admitted 240-460 a core.
+
+**Thin channels.** `bench/thin`, three runs: 6,000 viewers of 20 kbit/s on 2 cores, 36% on QUIC. Each cost 120-127 µs of CPU for a 2 s group, and 34 KB.
+
+**A join**, from the dial to the first 5 KB group. `go run ./bench/moves -schemes tls,moql -viewers 2000`, three runs on six cores of a busy machine.
+
+| | Round trips | Packets, both ways | Relay's CPU, ms | Viewer's CPU, ms |
+|---|---|---|---|---|
+| TLS | 3 | 12 | 0.9-1.0 | 1.0-1.1 |
+| QUIC | 2 | 15-17, and 6 later to find the packet size | 1.5-1.8 | 1.6-2.0 |

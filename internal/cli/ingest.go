@@ -35,6 +35,8 @@ its own token, or a stream key that stands for one. The relays judge it before i
 	mesh, feeds, flags := meshFlags(cmd), feedFlags(cmd), cmd.Flags()
 	flags.StringVar(&cfg.SRT, "srt", "", "the UDP `address` for SRT callers")
 	flags.StringVar(&cfg.RTMP, "rtmp", "", "the TCP `address` for RTMP, and for RTMPS with --rtmp-cert")
+	// A passphrase encrypts the feeds, and keeps out whoever has only read a token. It is off because every encoder must
+	// have it first. Set it on a public network. Its cost was not measured. journal/ingest-door.md has how senders are let in.
 	flags.StringVar(&cfg.Passphrase, "srt-passphrase", "", "the `text` that every SRT sender must encrypt with (default $HITLESS_SRT_PASSPHRASE)")
 	flags.StringVar(&cfg.Cert, "rtmp-cert", "", "a PEM `file` with the certificate for RTMPS")
 	flags.StringVar(&cfg.Key, "rtmp-key", "", "a PEM `file` with that certificate's key")

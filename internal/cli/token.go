@@ -43,6 +43,8 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 	flags.StringArrayVar((*[]string)(&claims.Operate), "operate", nil, "allow takes and previews under `PREFIX`; repeatable")
 	flags.StringVar(&claims.Root, "root", "", "the `PATH` that the prefixes are relative to")
 	flags.StringVar(&claims.Subject, "subject", "", "the `NAME` of the holder, which relays log beside the token's id")
+	// --seats keeps a token's holders from filling a relay. It is off because a whole audience may share one token. Set it
+	// when each viewer has their own. It has no gain to measure. See journal/bugs/session-that-reads-nothing-takes-every-seat.md.
 	flags.IntVar(&claims.Seats, "seats", 0, "allow all its holders `N` subscriptions at each relay, catalogs aside (default: any number)")
 	lifetime := flags.Duration("expires", 0, "the token's lifetime, such as 720h for 30 days, or 0 for no end (default 24h, or 8760h with --publish)")
 	key := flags.String("key", "", "the signing key's `FILE` (default "+auth.SigningKeyFile+" beside the mesh file)")

@@ -21,7 +21,9 @@ type order struct {
 	cost            *uint32
 	program         int
 	languages       []string // of RTMP's sound tracks, which state none
-	finish          bool     // a deliberate hang-up means that the source has finished
+	// finish takes a hang-up for the source's end, so that players stop. It is off because encoders also hang up when
+	// their input breaks. Turn it on for an event that has an end. It has no gain to measure. See journal/ingest-door.md.
+	finish bool
 }
 
 var (

@@ -48,7 +48,9 @@ type Entry struct {
 	Sources []Source      `json:"s,omitempty"` // if there are none, any source may enter anywhere
 	Tracks  []Track       `json:"t,omitempty"`
 	Prefer  string        `json:"prefer,omitempty"` // the source that ranks first while no other is taken
-	Manual  bool          `json:"manual,omitempty"` // a failover stands until an operator ends it
+	// Manual lets a failover stand until an operator ends it, which spares viewers a source that comes back black. It is off so
+	// that a mesh recovers unattended. Turn it on where operators watch. It has no gain to measure. See journal/master-control.md.
+	Manual bool `json:"manual,omitempty"`
 }
 
 // Source is a source that should exist.
