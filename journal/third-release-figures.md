@@ -113,3 +113,69 @@ On QUIC, **P2 was breached in one of five runs on a busy machine**, where a full
 |---|---|---|---|---|
 | TLS | 3 | 12 | 0.9-1.0 | 1.0-1.1 |
 | QUIC | 2 | 15-17, and 6 later to find the packet size | 1.5-1.8 | 1.6-2.0 |
+
+## Tables that the manual now sums up
+
+### Routing
+
+At 9e1a9ae: `go run ./bench/routes`, and with `-relays 500 -regions 20 -channels 10000 -planners 10`: the real tables in virtual time,
+seeds 1-3. Times leave out CPU and bandwidth. CPU figures are from a busy machine.
+
+| | 60 relays | 500 relays | Target |
+|---|---|---|---|
+| Cold start, from the last link up | 84-100 ms | 116-122 ms | 2 s; 5 s |
+| A relay's death cleared everywhere | 44-84 ms | 44-100 ms | 500 ms |
+| CPU for a gateway's death, worst relay | 6-15 ms | 47-57 ms | |
+| Route state a relay, health records included | 1.4-1.5 MB | 18.1 MB (seed 1) | 5 MB; 64 MB |
+| Updates from 400 flapping sources, once damped | none | none | one a source in 10 s |
+| Routing's CPU meanwhile, worst relay | 0.02% | 0.04% | 2% |
+
+### Channels that nobody watches
+
+At 9e1a9ae, on one busy 32-core machine.
+
+| | Result | Target | Command |
+|---|---|---|---|
+| 400 of 800 standbys hang, until a relay two hops away lists them all | 7.0-7.1 s | 15 s | `go test ./test/e2e -run AnyRelayKnows -v -pairs 800` |
+| A channel's first viewer, 80 ms from its sources, worst | 0.78-0.90 s | 2.2 s | `hitless drill scenarios/fanout/unwatched.yaml` |
+
+### Viewers' and sources' lines
+
+At 9e1a9ae: `bench/lines` between two 3-core machines: 1,500-byte packets, CUBIC as the hosts' default, unprivileged processes, and loss each way. For each cell, six viewers watch 3 Mbit/s
+for 80 s, about 234 groups, while the sources are killed and stall. **P1-P5 held in all 24 drills, and nobody skipped or froze.** Cells are raw lateness at p99, in ms, for library / stock viewers.
+
+| Round trip, loss | TLS | WebSocket | QUIC | WebTransport |
+|---|---|---|---|---|
+| 30 ms, 0.1% | 208 / 470 | 190 / 460 | 127 / 375 | 149 / 270 |
+| 50 ms, 0.5% | 205 / 684 | 125 / 655 | 87 / 265 | 87 / 260 |
+| 80 ms, 1% | 340 / 1,190 | 395 / 1,020 | 219 / 455 | 222 / 355 |
+
+`hitless publish --synthetic` over the three lines got 36 of 36 groups through on each transport. At 80 ms and 1% over WebTransport, the stock `<moq-watch>` decoded every picture
+of 3 Mbit/s, and its longest still was 40-70 ms (`test/interop/run.sh test/interop/lossy-line.test.ts`).
+
+### Capacity
+
+Library viewers of aligned 3 Mbit/s channels, 40% of them on one, under default settings. [capacity.md](../docs/capacity.md) explains the limits. *Raw lateness* is from a group's end at the source, so it includes the hold.
+
+**A port.** `hitless drill` on `port.yaml`, `port-overload.yaml` and `port-crowd.yaml` in `scenarios/fanout/`: a 1 Gbit/s token bucket and 1,500-byte packets, on one machine.
+The relay is not told the rate. The hottest source dies or stalls early and late in a group. Then every source dies at a group's end, with standbys within 100 ms either way.
+P1-P5 held in every run, and nobody skipped. Those who froze did so when every source died. The rows of 14c768da are of three runs with 5 or 6 cores each, on a machine whose other cores were busy, and the others of two or three at 9e1a9ae.
+
+| Offered | Port in use | Raw lateness p50, p99 | Its most when every source died | Froze |
+|---|---|---|---|---|
+| 70%; at 14c768da | 70% | 0.4 s, 0.8 s | 1.5 s | 0, **2**, 0 of 233 |
+| 75%, with `egress` set; without it 72-75% are admitted | 75% | 0.5 s, 0.8 s | 1.6 s | 0 |
+| 150%; at 14c768da | 74-77% | 0.1-0.5 s, 0.8 s | 1.6 s | **2, 1**, 0 of about 250 |
+| 150%, half of them stock | 77-78% | 0.5 s, 0.9 s | 1.7 s | 0 |
+| 150%, within 1 s of each other, on a new relay; at 14c768da | 74-77% | 0.4-0.5 s, 0.8 s | 1.5-1.8 s | **1, 3, 3** of about 250 |
+
+At 9e1a9ae, viewers skipped in harder cases, with P1-P5 held and nobody frozen:
+
+| Every source, at a group's end | Skipped a group |
+|---|---|
+| Dies, and every standby leads; 70% of the port | **3-24** of 233 |
+| The same on a full port | **41** of 247 |
+| The same on one full core of a busy machine | **7-82%** |
+| Stalls; 70% of the port | **22-38** of 233 |
+
+At 70% and 14c768da, the hit of one source's failure is 0, its raw lateness at most 0.8 s, and the longest gap 2.2 s.
