@@ -8,7 +8,6 @@ import (
 
 	"github.com/hitless/hitless/internal/core/sendqueue"
 	"github.com/hitless/hitless/internal/format/wire"
-	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 const (
@@ -43,7 +42,6 @@ type mediaSender struct {
 	unused     []item
 	window     window
 	account    account
-	socket     socketWatch
 	taken      uint64        // messages that have left the queue
 	urgency    urgency       // of the most pressing that is queued
 	wakeAt     time.Duration // when the timer fires; 0 if it is not set
@@ -56,7 +54,7 @@ type mediaSender struct {
 // newMediaSender returns a sender that warms its lane up after a delay.
 func newMediaSender(n *lane, g *governor, right *rightOfWay, delay time.Duration) *mediaSender {
 	s := &mediaSender{lane: n, governor: g, right: right, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
-	s.inbox.clock, s.socket.stack = n.clock, socket.StackOf(n.conn.NetConn())
+	s.inbox.clock = n.clock
 	s.timer = time.AfterFunc(linger, s.wake.raise)
 	return s
 }
@@ -246,13 +244,12 @@ func (s *mediaSender) take(out *write) (more bool) {
 			s.wakeBy(now, governorPoll)
 		}
 	}
-	free := s.socketRoom(now)
-	out.picked = s.queue.Take(out.picked, now, spare, min(writeSize, room, most, free), most, !held)
+	out.picked = s.queue.Take(out.picked, now, spare, min(writeSize, room, most), most, !held)
 	size += frameBytes(out.picked)
 	count := len(out.plain) + len(out.picked)
 	s.taken += uint64(count)
 	s.inbox.closed.Store(s.queue.Len() > 0 && (now-s.backlogAt > inboxWait || s.queue.Len() >= inboxEntries || s.queue.Bytes() >= inboxBytes))
-	warming := s.window.warming(now) && !held && free > 0 && limit == unlimited
+	warming := s.window.warming(now) && !held && limit == unlimited
 	switch {
 	case count > 0:
 		s.wrote, s.wroteAt = true, now
@@ -271,20 +268,7 @@ func (s *mediaSender) take(out *write) (more bool) {
 	s.setBlocks(!spare && s.primaryWaits(spareLimit))
 	s.urgency, s.idle = mayLinger, false
 	sparesNext := !spare && s.queue.Spare.Len() > 0 && s.right.clear()
-	return free > 0 && (s.account.room(limit) > 0 && (q.HasLive() || q.Len() > 0 && !held) || sparesNext) || warming
-}
-
-// socketRoom returns how much of the queue the socket should be given now. The caller holds s.mu.
-func (s *mediaSender) socketRoom(now time.Duration) int {
-	if s.queue.Len() == 0 {
-		s.socket.allowed, s.socket.full = 0, false
-		return unlimited
-	}
-	room := s.socket.room(s.account.rate)
-	if room == 0 {
-		s.wakeBy(now, governorPoll)
-	}
-	return room
+	return s.account.room(limit) > 0 && (q.HasLive() || q.Len() > 0 && !held) || sparesNext || warming
 }
 
 // frameBytes returns the size of the frames among messages.
