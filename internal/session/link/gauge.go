@@ -13,6 +13,9 @@ const (
 	probeEvery = 100 * time.Millisecond
 	// probeNoise is the wait that says nothing of a link's rate.
 	probeNoise = 3 * time.Millisecond
+	// The peer takes what heartbeats need off a probe's wait, but on a narrow line they wait behind the frames too, and
+	// small writes would seem to cross at once. So up to heartbeatWaits is put back. More may be a path that has become longer.
+	heartbeatWaits = 30 * time.Millisecond
 
 	// A lane may be ahead by what the link carries in this time and two round trips, of which one is for a lost packet.
 	aheadBy = 150 * time.Millisecond
@@ -116,8 +119,8 @@ func (a *account) wrote(now time.Duration, size, limit int) bool {
 	return true
 }
 
-// answered takes the wait of the oldest Probe, and reports false if there is none.
-func (a *account) answered(now, wait time.Duration) bool {
+// answered takes the wait of the oldest Probe and the link's least round trip, and reports false if there is no such Probe.
+func (a *account) answered(now, wait, leastRoundTrip time.Duration) bool {
 	if len(a.unanswered) == 0 {
 		return false
 	}
@@ -132,6 +135,7 @@ func (a *account) answered(now, wait time.Duration) bool {
 	// The link is at least as fast as the lane has delivered, and as this write crossed. A small one crosses any link at once.
 	rate := a.rate
 	if p.size >= worthWriting {
+		wait += min(max(roundTrip-leastRoundTrip, 0), heartbeatWaits)
 		rate = max(rate, float64(p.size)/max(wait-probeNoise, time.Microsecond).Seconds())
 	}
 	a.gauge.note(now, int(min(rate*(aheadBy+2*roundTrip).Seconds(), mostAhead)))

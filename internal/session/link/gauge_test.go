@@ -147,7 +147,7 @@ func TestAReceiptWithAWildWaitLeavesALaneRoom(t *testing.T) {
 			if room := a.room(limit); room < leastAhead-frameSize {
 				t.Fatalf("after waits of %v there is room for %d bytes", wait, room)
 			}
-			if a.wrote(now, frameSize, limit) && !a.answered(now+oneWay, wait) {
+			if a.wrote(now, frameSize, limit) && !a.answered(now+oneWay, wait, oneWay) {
 				t.Fatal("a receipt was refused")
 			}
 		}
@@ -161,4 +161,16 @@ func TestAProbeOnTheControlLaneClosesTheLink(t *testing.T) {
 		time.Sleep(oneWay + 20*time.Millisecond)
 		b.expect("down a")
 	})
+}
+
+func TestALineIsSeenToBeNarrowThoughHeartbeatsWaitBehindItsFrames(t *testing.T) {
+	const crossing = frameSize * narrowByte
+	a, now := account{gauge: new(gauge)}, time.Second
+	for ; now < 5*time.Second; now += probeEvery {
+		a.wrote(now, frameSize, unlimited)
+		a.answered(now+2*oneWay+crossing, 0, 2*oneWay)
+	}
+	if limit := a.gauge.limit(now); limit > int(500*time.Millisecond/narrowByte) {
+		t.Errorf("a lane may write %d bytes ahead", limit)
+	}
 }

@@ -293,7 +293,7 @@ func (s *mediaSender) answered(wait time.Duration) bool {
 	}
 	now := s.lane.clock.now()
 	s.gaugeSpares(now)
-	return s.account.answered(now, wait)
+	return s.account.answered(now, wait, s.lane.clock.roundTrip())
 }
 
 // encode appends the write's encoding to b, and empties it.
