@@ -3,13 +3,10 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestASourceOfWholeGroupsIsNotLeftAsItStarts(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P5 at .*changed 2 times for 0 faults`)
 	const text = `
 mesh:
   links:

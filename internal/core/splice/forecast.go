@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,9 @@ func (s *Splicer) hopeless(now time.Time) bool {
 }
 
 // nextFrame returns when a carrying route's next frame should come, going by its timestamps.
-func (s *Splicer) nextFrame(c *candidate) time.Time { return s.reached(c).Add(c.Report.Gap) }
+func (s *Splicer) nextFrame(c *candidate) time.Time {
+	return s.reached(c).Add(cmp.Or(c.Report.Gap, s.edge.Period)) // until its gaps are known, it may send whole groups
+}
 
 // forecast weighs all the evidence. A route's reports share its links' queues, so they tell how it is doing before it carries.
 func (s *Splicer) forecast(now time.Time, c *candidate) (f forecast) {

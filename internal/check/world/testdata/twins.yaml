@@ -146,7 +146,6 @@ twins:
     <<: *lone
     faults: [{do: isolate, relays: [i1], at: 14s}]
   backlog-on-a-narrow-link:
-    known-bug: 'P1 held\s+P2 held\s+P3 held\s+P4 BREACHED'
     <<: *chain
     channels: [*heavy]
     faults: [{do: slow, links: [[e1, t1]], rate: 700kbit, at: 6s}, {do: stall, sources: {}, at: 12s, for: 5s}]
