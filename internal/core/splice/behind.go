@@ -20,7 +20,7 @@ const (
 // behind follows the backlog of the active route.
 type behind struct {
 	route  *candidate
-	since  time.Time // when its frames had waited behindWait; zero if they don't
+	since  time.Time // when its frames began to wait; zero if they don't
 	frames int       // that it had brought by then
 	link   string    // found too slow,
 	at     time.Time // and when that was last so
@@ -33,14 +33,15 @@ func (s *Splicer) noteBehind(now time.Time) {
 	if b.route != a {
 		*b = behind{route: a}
 	}
-	// Frames that still come without the marks that were asked for have been waiting since before that.
+	// Frames that still come without the marks that were asked for have been waiting since before that. A backlog
+	// is not reported while a full link repairs a loss, so silence does not end it.
 	backlog := a.Report.Backlog
-	switch waits := backlog.Wait >= behindWait || backlog.Blind || backlog.Wait > 0 && !b.since.IsZero(); {
-	case !waits || a.Want.Spare:
+	switch waits := backlog.Wait > 0 || backlog.Blind || !b.since.IsZero() && a.longSilent(now); {
+	case !waits || s.contest.primary != a && !a.queuesWith(s.contest.primary) && !s.contest.primary.queuesWith(a): // or else there is a way round
 		b.since = time.Time{}
 	case b.since.IsZero():
 		b.since, b.frames = now, a.frames
-	case s.passed(now, b.since.Add(behindAfter)):
+	case s.passed(now, b.since.Add(behindAfter)) && (backlog.Blind || backlog.Wait >= behindWait):
 		frames, each := a.frames-b.frames, cmp.Or(s.frameTime(), a.Report.Gap)
 		if flows := backlog.Wait > 0 || frames > 0 && a.heard.Sub(b.since) > answerWithin; flows && each > 0 && time.Duration(frames+1)*each < now.Sub(b.since) {
 			l := a.link(backlog.Link)
