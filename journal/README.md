@@ -29,6 +29,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [standby](standby.md) | A standby is watched, not carried |
 | [switching](switching.md) | When to change source, and what a second copy may cost |
 | [second-copies](second-copies.md) | Sending a second copy only in the room that the first leaves, and the rules that this replaced |
+| [narrow-links](narrow-links.md) | One sending queue, what an edge tells a narrow link, one forecast, and the splicer's rules that went |
 | [mass-failover](mass-failover.md) | What hundreds of failovers at once put on the links |
 | [age](age.md) | How old a group is, without a wall clock |
 | [declared-time](declared-time.md) | Sources declare their timing, and guessing is fenced off |
@@ -522,6 +523,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A starved relay's own pauses contradicted a declared period](bugs/relays-own-pauses-contradict-a-period.md)
 - [The simulator's slow link holds up a catalog's end](bugs/simulated-link-holds-up-a-catalogs-end.md)
 - [After `renumbered`, a viewer misses a group that the standby has](bugs/renumbered-viewer-misses-the-standbys-group.md)
+- [Reports and detours keep a gateway overloaded](bugs/reports-keep-a-gateway-overloaded.md)
 - [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)
 - [Playback resumes late after faults of both sources](bugs/both-sources-fail-and-playback-resumes-late.md)
 - [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)

@@ -40,3 +40,5 @@ and leaving other tracks' bytes out of a first group's rate.
 Giving a joiner's first group a margin of 550 ms in place of 300 ms mended no seed of 6,000, and broke some whose source sends whole groups.
 
 **Since [second copies are spare](../second-copies.md)** fewer seeds fail, and that entry has the counts. What is left is the arithmetic above, a joiner's old first groups, sparse frames, and overlaps of faults. The marked test still fails.
+
+Joiners have since been mended. [narrow-links](../narrow-links.md) has the latest counts.

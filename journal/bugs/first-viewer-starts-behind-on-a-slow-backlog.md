@@ -21,3 +21,5 @@ No wait can do: on a link of *r* copies, a backlog of *b* seconds ends after *b*
 The last change could be kept to tracks whose first holder is a joiner. But a mover that comes just after would meet the same track as in that drill, since a track's groups only rise. That trades a late start for a skip.
 
 **What would fix it.** The newest group first, and the earlier ones afterwards. The splicer and its sinks would have to take groups below those delivered, which was not built.
+
+**Narrowed since.** Where the link reports a backlog, which is under 2.5 copies, a track with no mover forgoes all but the newest whole group.

@@ -11,6 +11,14 @@
 
 **Cause.** Not traced. In the first, each new subscription ends in `unavailable` after 3 s, so its groups may be waiting behind those of the last. The world's TCP is a model, and neither case has been run on the kernel's.
 
-**Open.** `TestTwins` in `internal/check/world` marks both.
-
 **Also seen once.** At c6e3e561, `faults/slow-links.yaml` froze 4 viewers of 400, with a hit of 982 ms against a target of 900. The promises held. Four runs of earlier builds froze nobody, so it may be new. `TestDrills` marks it.
+
+**Test.** `TestTwins` in `internal/check/world`.
+
+**The first is fixed,** and has lost its mark. Heartbeats waited behind each frame, and the gauge took their wait off its probes'. So the link seemed wide, and 2.4 s of backlog was in flight at once.
+[narrow-links](../narrow-links.md#the-gauge) has what was tried.
+
+**The second stays open.** At 40% of the bitrate, TCP brought nothing for the first 1.3 s. The edge then watches for 1 s before it tells viewers.
+A pause for a repair used to restart that second, and no longer does. Of 48 runs at 40% and 66%, 14 still break P2, where 15 did. On real processes one run resumed after 5.2 s, before that change.
+
+**Also open.** If the link has 700 kbit/s from the start, 8 of 16 seeds fail. The three that were looked at skip a group at 6 s, before the stall. The padding that warms a new link is the likely cause, which was not checked.

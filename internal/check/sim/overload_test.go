@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
@@ -33,13 +34,21 @@ func (w *world) priceMessages(cost func(*simnet.Host) time.Duration) {
 	}
 }
 
-// Both gateways need 30% of their time, and for 12 s over twice what they have. The reports and detours that
+// Both gateways need a share of their time, and for 12 s over twice what they have. The reports and detours that
 // follow must not keep them overloaded.
 func TestARegionRecoversWhenItsGatewaysHaveBeenOverloaded(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs a region")
 	}
 	t.Parallel()
+	t.Run("30%", func(t *testing.T) { overloadGateways(t, 80*time.Microsecond) })
+	t.Run("46%", func(t *testing.T) {
+		knownbug.Always(t, `groups came in 4 s`)
+		overloadGateways(t, 120*time.Microsecond)
+	})
+}
+
+func overloadGateways(t *testing.T, usualCost time.Duration) {
 	const from, until, groupsASecond = 12 * time.Second, 24 * time.Second, 8 * 64 / 2
 	w, err := newWorld("region", `
 duration: 50s
@@ -66,7 +75,7 @@ viewers: [{count: 3000, at: [r0], join: 2s}]`, nil)
 		case at > from && at < until:
 			return 600 * time.Microsecond
 		}
-		return 80 * time.Microsecond
+		return usualCost
 	})
 	groups := 0
 	w.tamper = func(v *viewer) port.Sink {
