@@ -2,6 +2,7 @@ package splice
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
@@ -98,6 +99,10 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 	if !c.answered || !c.heard.After(s.contest.since) || now.Sub(c.heard) > c.tolerated() {
 		// It gets no room, so nothing shows that the primary is slow for a reason of its own. That one may have lost the group, though.
 		return s.output.Started && c.healthy() && !p.Report.Backlog.Shed && s.arrival(now, c, floorSpeed).seq < s.arrival(now, p, floorSpeed).seq
+	}
+	// A silent primary takes no room, and may lack only a frame. But several spares would hold each other up.
+	if now.Sub(p.heard) > p.tolerated() && p == s.active && slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other != c && other.hedged() }) {
+		return true
 	}
 	link := max(own+spare, floorSpeed)
 	if own <= 0 || p.queuesWith(c) {

@@ -76,6 +76,11 @@ func (s *Splicer) keepsGroup(now time.Time, rival *candidate, theirs *feed.Copy,
 	if !transient(cause) || !s.output.Started || s.nearlyStale(now, earliest) {
 		return false
 	}
+	if s.delay(now, rival) > lateAllowance && !c.longSilent(now) {
+		// Both are late, from a backlog or a busy link. Being first once proves little, unless viewers have waited out the grace already.
+		lead := max(now.Sub(theirs.Grew), now.Sub(s.nextFrame(c))-s.delay(now, rival))
+		return lead < longGrace && now.Sub(s.output.At) < s.edge.Period+longGrace
+	}
 	if rival.Source == c.Source {
 		return false // viewers get the same bytes either way
 	}
