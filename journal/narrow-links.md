@@ -1,0 +1,56 @@
+# Narrow links, and fewer rules in the splicer
+
+## The problem
+
+After [second copies became spare](second-copies.md), 117 of 12,000 seeds of `-narrow` still failed, and two kinds of slow link had got worse. The simulator's links had a queue of their own,
+and the splicer had five tests of lateness. The failing seeds were shrunk, and about 35 were traced.
+
+## What changed
+
+| Cause | Change | By itself |
+|---|---|---|
+| The model knew nothing of bursts | Real and simulated links run `core/sendqueue`. The model's socket holds 200 ms in order; it held 500 ms that could be overtaken. | `-floor` 16 to 15 |
+| A link guessed the edge's margin, and could leave out every group for good | `Want.Margin` | With the next three, `-floor` 15 to 9, and `-narrow` to 93 |
+| A joiner was sent its whole budget first | `Want.Forgoes` raises `From`. It replaced stopping a feed and starting it again. | |
+| One track's second group went before another's first | Bursts take turns by the group | |
+| A group that was left out was fetched again | [`getsNoRoom`](bugs/slow-links-lose-more-than-they-must.md) | |
+| No hedge was asked between a source's batches | A link counts as full only while frames are coming | 1,488 to 1,370 |
+| Every route's catalog went before a joiner's first group | Those of standbys start as spare | 1,488 to 1,300 |
+| A source that was already behind got 300 ms of patience | It gets none | 1,488 to 1,402 |
+| A spare's rate was unknown until it became primary | Spares are measured and shed too | 1,105 to 1,075 |
+| A frame in pieces began again when its feed became primary | It goes on | About 1,075 to 1,023 |
+
+The last five count failures of 2,500 seeds near the shrunk scenarios, so they favour whatever mends those.
+
+## The forecast
+
+`splice/forecast.go` turns each kind of evidence into the time since which a route has owed something. It replaced `slow`, `overdue`, `missesUsualPace`, the old `late`, `tardy`, `reportsLast` and `hedgeOverdue`.
+Three tests stay apart. `hopeless` takes only the route's own frames: with the whole forecast, a standby that was numbered ahead cost a group. `working` is about age, and `looksQuicker` compares two routes.
+Treating a late standby as a fallback, and not as in trouble, made requests spin.
+
+## The rules that went
+
+Each of 791 conditions in the splicer's and the feeds' decisions was forced in turn, on those of 7,600 scenarios in which that changed its value. Rules that nothing needed were then switched off together, against the tests and sweeps.
+
+| Rules | Outcome |
+|---|---|
+| `wouldFallBehind` (the last back-off), `wasShed`, `fetchHeadAgain`, `bringsOld`, `noteSurge`, `outpaced`, `lagsBehind`, `witnessOverdue`, `detourAnswered`, and several exceptions | Gone |
+| The ration of long shots | Merged with that of detours, [for overload's sake](bugs/reports-keep-a-gateway-overloaded.md) |
+| The rations of hedges and trials | Stay. Priority spares a link, and not a gateway's CPU. |
+| "Both routes are late" in `keepsGroup` | Put back. No sweep needed it, but on real processes `tight-links.yaml` changed source 114, 242 and 310 times without it, and broke P5 once. With it, one run had 123; ae1f77f5 had 95 and 104. |
+| A hedge becomes primary when there are several | Put back, for a seed with three sources |
+| Skipping a group that would make the next miss P2's 3 s | Built and deleted: it mended no seed |
+
+## The gauge
+
+In [the world](world.md), a lone source stalls for 5 s behind a link of 1.4 copies.
+
+| Change | Seeds of 16 that fail |
+|---|---|
+| None | 13 |
+| Polling the socket, to leave 8 KB unsent | 9. Deleted: the backlog was in flight, not unsent. |
+| Adding what heartbeats take over their least of the last 2 s | Tried on one seed. Every heartbeat waited behind a frame, so the link still seemed wide. |
+| Adding up to 30 ms of what they take over the link's least round trip | 0. Kept. |
+
+A router's queue of over 30 ms still makes the gauge overrate a line.
+
