@@ -295,7 +295,7 @@ func TestFloodsSpareTheLargestSourceAndViewers(t *testing.T) {
 			for i := range channels {
 				names = append(names, fmt.Sprint("free/", i))
 			}
-			source := o.stockSource(scheme, "a", "/?jwt="+o.run("token", "--publish", "free"), 1000, names...)
+			source := o.stockSource(scheme, "a", "/?period=500ms&jwt="+o.run("token", "--publish", "free"), 1000, names...)
 			o.WaitRoutes("a", names[channels-1], 1)
 			go func() {
 				for {
