@@ -43,4 +43,11 @@ Viewers playing, of 3,600: the fewest at any time, and 10 s after the end.
 ## The pace follows the links and the host's drops
 
 On real machines a gateway sent 1.18 Gbit/s at a pace of 0.95, since its links fetched second copies and counted only as an average. Its device dropped packets for seconds, links' too, whatever their priority.
-`room/glance.go` now takes both off the pace every 20 ms. That has a unit test, and no measurement of its own.
+`room/glance.go` now takes both off the pace every 20 ms. In the world above, with its cards' drops passed to the relays, the result is mixed. These runs also keep thin groups whole, unlike those above.
+
+| | Half pause for 2.5 s | Another seed | Half pause for 10 s |
+|---|---|---|---|
+| Without it | 576; 3,559 | 2,168; 3,600 | 1,828; 3,587 |
+| With it | 1,043; 3,581 | 761; 3,582 | 1,959; 3,590 |
+
+That world discounts links' packets, so it can't show the gateway's case. In two runs with it, 6 and 9 viewers were still out 28 s after a pause of 10 s, where runs without the drops had none.
