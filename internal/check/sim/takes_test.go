@@ -41,7 +41,18 @@ func TestATakeIsObeyedWhereverItFallsInAGroup(t *testing.T) {
 }
 
 func TestTheJudgeSeesATakeThatIsObeyedLate(t *testing.T) {
-	w, err := newWorld("", diamond{declared: true}.with(fmt.Sprintf(takeSpare, 16500)), nil)
+	wantALateTakeSeen(t, diamond{declared: true}.with(fmt.Sprintf(takeSpare, 16500)))
+}
+
+func TestAFaultOffItsPathDoesNotExcuseALateTake(t *testing.T) {
+	d := diamond{declared: true, links: "{between: [edge, aside]}"}
+	wantALateTakeSeen(t, d.with(fmt.Sprintf(takeSpare, 16500), "do: starve, relays: [aside], at: 8s, speed: 50%"))
+	wantALateTakeSeen(t, d.with(fmt.Sprintf(takeSpare, 16500), "do: kill, relays: [aside], at: 12s"))
+}
+
+func wantALateTakeSeen(t *testing.T, text string) {
+	t.Helper()
+	w, err := newWorld("", text, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

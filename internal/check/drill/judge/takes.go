@@ -83,7 +83,7 @@ func (t *trial) checkTakes() {
 			continue
 		}
 		s, relay := take.Taken(t.Channel), int(e.Relay)
-		from := max(t.world.knownSince(take, relay, e.At)-inFlight, take.At, arrived, t.calmAfter(take, s, e.At)) + t.world.ClockError
+		from := max(t.world.knownSince(take, relay, e.At)-inFlight, take.At, arrived, t.calmAfter(take, s, relay, e.At)) + t.world.ClockError
 		works := !slices.ContainsFunc(t.Channel.Tracks, func(track string) bool { return !t.world.live(s, track, []int{relay}, min(from, e.At), e.At) })
 		if t.startOf(e.Group) > from+(takeGroups-1)*t.Channel.Group && works && t.continues(s, e.At) && t.reaches(s, from, e.At) {
 			t.breach(5, e.At, t.ranLate(take.At, e.At), "group %d came from source %s, though %s was taken at %.3fs", e.Seq, t.Channel.Sources[e.Source].Name, s.Name, take.At.Seconds())
@@ -92,9 +92,12 @@ func (t *trial) checkTakes() {
 }
 
 // calmAfter returns when a taken source has had time for a failback, if any fault may have cost it its place before some time.
-func (t *trial) calmAfter(take plan.Edge, s *plan.Source, before time.Duration) (calm time.Duration) {
+func (t *trial) calmAfter(take plan.Edge, s *plan.Source, relay int, before time.Duration) (calm time.Duration) {
 	hold := firstHold
 	for _, e := range plan.Edges(slices.Concat(t.world.meshFaults, s.Faults)) {
+		if inMesh(e.Fault) && !t.world.mayCarry(e.Fault, s, relay) {
+			continue
+		}
 		if f := e.Fault; inMesh(f) && impairs(f) && !severs(f) && f.At <= before && before < f.Undo {
 			return plan.Never // routing still takes such a path for the best
 		}
@@ -104,6 +107,15 @@ func (t *trial) calmAfter(take plan.Edge, s *plan.Source, before time.Duration) 
 		}
 	}
 	return calm
+}
+
+// mayCarry reports whether a fault strikes what is, at some time of the run, a cheapest path from a source to a relay.
+func (w *world) mayCarry(f *plan.Fault, s *plan.Source, relay int) bool {
+	return slices.ContainsFunc(w.edges, func(e plan.Edge) bool {
+		return slices.ContainsFunc([]time.Duration{e.At - 1, e.At}, func(at time.Duration) bool {
+			return w.alive.at(at).crosses(w.ingress(s, at), relay, f) || w.settled.at(at).crosses(w.ingress(s, at), relay, f)
+		})
+	})
 }
 
 // takesBy counts the starts and ends of the channel's takes up to a time. Each explains one change of source.
