@@ -1,0 +1,30 @@
+package world_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/world"
+)
+
+func TestViewersLeaveAnEdgeWhoseLinkFallsToTwoFifthsInTime(t *testing.T) {
+	t.Parallel()
+	for _, at := range []string{"14400ms", "14800ms", "15200ms"} {
+		sweep(t, at, world.Run{Scenario: saved(t, fmt.Sprintf(`
+duration: 26s
+mesh:
+  relays: [e1, e2, t1, i1, i2]
+  links:
+    - {between: [e1, t1], rtt: 20ms}
+    - {between: [e2, t1], rtt: 20ms}
+    - {between: [t1, i1], rtt: 20ms}
+    - {between: [t1, i2], rtt: 20ms}
+channels:
+  - {name: tv, bitrate: 1Mbit, sources: [{at: [i1]}, {at: [i2], cost: 100, skew: 200ms}]}
+viewers:
+  - {name: all, count: 4, at: [e1], fallback: [e2], join: 3s}
+faults:
+  - {do: slow, links: [[e1, t1]], at: %s, rate: 400kbit}
+`, at))}, 1, `P1 held\s+P2 BREACHED(?s:.*)P3 held\s+P4 held\s+P5 held`, held)
+	}
+}
