@@ -530,4 +530,5 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A moved source's first date becomes a lag](bugs/rough-first-date-becomes-a-lag.md)
 - [A punctual source of two frames a group is left as late](bugs/punctual-source-of-long-frames-is-left.md)
 - [A take back to a source that trails comes a group late](bugs/take-back-comes-a-group-late.md)
+- [A relay that announces groups and sends none is left late](bugs/relay-that-only-announces-is-left-late.md)
 - [A source of whole groups seems silent at its second group](bugs/source-of-whole-groups-seems-silent-at-its-start.md)

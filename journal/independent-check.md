@@ -481,6 +481,60 @@ The 18 scripts that decode pictures and sound were run again, six at c6ef9bb0. N
 **It passes three:** `TestAJoinerBehindAChokedLinkGetsTheCatalog`, `TestAJoinerFarBehindAChokedLinkIsToldOfTheCatalogInTime` and `TestALinkThatIsJustTooSlowBringsItsShareOfGroups`.
 It fails the others that were tried. `TestLostPacketsCutNoGroup` needs a model that it lacks, and fails at 2d4f4320, which added that.
 
+## Successors, takes and previews
+
+Somebody who had written none of them checked what followed 2a768fc0 as it landed, from d9b2ef90 to 69efab40. The machine was shared, at load averages of 17 to 660, partly from the check itself.
+
+**Recorded runs.** The second recorder gained sites with 260 parked viewers, takes, line-ups, narrow links, and relays, viewers or sources of ae1f77f5.
+Each round had a fresh seed and the newest commit. A run with any finding near a late timer counts as void, and most void scenarios were run again in a later round.
+
+| Recorder | Held | Broke | Void |
+|---|---|---|---|
+| The second | 111 | 15 | 47 |
+| `test/promises`: narrow uplinks and two crowds, seed 4802 | 3 | 4 | 0 |
+
+Eleven of the 15 are the slow link below. Two of the 4 are a known bug, and one of the 3 had findings on health alone. Sixteen earlier runs of narrow uplinks, at a load of 240, are left out. Four of the void runs had a bad mesh file of the recorder's. One showed a stock viewer a frame of a group that was then reset.
+
+| Found | A regression? | Now |
+|---|---|---|
+| A take was undone after 4 to 6 s if the standby lacked a track that anybody at that edge watched. | New code | Fixed in af08e16f |
+| P5: a source of whole groups was left as it started, and taken back. | From 1bc51e42 | Fixed |
+| P2, P4: a browser stayed 8 s at a relay that announced short groups and sent none. | No | [Now 2 to 2.6 s](bugs/relay-that-only-announces-is-left-late.md) |
+| P2: viewers of an edge whose link fell to 40% resumed after up to 5.5 s. | 3.4 s at 2a768fc0, 7.4 s at ae1f77f5 | [Open](bugs/viewers-stay-behind-a-slow-link.md) |
+| P2: a narrow uplink of whole groups, whose relay lost all its links, resumed after up to 4.8 s. | Not compared | [Open](bugs/publisher-fills-its-uplink-with-its-own-copies.md) |
+| A take away from a source with no clock came a group late, in the simulator. | New code | [Open](bugs/take-back-comes-a-group-late.md) |
+| P2: in `spares-relay-goes-silent-first`, 50 viewers resumed just after 3 s, and 2 of 840 spares were missing. No timer was late, but the load was over 150. | That seed then held for both this tree and 2a768fc0, side by side. | Unexplained, and not marked |
+| Under `failback: manual`, viewers went back to a taken source on QUIC that crashed and returned in 2 s. | New code | It looks like a short stall. The manual now says so. |
+| Four subscriptions changed source four times in 12 s after an edge's crash. The site's edges failed back 16 s apart, and those viewers were probably moved between them. | Not compared | Left: nothing was skipped, and no edge went back and forth. |
+
+**As a user would.** Only an operator's token for the channel could take or preview, by the command or by HLS. A revoked or expired token lost its sessions and spares within 2.5 s, on four transports, and got no group from a successor after its relay's crash.
+hls.js, Shaka and the example page played through takes without an interruption, also to a standby of another size and sample rate, or with no sound. Decoded pictures showed no skip or repeat in a take.
+HLS went on through a lower count, a new period and a misaligned standby, and ended at a restarted relay after the first two, as the manual says. A released publisher that came back 20 s behind gave 26 s of gaps.
+
+Not checked: full relays, crowds of thousands, packet loss, NATs, and whether a second connection really used its ticket.
+
+**Changed tests.** Each hunk that takes a line from a test, scenario or judge was listed, and those that are more than renames were read. The recorded traces of `move` were not.
+
+| Change | Right, and as strict? |
+|---|---|
+| The judge's `finish` | Yes. It uses a group's real end both to owe it and to count it. |
+| `usable` | Yes. A viewer that was on another count in between is not owed that group. |
+| `awaitedAt` | **Looser,** within P2. The skip still uses up the failover's one, and such a group was still fresh at the fault. |
+| `passable` | **Looser,** in the simulator, where no group was owed over such a link already. Its 75% is of all channels, watched or not. Without these four, 24,000 fresh seeds pass too. |
+| `stranded` | Right in kind, but **too loose**: it excused 30 s for a viewer who joined after the power was back, or noticed within 0.5 s. Tightened, with a planted breach for each. |
+| `calmAfter`, for takes | **Too loose**: any fault anywhere in the mesh excused a late take. Now only those on a cheapest path from the taken source do. 9,000 seeds show no new failure. |
+| The simulator's links | Yes. They run the real queue, and one written twice is gone. A mistake in that queue is now common to both. |
+| The tests of the room to move | Gone with their subject. Nothing now keeps a relay from admitting more viewers with no spare than could move in time. The changelog says so. |
+| `TestANewcomerMakesItsSpareAtOnceAndAMoverLater` | **Narrower.** The tests of successors replace its half for a site. Its half for a plain list is left to the crowds, outside CI. |
+| `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain` | **Newly marked**, since its mechanism was deleted. The changelog says so. |
+| `core/room`'s shares for handshakes, and waits after a refusal | **Limits moved** with the design: movers may take a quarter of a lagging port, not a sixteenth, and wait 7 s at most, not 20. |
+| HLS's playlists that ended | Yes. Three cases now must go on, in a test of their own. One far behind the gaps goes on too, though its test's name says otherwise. |
+| HTTP/2 clients | Stricter. They offer nothing else, so they cannot fall back unseen. |
+| `TestNoSingleFaultOnANarrowUplinkBreaksAPromise` | Stricter: two more faults, and one mark fewer. |
+| `TestNarrowUplinks` | Its mark for a finding on health **hid any breach** beside it. It now allows only that, and for whole groups the P2 above. |
+| The world's `faults/slow-links` and `successors/real-bitrate` | **Looser**, though new: the first is marked for any number of freezes, and the second is held to the promises alone. |
+| A forgotten spare's cost | **Looser**, though new: a handshake more than a move with no spare, in place of a fixed limit. |
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,

@@ -31,3 +31,4 @@ Both marked tests pass, with a model relay that sends the notice. A crowd of 25,
 **Open at two fifths of the bitrate.** The notice comes 1.4 s or more after the link slows, which is often too late. On real processes, with a 1 Mbit/s channel and the fault at six times in a group,
 four broke P2: the worst viewers skipped two groups and resumed after 5.5 s. At 2a768fc0 three did, resuming after about 3.4 s. ae1f77f5 broke it in three of three, after up to 7.4 s.
 `TestViewersLeaveAnEdgeWhoseLinkFallsToTwoFifthsInTime` in `internal/check/world` is marked as expected to fail.
+At 69efab40, after [more work on it](slow-link-that-drops-packets.md), the same four broke it, and the worst resumed after 4.8 s.

@@ -3,11 +3,22 @@ package move_test
 import (
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
 // The relay has run out of streams, as when nothing from the viewer reaches it.
 func TestARelayThatAnnouncesShortGroupsAndSendsNoneIsLeft(t *testing.T) {
+	wantAnUnpaidRelayLeft(t, 2500)
+}
+
+func TestARelayThatSendsNoneIsLeftWithinAPlayersMargin(t *testing.T) {
+	knownbug.Always(t, "tried no other relay")
+	wantAnUnpaidRelayLeft(t, 950)
+}
+
+func wantAnUnpaidRelayLeft(t *testing.T, within move.Time) {
+	t.Helper()
 	const short = 240
 	for _, bytes := range []int{0, 100} {
 		w := newWorld(t, "ab", "ab", inOrder)
@@ -15,7 +26,7 @@ func TestARelayThatAnnouncesShortGroupsAndSendsNoneIsLeft(t *testing.T) {
 		w.until(500)
 		w.pause("a", forever) // the test speaks for it
 		c, seq, stops := w.conns[0], w.last, w.now+8000
-		for w.now < stops+2500 {
+		for w.now < stops+within {
 			seq++
 			w.notice(c, move.Event{Kind: move.Vouched, Sub: 1, Seq: seq, At: w.now, Promise: w.now + short + 40})
 			if w.now < stops {
@@ -27,7 +38,7 @@ func TestARelayThatAnnouncesShortGroupsAndSendsNoneIsLeft(t *testing.T) {
 			w.after(short)
 		}
 		if len(w.dials) == 1 {
-			t.Errorf("with %d bytes of the next group, it has tried no other relay after 2.5 s", bytes)
+			t.Errorf("with %d bytes of the next group, it has tried no other relay after %d ms", bytes, within)
 		}
 	}
 }
