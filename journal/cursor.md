@@ -36,6 +36,30 @@ The package's tests passed unchanged; one failed at first, and showed a slow ans
 | `fanout/port`, `port-crowd` | 0, 0 | 0, 0 | 27, 0 |
 | `faults/viewers` | 0, 0 | 0, 0 | 52, 52 |
 
-The new breach in `narrow-move` was traced: the relay took the viewers' lines for its port, and their turns waited 1.3 s. Other changes lie between the two builds, the world's TCP among them, so the gains are not this one's to claim.
+The new breach in `narrow-move` was traced: the relay took the viewers' lines for its port, and their turns waited 1.3 s. Other changes lie between the two builds, so the gains are not this one's to claim.
 
 The machine's own sweep draws a contract, a line and a failover, at 6,000 seeds a second. It found [one old fault](bugs/unconfirmed-second-copy-is-over-the-budget.md).
+
+On real processes, `lossy` and `several-tracks` held on both builds, in one run each. `fanout/lines` froze nobody in four runs each, but breached P2 in three with the cursor, and in none before.
+The likely reason is that the line's time now also comes from whole groups, which makes it up to 80 ms shorter, so more second copies are tried that only just fit. Looking for it found two older faults:
+
+| Fault | `fanout/lines` in the world, eight seeds: groups skipped, runs with a breach |
+|---|---|
+| Neither fixed | 22, 5 |
+| A second copy that fitted was confirmed, only to time the line, and missed the earlier deadline that this has | 22, 5 |
+| And a head start's frames went in front of a held end | 12, 4 |
+
+What is left, in the seed that was traced, is a copy that is judged to fit with 23 ms to spare, and is dropped by the library. The next group then resumes playback 0.8 s late.
+
+## The copy before TLS
+
+QMux copies a payload behind its header, and `crypto/tls` copies it again. [The patch](cursor-no-copy.patch) gives the header a TLS record of its own, and seals the payload from a buffer that all viewers share.
+
+| Viewers of 3 Mbit/s a busy core, on 2 cores, side by side | Three runs |
+|---|---|
+| ae1f77f5 | 3,284, 3,327, 3,226 |
+| With the cursor | 3,143, 3,293, 3,478 |
+| And without the copy | 3,401, 2,915, 3,311 |
+
+No gain showed, so it stays out. The machine was overloaded, and every build refused some of its viewers, so a few percent could be hidden.
+It also voided five of six runs of `bench/capacity 2 tls 4000 400`. In the calmest pair both builds admitted all 4,400, and then froze most of them. Eight cores were not measured.
