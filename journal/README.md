@@ -295,6 +295,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A second copy that goes unconfirmed can reach a stock viewer past its budget](bugs/unconfirmed-second-copy-is-over-the-budget.md)
+- [A second copy that just misses on a tight line makes playback resume late](bugs/second-copy-just-misses-on-a-tight-line.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
 - [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
 - [A stock viewer that is held as a channel ends takes a cut group for a whole one](bugs/held-stock-viewer-takes-a-cut-group-for-whole.md)

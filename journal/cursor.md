@@ -41,7 +41,7 @@ The new breach in `narrow-move` was traced: the relay took the viewers' lines fo
 The machine's own sweep draws a contract, a line and a failover, at 6,000 seeds a second. It found [one old fault](bugs/unconfirmed-second-copy-is-over-the-budget.md).
 
 On real processes, `lossy` and `several-tracks` held on both builds, in one run each. `fanout/lines` froze nobody in four runs each, but breached P2 in three with the cursor, and in none before.
-The likely reason is that the line's time now also comes from whole groups, which makes it up to 80 ms shorter, so more second copies are tried that only just fit. Looking for it found two older faults:
+Looking for the reason found two older faults:
 
 | Fault | `fanout/lines` in the world, eight seeds: groups skipped, runs with a breach |
 |---|---|
@@ -49,7 +49,8 @@ The likely reason is that the line's time now also comes from whole groups, whic
 | A second copy that fitted was confirmed, only to time the line, and missed the earlier deadline that this has | 22, 5 |
 | And a head start's frames went in front of a held end | 12, 4 |
 
-What is left, in the seed that was traced, is a copy that is judged to fit with 23 ms to spare, and is dropped by the library. The next group then resumes playback 0.8 s late.
+With both fixed, four real runs of four held, and each skipped 1 group, where both builds had skipped 3 to 5. Timing the line by batches alone, as before the cursor, changed nothing in four more.
+[What is left](bugs/second-copy-just-misses-on-a-tight-line.md) is a copy that is judged to fit, and just misses.
 
 ## The copy before TLS
 

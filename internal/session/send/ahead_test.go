@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -384,6 +385,20 @@ func TestAHeadStartDoesNotMakeAHeldEndStale(t *testing.T) {
 		hubtest.Sleep(hubtest.Period)
 		if late := c.Lateness(2); len(late) != 2 || late[1] > late[0]+50*ms {
 			r.Errorf("groups 2 and 3 were late by %v", late)
+		}
+	})
+}
+
+// As in TestASecondCopyThatJustFitsASlowLineIsSent, but the line takes 3% longer than its best.
+func TestASecondCopyThatJustMissesDoesNotBreakThePromiseToResume(t *testing.T) {
+	knownbug.Always(t, `the groups from the fault on were late by`)
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.WatchAhead(1.3, lite.Terms{})
+		hubtest.Play(sink, 0, 3)
+		time.AfterFunc(hubtest.Period+100*ms, func() { c.SetLine(1.26) })
+		hubtest.FailOver(sink, 4, hubtest.Frames-1, 630*ms)
+		if late := c.Lateness(4); len(late) == 3 && late[0] > hubtest.Period && late[1] > 800*ms {
+			r.Errorf("the groups from the fault on were late by %v", late)
 		}
 	})
 }

@@ -129,8 +129,8 @@ func TestAStarvedRelayDoesNotTimeAQuickLineAfterALostGroup(t *testing.T) {
 		h.Pauses.Store(70)
 		c.SetLine(0.9) // as the relay sees it, for one group
 		hubtest.Play(sink, 3, 3)
+		c.Sluggish = 1200 * ms // SetLine takes the lock, which orders this before a reading
 		c.SetLine(0)
-		c.Sluggish = 1200 * ms
 		hubtest.Play(sink, 4, 6)
 		hubtest.Sleep(hubtest.Period)
 		if got := c.Finished(3); control.End != "" || !slices.Equal(got, []media.Seq{4, 5, 6}) {

@@ -1,0 +1,8 @@
+# A second copy that just misses on a tight line makes playback resume late
+
+**Found by** `scenarios/fanout/lines.yaml` in the virtual world, where 4 seeds of 8 breach P2. It is older than [the cursor](../cursor.md), whose entry has the two causes that were fixed.
+
+**Open.** A copy is sent if the line, at its best, brings it 20 ms within the budget. A line of 1.3 times the bitrate that takes 2% longer misses that. The library drops the copy,
+and the next group, which waited behind it, comes up to 3.9 s after the fault. A wider margin would skip copies that fit, which `TestASecondCopyThatJustFitsASlowLineIsSent` forbids; it would have to follow the line's own spread.
+
+**Test**, marked as expected to fail: `TestASecondCopyThatJustMissesDoesNotBreakThePromiseToResume`, in `internal/session/send`.
