@@ -1,0 +1,171 @@
+package packet
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/sha512"
+	"crypto/tls"
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/crypto/chacha20"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+const (
+	// TagSize is what sealing adds to a packet.
+	TagSize = 16
+	// The sample that masks a header begins sampleAt bytes into the packet number.
+	sampleAt, sampleSize = 4, 16
+)
+
+// Keys protect the packets of one direction (RFC 9001, section 5). They are for one goroutine at a time.
+// The ciphers' constructors fail only for lengths other than those used here.
+type Keys struct {
+	aead cipher.AEAD
+	// Headers are masked with block, or with ChaCha20 under maskKey.
+	block     cipher.Block
+	iv, nonce [12]byte
+	mask      [sampleSize]byte
+	suite     uint16
+	maskKey   []byte
+	secret    []byte
+}
+
+// expand is TLS 1.3's HKDF-Expand-Label. A secret is as long as its hash.
+func expand(secret []byte, label string, length int) []byte {
+	hash := sha256.New
+	if len(secret) == sha512.Size384 {
+		hash = sha512.New384
+	}
+	info := string([]byte{0, byte(length), byte(len("tls13 ") + len(label))}) + "tls13 " + label + "\x00"
+	key, _ := hkdf.Expand(hash, secret, info, length)
+	return key
+}
+
+func keySize(suite uint16) int {
+	if suite == tls.TLS_AES_128_GCM_SHA256 {
+		return 16
+	}
+	return 32
+}
+
+// NewKeys derives the keys of a secret, for any of TLS 1.3's three cipher suites.
+func NewKeys(suite uint16, secret []byte) *Keys {
+	k := &Keys{suite: suite}
+	if key := expand(secret, "quic hp", keySize(suite)); suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
+		k.maskKey = key
+	} else {
+		k.block, _ = aes.NewCipher(key)
+	}
+	k.use(slices.Clone(secret))
+	return k
+}
+
+func (k *Keys) use(secret []byte) {
+	k.secret = secret
+	copy(k.iv[:], expand(secret, "quic iv", len(k.iv)))
+	if key := expand(secret, "quic key", keySize(k.suite)); k.suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
+		k.aead, _ = chacha20poly1305.New(key)
+	} else {
+		block, _ := aes.NewCipher(key)
+		k.aead, _ = cipher.NewGCM(block)
+	}
+}
+
+// Next returns the keys that follow a key update.
+func (k *Keys) Next() *Keys {
+	next := *k
+	next.use(expand(k.secret, "quic ku", len(k.secret)))
+	return &next
+}
+
+// InitialKeys returns the keys of both sides' Initial packets, which follow from the ID that the client sends them to.
+func InitialKeys(id []byte) (client, server *Keys) {
+	const salt = "\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a"
+	secret, _ := hkdf.Extract(sha256.New, id, []byte(salt))
+	return NewKeys(tls.TLS_AES_128_GCM_SHA256, expand(secret, "client in", sha256.Size)),
+		NewKeys(tls.TLS_AES_128_GCM_SHA256, expand(secret, "server in", sha256.Size))
+}
+
+func (k *Keys) setNonce(number int64) {
+	k.nonce = k.iv
+	binary.BigEndian.PutUint64(k.nonce[4:], binary.BigEndian.Uint64(k.iv[4:])^uint64(number))
+}
+
+func (k *Keys) setMask(p []byte, numberAt int) {
+	sample := p[numberAt+sampleAt:][:sampleSize]
+	if k.block != nil {
+		k.block.Encrypt(k.mask[:], sample)
+	} else {
+		stream, _ := chacha20.NewUnauthenticatedCipher(k.maskKey, sample[4:])
+		stream.SetCounter(binary.LittleEndian.Uint32(sample))
+		clear(k.mask[:])
+		stream.XORKeyStream(k.mask[:], k.mask[:])
+	}
+	if k.mask[0] &= 0x1f; p[0]&longBit != 0 {
+		k.mask[0] &= 0x0f
+	}
+}
+
+// Seal protects a packet in place, and returns it. Its number lies from numberAt to framesAt, and its capacity must
+// have room for the tag. One that is too short to be sampled is padded.
+func (k *Keys) Seal(p []byte, numberAt, framesAt int, number int64) []byte {
+	for len(p) < numberAt+sampleAt {
+		p = append(p, Padding)
+	}
+	if p[0] |= byte(framesAt - numberAt - 1); p[0]&longBit != 0 {
+		binary.BigEndian.PutUint16(p[numberAt-2:], 0x4000|uint16(len(p)-numberAt+TagSize))
+	}
+	k.setNonce(number)
+	k.aead.Seal(p[framesAt:framesAt], k.nonce[:], p[framesAt:], p[:framesAt])
+	p = p[:len(p)+TagSize]
+	k.setMask(p, numberAt)
+	p[0] ^= k.mask[0]
+	for i := range framesAt - numberAt {
+		p[numberAt+i] ^= k.mask[1+i]
+	}
+	return p
+}
+
+// Unmasked is a packet whose header can be read, though nothing vouches for it yet.
+type Unmasked struct {
+	Number         int64
+	header, sealed []byte
+}
+
+// Phase returns a short header's key phase: 0 or PhaseBit.
+func (u *Unmasked) Phase() byte { return u.header[0] & PhaseBit }
+
+// UsesReservedBits reports a header that breaks the protocol.
+func (u *Unmasked) UsesReservedBits() bool {
+	if u.header[0]&longBit != 0 {
+		return u.header[0]&0x0c != 0
+	}
+	return u.header[0]&0x18 != 0
+}
+
+// Unmask takes the protection off a header, in place. Expected is one over the greatest number so far.
+func (k *Keys) Unmask(h *Header, expected int64) (u Unmasked, ok bool) {
+	p := h.Packet
+	if len(p) < h.NumberAt+sampleAt+sampleSize {
+		return u, false
+	}
+	k.setMask(p, h.NumberAt)
+	p[0] ^= k.mask[0]
+	length, low := 1+int(p[0]&3), int64(0)
+	for i := range length {
+		p[h.NumberAt+i] ^= k.mask[1+i]
+		low = low<<8 | int64(p[h.NumberAt+i])
+	}
+	return Unmasked{expandNumber(low, 8*length, expected), p[:h.NumberAt+length], p[h.NumberAt+length:]}, true
+}
+
+// Open decrypts a packet in place, and returns its frames if it is genuine. Its tag is left as it was.
+func (k *Keys) Open(u *Unmasked) (frames []byte, ok bool) {
+	k.setNonce(u.Number)
+	frames, err := k.aead.Open(u.sealed[:0], k.nonce[:], u.sealed, u.header)
+	return frames, err == nil
+}

@@ -1,0 +1,79 @@
+package state
+
+import (
+	"sync"
+	"time"
+)
+
+// record is one frame that has to be acknowledged. It has no pointer for the collector to follow.
+type record struct {
+	number int64 // of its packet
+	sentAt time.Duration
+	// Stream is also a connection ID's sequence number.
+	stream, offset int64
+	length         uint16
+	size           uint16 // of the packet, in its last record only
+	kind           uint8  // the frame's type
+	fin            bool
+	marked         bool // with ECT(0)
+	repeated       bool // in a probe, so its loss calls for nothing more
+}
+
+// history is the records in flight, oldest first. An idle connection holds no room for any.
+type history struct {
+	records []record
+	first   int
+}
+
+// pooledRecords is room for a burst and the one after it.
+const pooledRecords = 128
+
+var recordPool = sync.Pool{New: func() any { return new([pooledRecords]record) }}
+
+func (h *history) live() []record { return h.records[h.first:] }
+
+func (h *history) empty() bool { return h.first == len(h.records) }
+
+func (h *history) add(r record) {
+	if len(h.records) == cap(h.records) {
+		h.makeRoom()
+	}
+	h.records = append(h.records, r)
+}
+
+func (h *history) makeRoom() {
+	const few = 8 // enough for a thin group, which a crowd has in flight all at once
+	old, live := h.records, h.live()
+	switch {
+	case len(live) < cap(old)/2:
+		h.records, h.first = append(old[:0], live...), 0
+		return
+	case cap(old) == 0:
+		h.records = make([]record, 0, few)
+	case cap(old) == few:
+		h.records = recordPool.Get().(*[pooledRecords]record)[:0]
+	default:
+		h.records = make([]record, 0, 2*cap(old))
+	}
+	h.records, h.first = append(h.records, live...), 0
+	recycle(old)
+}
+
+func recycle(records []record) {
+	if cap(records) == pooledRecords {
+		recordPool.Put((*[pooledRecords]record)(records[:pooledRecords]))
+	}
+}
+
+// drop removes the first n records, but for the first kept of those.
+func (h *history) drop(n, kept int) {
+	live := h.live()
+	copy(live[n-kept:], live[:kept])
+	if h.first += n - kept; !h.empty() {
+		return
+	}
+	if h.records, h.first = h.records[:0], 0; cap(h.records) >= pooledRecords {
+		recycle(h.records)
+		h.records = nil
+	}
+}

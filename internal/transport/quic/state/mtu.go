@@ -1,0 +1,62 @@
+package state
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/transport/quic/packet"
+)
+
+const (
+	// safeSize fits the least MTU of IPv6. A connection starts with it, unless the client's first datagram was smaller.
+	safeSize = 1232
+	// mtuProbe is the kind of a probe's record.
+	mtuProbe = packet.Padding
+	// blackHoleAfter is how many times large packets may be missed, with none arriving, before the path is taken to have narrowed.
+	blackHoleAfter = 3
+)
+
+// probeSizes are tried in turn until one arrives. Most paths take the first, so a search is one packet. The rest fit common tunnels.
+var probeSizes = [...]int{MaxSize, MaxSize, 1392, 1392, 1332, safeSize}
+
+// mtuSearch finds how large a datagram the path carries (RFC 9000, section 14.3).
+type mtuSearch struct {
+	size    int
+	tried   int  // of probeSizes
+	wanted  bool // a packet has been full since the last probe, as a parked connection's never is
+	probing bool
+	misses  int
+}
+
+func (m *mtuSearch) onAcked(size int) {
+	if size >= m.size {
+		m.misses = 0
+	}
+}
+
+func (m *mtuSearch) onProbeAcked(size int) { m.size, m.probing = max(m.size, size), false }
+
+func (m *mtuSearch) onLoss() {
+	if m.misses++; m.misses >= blackHoleAfter && m.size > packet.MinSize {
+		*m = mtuSearch{size: packet.MinSize}
+	}
+}
+
+// sendMTUProbe returns a probe if one is due.
+func (c *Conn) sendMTUProbe(now time.Duration, b []byte) []byte {
+	m := &c.mtu
+	if !m.wanted || m.probing || m.tried == len(probeSizes) || c.timeouts > 0 {
+		return b
+	}
+	size := int(min(int64(probeSizes[m.tried]), c.peer.MaxSize))
+	if size <= m.size || !c.sender.CanSend(c.inFlight) {
+		return b
+	}
+	m.tried++
+	m.wanted, m.probing = false, true
+	var d draft
+	c.begin(&d, now, &c.app, b, size, &c.path)
+	d.b = append(d.b, packet.Ping)
+	d.record(record{kind: mtuProbe})
+	d.pad(d.limit)
+	return b[:c.finish(&d)]
+}

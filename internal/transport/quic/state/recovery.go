@@ -1,0 +1,273 @@
+package state
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/transport/quic/packet"
+)
+
+// This file is RFC 9002's loss detection. Congestion control is package bbr's.
+
+const (
+	granularity = time.Millisecond
+	// firstRTT stands in until one is measured. The RFC's 333 ms would repeat a lost handshake after a third of the time in which a viewer must resume.
+	firstRTT = 100 * time.Millisecond
+	// A packet is lost once so many later ones have arrived. The number grows on a path that is seen to reorder.
+	leastReordering, mostReordering = 3, 64
+	// rememberedLosses is how many lost packets may yet be found to have arrived.
+	rememberedLosses = 32
+	// longestProbeWait bounds the backing off.
+	longestProbeWait = time.Minute
+)
+
+type roundTrip struct {
+	latest, least, smoothed, deviation time.Duration
+	measured                           bool
+}
+
+func newRTT() roundTrip {
+	return roundTrip{latest: firstRTT, least: firstRTT, smoothed: firstRTT, deviation: firstRTT / 4}
+}
+
+func (r *roundTrip) add(sample, ackDelay time.Duration) {
+	if sample = max(sample, time.Microsecond); !r.measured {
+		*r = roundTrip{sample, sample, sample, sample / 2, true}
+		return
+	}
+	if r.latest, r.least = sample, min(r.least, sample); sample-ackDelay >= r.least {
+		r.latest -= ackDelay
+	}
+	r.deviation += ((r.smoothed - r.latest).Abs() - r.deviation) / 4
+	r.smoothed += (r.latest - r.smoothed) / 8
+}
+
+type recovery struct {
+	rtt        roundTrip
+	inFlight   int64 // bytes, at the Application level
+	timeouts   int   // since the last acknowledgement
+	probes     int   // packets that may be sent whatever the window
+	reordering int64
+	lately     []int64 // the numbers of packets that were taken for lost
+	// A number is left out now and then, which exposes a client that acknowledges what it has not received.
+	skipped, nextSkip int64
+}
+
+func (c *Conn) planSkip() {
+	const least, spread = 64, 2048
+	c.nextSkip = c.app.next + least + int64(c.host.Uint64()%spread)
+}
+
+func (c *Conn) probeTimeout() time.Duration {
+	t := c.rtt.smoothed + max(4*c.rtt.deviation, granularity)
+	if c.shake == nil {
+		t += c.peer.MaxAckDelay
+	}
+	return t
+}
+
+// recoveryAt returns when a packet counts as lost or a probe is due, or 0.
+func (c *Conn) recoveryAt() time.Duration {
+	var lossAt, askedAt time.Duration
+	for _, s := range c.spaces() {
+		if s != nil && !s.history.empty() && (s.level != Application || c.shake == nil) {
+			lossAt, askedAt = sooner(lossAt, s.lossAt), sooner(askedAt, s.askedAt)
+		}
+	}
+	if lossAt != 0 || askedAt == 0 || c.path.allowance() < packet.MinSize {
+		return lossAt
+	}
+	return askedAt + min(min(c.probeTimeout(), longestProbeWait)<<min(c.timeouts, 16), longestProbeWait)
+}
+
+// recover acts when recoveryAt has come.
+func (c *Conn) recover(now time.Duration) {
+	for _, s := range c.spaces() {
+		if s != nil && s.lossAt != 0 {
+			c.resolve(now, s, nil)
+			return
+		}
+	}
+	if c.timeouts++; c.timeouts > 1 {
+		c.ecn.onSilence()
+	}
+	if c.mtu.onLoss(); c.shake == nil {
+		c.probes, c.app.askedAt = 2, now
+		c.repeat(&c.app, 1)
+		c.Ping()
+		return
+	}
+	for level := range Application {
+		s := c.space(level)
+		s.askedAt = now
+		c.repeat(s, math.MaxInt)
+	}
+}
+
+// repeat queues again what is in the oldest packets that have not been repeated.
+func (c *Conn) repeat(s *space, packets int) {
+	live := s.history.live()
+	for i := 0; i < len(live) && packets > 0; i++ {
+		if r := &live[i]; !r.repeated {
+			c.onFrameLost(s, r)
+			if r.repeated = true; r.size > 0 {
+				packets--
+			}
+		}
+	}
+}
+
+func covers(acked []packet.Span, number int64) bool {
+	_, found := slices.BinarySearchFunc(acked, number, func(s packet.Span, n int64) int {
+		switch {
+		case s.From > n:
+			return -1
+		case s.To <= n:
+			return 1
+		}
+		return 0
+	})
+	return found
+}
+
+func (c *Conn) onAck(now time.Duration, s *space, f *packet.Frame) *Error {
+	largest := f.Acked[0].To - 1
+	if largest >= s.next || s.level == Application && c.skipped > 0 && covers(f.Acked, c.skipped) {
+		return fault(protocolViolation, "an acknowledgement of a packet that was not sent")
+	}
+	if s.level == Application {
+		c.findLost(f.Acked)
+	}
+	newest := largest > s.acked
+	if newest {
+		s.acked = largest
+		c.measure(now, s, f.Delay)
+	}
+	if marked := c.resolve(now, s, f.Acked); newest && marked > 0 && c.ecn.onAck(f, marked) {
+		c.sender.OnMarked()
+	}
+	return nil
+}
+
+// measure times the greatest packet that has been acknowledged.
+func (c *Conn) measure(now time.Duration, s *space, statedDelay int64) {
+	live := s.history.live()
+	i, found := slices.BinarySearchFunc(live, s.acked, func(r record, n int64) int { return int(r.number - n) })
+	if !found {
+		return
+	}
+	var delay time.Duration
+	if s.level == Application {
+		delay = min(time.Duration(min(statedDelay, 1<<30)<<c.peer.AckExponent)*time.Microsecond, c.peer.MaxAckDelay)
+	}
+	c.rtt.add(now-live[i].sentAt, delay)
+}
+
+// findLost learns from packets that were only overtaken.
+func (c *Conn) findLost(acked []packet.Span) {
+	c.lately = slices.DeleteFunc(c.lately, func(number int64) bool {
+		if !covers(acked, number) {
+			return c.app.acked-number > 4*mostReordering
+		}
+		c.reordering = min(max(c.reordering, c.app.acked-number+1), mostReordering)
+		c.sender.OnFound()
+		return true
+	})
+}
+
+// resolve takes out of flight the packets that are acknowledged or lost. It returns how many of the former were marked for ECN.
+func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked int64) {
+	patience := max(c.rtt.latest, c.rtt.smoothed)
+	if c.reordering > leastReordering {
+		patience += patience / 4
+	}
+	patience = max(patience+patience/8, granularity)
+	live, n, kept, lostLarge := s.history.live(), 0, 0, false
+	for s.lossAt = 0; n < len(live) && live[n].number <= s.acked; n++ {
+		r := &live[n]
+		for len(acked) > 0 && acked[len(acked)-1].To <= r.number {
+			acked = acked[:len(acked)-1]
+		}
+		switch {
+		case len(acked) > 0 && acked[len(acked)-1].From <= r.number:
+			if c.onFrameAcked(s, r); r.size > 0 {
+				c.onPacketAcked(now, s, r)
+			}
+			if r.marked {
+				marked++
+			}
+		case s.acked-r.number >= c.reordering || now >= r.sentAt+patience:
+			if c.onFrameLost(s, r); r.size > 0 && s.level == Application {
+				c.onPacketLost(r)
+				lostLarge = lostLarge || r.size > packet.MinSize && r.kind != mtuProbe
+			}
+		default:
+			s.lossAt, live[kept] = sooner(s.lossAt, r.sentAt+patience), *r
+			kept++
+		}
+	}
+	if s.history.drop(n, kept); lostLarge {
+		c.mtu.onLoss()
+	}
+	return marked
+}
+
+func (c *Conn) onPacketAcked(now time.Duration, s *space, r *record) {
+	c.timeouts = 0
+	if c.mtu.onAcked(int(r.size)); s.level != Application {
+		return
+	}
+	if c.inFlight -= int64(r.size); c.sender != nil {
+		c.sender.OnAcked(now, r.number, int64(r.size))
+	}
+}
+
+func (c *Conn) onPacketLost(r *record) {
+	if c.inFlight -= int64(r.size); r.kind == mtuProbe || c.sender == nil {
+		return
+	}
+	c.stats.Lost++
+	if c.sender.OnLost(); len(c.lately) < rememberedLosses {
+		c.lately = append(c.lately, r.number)
+	}
+}
+
+func (c *Conn) onFrameAcked(s *space, r *record) {
+	switch r.kind {
+	case packet.Stream, packet.ResetStream:
+		if stream := c.find(r.stream); stream != nil {
+			stream.onAcked(r)
+		}
+	case packet.Crypto:
+		c.crypto(s.level).ack(r.offset, r.offset+int64(r.length))
+	case packet.RetireConnectionID:
+		c.ids.retiring = slices.DeleteFunc(c.ids.retiring, func(id retiringID) bool { return id.sequence == r.stream })
+	case mtuProbe:
+		c.mtu.onProbeAcked(int(r.size))
+	}
+}
+
+func (c *Conn) onFrameLost(s *space, r *record) {
+	if r.repeated {
+		return
+	}
+	switch r.kind {
+	case packet.Stream, packet.ResetStream, packet.StopSending, packet.MaxStreamData:
+		if stream := c.find(r.stream); stream != nil {
+			stream.onLost(r)
+		}
+	case packet.Crypto:
+		c.crypto(s.level).lose(r.offset, r.offset+int64(r.length))
+	case packet.NewConnectionID, packet.RetireConnectionID:
+		c.onIDFrameLost(r)
+	case packet.HandshakeDone:
+		c.due |= handshakeDoneDue
+	case packet.MaxData:
+		c.due |= maxDataDue
+	case packet.MaxStreamsBidi, packet.MaxStreamsUni:
+		c.due |= maxStreamsDue << (r.kind - packet.MaxStreamsBidi)
+	case mtuProbe:
+		c.mtu.probing = false
+	}
+}

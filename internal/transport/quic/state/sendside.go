@@ -1,0 +1,196 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/hitless/hitless/internal/transport/quic/packet"
+)
+
+// maxUnacked is how far a stream may run ahead of a byte that the client does not acknowledge. All between is held.
+const maxUnacked = 16 << 20
+
+type sendSide struct {
+	out         outgoing
+	firstChunks [3]chunk // saves most streams an allocation
+	limit       int64
+	owed        int64 // bytes written and not acknowledged
+	reliable    int64 // bytes that outlast a reset
+
+	finished, finDue, finAcked bool
+	resetDue, resetAcked       bool
+	sendOver                   bool
+	sendErr                    *StreamError
+	inSeries
+}
+
+// Write queues bytes, which must not change until the stream is over. The stream must not be finished or reset.
+func (s *Stream) Write(data []byte) {
+	s.out.write(data)
+	s.count(int64(len(data)), int64(len(data)))
+	if len(data) > 0 {
+		s.conn.queue.push(s)
+	}
+}
+
+func (s *Stream) count(unsent, owed int64) {
+	s.owed += owed
+	s.conn.owed += owed
+	s.conn.unsent += unsent
+}
+
+// KeepWritten has what has been written arrive even if the stream is reset, where the client allows for that.
+func (s *Stream) KeepWritten() {
+	if s.conn.peer.ResetAt {
+		s.reliable = s.out.end
+	}
+}
+
+// Backlog returns how many bytes have not been sent, and how many the client lacks. Each is a change when it reaches 0.
+func (s *Stream) Backlog() (unsent, owed int64) {
+	if s.sendErr != nil {
+		return 0, 0
+	}
+	return s.out.end - s.out.sent, s.owed
+}
+
+// Unwrite takes back up to n of the last bytes, as far as they have not been sent, and any Finish after them. It returns how many.
+func (s *Stream) Unwrite(n int64) int64 {
+	unsent, _ := s.Backlog()
+	if n = min(n, unsent); n > 0 {
+		s.out.cut(s.out.end - n)
+		s.count(-n, -n)
+		s.finished, s.finDue = false, false
+	}
+	return n
+}
+
+// Finish ends the stream after what has been written.
+func (s *Stream) Finish() {
+	if !s.finished && s.sendErr == nil {
+		s.finished, s.finDue = true, true
+		s.conn.queue.push(s)
+		s.wakeSuccessors()
+	}
+}
+
+// SendErr returns why the sending side was reset, or nil.
+func (s *Stream) SendErr() *StreamError { return s.sendErr }
+
+// Reset abandons the sending side, unless the client has all of it.
+func (s *Stream) Reset(code int64) { s.reset(StreamError{Code: code}, s.reliable) }
+
+func (s *Stream) reset(why StreamError, keep int64) {
+	if s.sendOver || s.sendErr != nil {
+		return
+	}
+	c := s.conn
+	unsent, owed := s.Backlog()
+	s.count(-unsent, -owed)
+	s.out.cut(keep)
+	s.sendErr, s.resetDue, s.finDue = &why, true, false
+	if s.starved {
+		s.starved, c.starved = false, slices.DeleteFunc(c.starved, func(other *Stream) bool { return other == s })
+	}
+	c.queue.push(s)
+	s.leaveSeries()
+	s.noteChange()
+}
+
+// appendSenderFrames reports false if the packet had no room for all that the stream can send.
+func (s *Stream) appendSenderFrames(d *draft) bool {
+	c := s.conn
+	for {
+		offset, length := s.out.next(min(min(s.limit, s.out.acked.whole+maxUnacked)-s.out.sent, c.credit.left()))
+		if length == 0 {
+			break
+		}
+		if d.room() < controlRoom {
+			return false
+		}
+		s.appendData(d, offset, length, s.finDue && s.before == nil)
+	}
+	switch {
+	case s.out.sent < s.out.end:
+		if c.credit.left() == 0 && !s.starved {
+			s.starved, c.starved = true, append(c.starved, s)
+		}
+	case s.finDue:
+		return s.appendFins(d)
+	case !s.resetDue:
+	case d.room() < controlRoom:
+		return false
+	default:
+		if s.resetDue = false; s.out.end == 0 {
+			d.b = packet.Append(d.b, packet.ResetStream, s.id, s.sendErr.Code, s.out.sent)
+		} else {
+			d.b = packet.Append(d.b, packet.ResetStreamAt, s.id, s.sendErr.Code, s.out.sent, s.out.end)
+		}
+		d.record(record{kind: packet.ResetStream, stream: s.id})
+	}
+	return true
+}
+
+// appendData appends a STREAM frame with as many of these bytes as fit. It may end the stream if mayEnd is set.
+func (s *Stream) appendData(d *draft, offset, length int64, mayEnd bool) {
+	kindAt := len(d.b)
+	d.b = packet.Append(append(d.b, packet.Stream|packet.WithOffset), s.id, offset)
+	if room := int64(d.room()); length >= room {
+		length = room
+	} else {
+		length = min(length, room-2)
+		d.b[kindAt] |= packet.WithLength
+		d.b = packet.Append(d.b, length)
+	}
+	if offset == s.out.sent && length > 0 {
+		if s.conn.credit.used += length; s.sendErr == nil {
+			s.conn.unsent -= length
+		}
+		if offset+length == s.out.end {
+			s.noteChange()
+		}
+	}
+	d.b = s.out.take(d.b, offset, length)
+	fin := mayEnd && offset+length == s.out.end
+	if fin {
+		d.b[kindAt] |= packet.WithFin
+		s.finDue, s.finIn = false, d.space.next+1
+	}
+	d.record(record{kind: packet.Stream, stream: s.id, offset: offset, length: uint16(length), fin: fin})
+}
+
+func (s *Stream) onAcked(r *record) {
+	if s.sendOver {
+		return
+	}
+	if s.out.sent-s.out.acked.whole >= maxUnacked {
+		s.conn.queue.push(s)
+	}
+	s.finAcked, s.resetAcked = s.finAcked || r.fin, s.resetAcked || r.kind == packet.ResetStream
+	s.finDue = s.finDue && !s.finAcked
+	if n := s.out.ack(r.offset, r.offset+int64(r.length)); n > 0 && s.sendErr == nil {
+		if s.count(0, -n); s.owed == 0 {
+			s.noteChange()
+			s.wakeSuccessors()
+		}
+	}
+	if s.out.acked.whole >= s.out.end && (s.resetAcked || s.finAcked && s.sendErr == nil) {
+		s.sendOver, s.resetDue = true, false
+		s.leaveSeries()
+		s.forgetIfOver()
+	}
+}
+
+func (s *Stream) onLost(r *record) {
+	switch r.kind {
+	case packet.Stream:
+		s.out.lose(r.offset, r.offset+int64(r.length))
+		s.finDue = s.finDue || r.fin && !s.finAcked && s.sendErr == nil
+	case packet.ResetStream:
+		s.resetDue = !s.resetAcked
+	case packet.StopSending:
+		s.stopDue = true
+	case packet.MaxStreamData:
+		s.windowDue = true
+	}
+	s.conn.queue.push(s)
+}
