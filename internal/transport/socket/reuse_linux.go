@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ListenSteered binds n UDP sockets to addr. The kernel gives each QUIC packet to the one
-// whose index is the byte at idOffset of its destination connection ID, modulo n. Unlike
-// the kernel's own choice, that stays the same when a client's address changes.
+// ListenSteered binds n UDP sockets to addr. The kernel gives the last one the first packets of QUIC clients, which it tells by
+// a destination connection ID of 8 bytes or more. So no crowd of those can fill the buffers of the rest. Any other packet goes to the
+// socket whose index is the byte at idOffset of that ID, modulo n-1, which stays the same when a client's address changes.
 func ListenSteered(addr string, n, idOffset int) (conns []*net.UDPConn, err error) {
 	lc := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
 		return setOption(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
@@ -40,15 +40,18 @@ func ListenSteered(addr string, n, idOffset int) (conns []*net.UDPConn, err erro
 		}
 		conns = append(conns, conn.(*net.UDPConn))
 	}
-	const longHeader, idInShort, idInLong = 0x80, 1, 6 // RFC 8999, section 5
+	const longHeader, idInShort, idInLong, leastFirstID = 0x80, 1, 6, 8 // RFC 8999, section 5, and RFC 9000, section 7.2
 	const loadByte = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
 	steer := []unix.SockFilter{
 		{Code: loadByte},
 		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: longHeader, Jt: 2},
 		{Code: loadByte, K: uint32(idInShort + idOffset)},
-		{Code: unix.BPF_JMP | unix.BPF_JA, K: 1},
+		{Code: unix.BPF_JMP | unix.BPF_JA, K: 4},
+		{Code: loadByte, K: idInLong - 1},
+		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: leastFirstID, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: uint32(n - 1)},
 		{Code: loadByte, K: uint32(idInLong + idOffset)},
-		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(n)},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(n - 1)},
 		{Code: unix.BPF_RET | unix.BPF_A},
 	}
 	raw, _ := conns[0].SyscallConn()

@@ -1,9 +1,7 @@
 package socket
 
 import (
-	"encoding/binary"
 	"net"
-	"sync"
 	"syscall"
 	"unsafe"
 
@@ -40,37 +38,11 @@ func (u *UDP) WriteMsgUDP(b, oob []byte, addr *net.UDPAddr) (n, oobn int, err er
 }
 
 func (u *UDP) send(b, oob []byte, addr *net.UDPAddr) bool {
-	m := messages.Get().(*message)
-	defer messages.Put(m)
-	port := [2]byte{byte(addr.Port >> 8), byte(addr.Port)}
-	m.data = unix.Iovec{Base: unsafe.SliceData(b)}
-	m.data.SetLen(len(b))
-	m.header = unix.Msghdr{Iov: &m.data, Iovlen: 1, Control: unsafe.SliceData(oob)}
-	m.header.SetControllen(len(oob))
-	if u.ipv4 {
-		m.to4 = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: binary.NativeEndian.Uint16(port[:]), Addr: [4]byte(addr.IP.To4())}
-		m.header.Name, m.header.Namelen = (*byte)(unsafe.Pointer(&m.to4)), unix.SizeofSockaddrInet4
-	} else {
-		m.to6 = unix.RawSockaddrInet6{Family: unix.AF_INET6, Port: binary.NativeEndian.Uint16(port[:]), Addr: addr.AddrPort().Addr().As16()}
-		m.header.Name, m.header.Namelen = (*byte)(unsafe.Pointer(&m.to6)), unix.SizeofSockaddrInet6
-	}
-	return u.raw.Control(m.send) == nil && m.errno == 0
+	m := departures.Get().(*departure)
+	defer departures.Put(m)
+	m.message = m.header(b)
+	m.message.Control = unsafe.SliceData(oob)
+	m.message.SetControllen(len(oob))
+	m.setRemote(addr.AddrPort(), u.ipv4)
+	return u.raw.Control(m.try) == nil && m.errno == 0
 }
-
-// message is the arguments of one sendmsg, pooled so that it allocates nothing.
-type message struct {
-	header unix.Msghdr
-	data   unix.Iovec
-	to4    unix.RawSockaddrInet4
-	to6    unix.RawSockaddrInet6
-	send   func(fd uintptr)
-	errno  syscall.Errno
-}
-
-var messages = sync.Pool{New: func() any {
-	m := new(message)
-	m.send = func(fd uintptr) {
-		_, _, m.errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&m.header)), 0)
-	}
-	return m
-}}

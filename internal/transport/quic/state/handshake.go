@@ -86,8 +86,8 @@ func (c *Conn) ForTLS() (Level, []byte) {
 	return 0, nil
 }
 
-// FromTLS takes bytes to send.
-func (c *Conn) FromTLS(level Level, data []byte) { c.crypto(level).write(slices.Clone(data)) }
+// FromTLS takes bytes to send, and keeps them.
+func (c *Conn) FromTLS(level Level, data []byte) { c.crypto(level).write(data) }
 
 func (c *Conn) crypto(level Level) *outgoing {
 	if level == Application {

@@ -18,7 +18,7 @@ type sendSide struct {
 
 	finished, finDue, finAcked bool
 	resetDue, resetAcked       bool
-	sendOver                   bool
+	sendOver, cutShort         bool
 	sendErr                    *StreamError
 	inSeries
 }
@@ -38,13 +38,6 @@ func (s *Stream) count(unsent, owed int64) {
 	s.conn.unsent += unsent
 }
 
-// KeepWritten has what has been written arrive even if the stream is reset, where the client allows for that.
-func (s *Stream) KeepWritten() {
-	if s.conn.peer.ResetAt {
-		s.reliable = s.out.end
-	}
-}
-
 // Backlog returns how many bytes have not been sent, and how many the client lacks. Each is a change when it reaches 0.
 func (s *Stream) Backlog() (unsent, owed int64) {
 	if s.sendErr != nil {
@@ -52,6 +45,9 @@ func (s *Stream) Backlog() (unsent, owed int64) {
 	}
 	return s.out.end - s.out.sent, s.owed
 }
+
+// AllSent reports whether every byte has been sent, or had been when the stream was reset.
+func (s *Stream) AllSent() bool { return s.out.sent >= s.out.end && !s.cutShort }
 
 // Unwrite takes back up to n of the last bytes, as far as they have not been sent, and any Finish after them. It returns how many.
 func (s *Stream) Unwrite(n int64) int64 {
@@ -87,7 +83,7 @@ func (s *Stream) reset(why StreamError, keep int64) {
 	unsent, owed := s.Backlog()
 	s.count(-unsent, -owed)
 	s.out.cut(keep)
-	s.sendErr, s.resetDue, s.finDue = &why, true, false
+	s.sendErr, s.resetDue, s.finDue, s.cutShort = &why, true, false, unsent > 0
 	if s.starved {
 		s.starved, c.starved = false, slices.DeleteFunc(c.starved, func(other *Stream) bool { return other == s })
 	}

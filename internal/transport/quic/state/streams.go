@@ -148,11 +148,16 @@ func (c *Conn) CanOpen(bidirectional bool) bool {
 	return c.ours[directionOf(bidirectional)].left() > 0 && int64(len(c.streams))-theirBidi-theirUni < maxOwnStreams
 }
 
-// Open opens a stream, if CanOpen.
-func (c *Conn) Open(bidirectional bool) *Stream {
+// Open opens a stream, if CanOpen. Any header waits for what is written next. It arrives even if the stream is reset, where the client allows for that.
+func (c *Conn) Open(bidirectional bool, header []byte) *Stream {
 	direction := directionOf(bidirectional)
 	c.ours[direction].used++
-	return c.newStream((c.ours[direction].used-1)<<2 | direction<<1 | 1)
+	s := c.newStream((c.ours[direction].used-1)<<2 | direction<<1 | 1)
+	s.out.write(header)
+	if s.count(s.out.end, s.out.end); c.peer.ResetAt {
+		s.reliable = s.out.end
+	}
+	return s
 }
 
 func (c *Conn) newStream(id int64) *Stream {

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"crypto/rand"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/transport/quic/packet"
+	"github.com/hitless/hitless/internal/transport/quic/state"
+	"github.com/hitless/hitless/internal/transport/socket"
+)
+
+const (
+	// opensPerLoop is how many first packets are decrypted in a second, which takes about a tenth of the cores.
+	// Clients that have proved their addresses have as many again.
+	opensPerLoop = 4000
+	// answersPerLoop is how many packets are answered in a second with a Retry or with the versions.
+	answersPerLoop = 16_000
+)
+
+// door is where clients arrive. Each step costs more than the one before, and has a limit past which packets are dropped.
+type door struct {
+	tokens                      tokens
+	opens, provenOpens, answers *rate.Limiter
+
+	mu    sync.Mutex
+	conns map[packet.ID]*Conn // by the ID that the client picked
+	next  int                 // of the loops
+}
+
+func (d *door) init(loops int) {
+	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n*loops), n*loops/4) }
+	d.opens, d.provenOpens, d.answers = perSecond(opensPerLoop), perSecond(opensPerLoop), perSecond(answersPerLoop)
+	d.conns, d.tokens = map[packet.ID]*Conn{}, newTokens()
+}
+
+func (d *door) find(id []byte) *Conn {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.conns[packet.IDOf(id)]
+}
+
+func (d *door) enter(c *Conn, homes []*loop) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.next = (d.next + 1) % len(homes)
+	d.conns[c.firstID], c.loop = c, homes[d.next]
+}
+
+func (d *door) leave(c *Conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.conns[c.firstID] == c {
+		delete(d.conns, c.firstID)
+	}
+}
+
+// meetStranger takes a datagram that belongs to no connection, and returns any answer to it. That is always the smaller.
+func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
+	switch {
+	case h.Type == packet.Short:
+		return s.resets.answer(h)
+	case len(d.Bytes) < packet.MinSize:
+		return nil
+	case h.Type == packet.OtherVersion && s.door.answers.Allow():
+		return packet.AppendNegotiation(nil, h)
+	case h.Type != packet.Initial || len(h.Destination) < packet.MinFirstID:
+		return nil
+	}
+	a := state.Arrival{From: routeOf(d), Destination: packet.IDOf(h.Destination), Source: packet.IDOf(h.Source), Size: len(d.Bytes)}
+	// Any other token may be one that an earlier server gave for later use, so it is only ignored.
+	switch proven := s.door.tokens.check(s.now(), h.Token, &a); {
+	case !proven && (s.handshakes.Load() > 2*s.cfg.RetryAbove || !s.door.opens.Allow()):
+		return s.retry(&a)
+	case !proven || s.door.provenOpens.Allow():
+		s.newConn(&a, d)
+	}
+	return nil
+}
+
+// retry returns the packet that asks a client to prove its address, or nil if too many are being sent.
+func (s *Server) retry(a *state.Arrival) []byte {
+	if !s.door.answers.Allow() {
+		return nil
+	}
+	var id [packet.MinFirstID]byte
+	_, _ = rand.Read(id[:])
+	again := *a
+	again.BeforeRetry, again.Destination = a.Destination, packet.IDOf(id[:])
+	return packet.NewRetry(a.Destination.Bytes(), a.Source.Bytes(), id[:], s.door.tokens.issue(s.now(), &again))
+}
+
+func routeOf(d *socket.Datagram) state.Route { return state.Route{Remote: d.Remote, Local: d.Local} }

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package socket
+
+import "net"
+
+// NewPort returns conn as a Port.
+func NewPort(conn net.PacketConn) Port { return &plainPort{conn: conn} }
