@@ -11,7 +11,12 @@ import (
 var bodyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, answerCost) }}
 
 // WriteBody writes the body of an answer whose length has been set. It fails only for a client that has left, which the server then sees.
+// The parts must never change.
 func WriteBody(w http.ResponseWriter, r *http.Request, parts [][]byte) {
+	if overQUIC, ok := w.(interface{ WriteShared(parts [][]byte) }); ok {
+		overQUIC.WriteShared(parts)
+		return
+	}
 	if len(parts) == 1 {
 		_, _ = w.Write(parts[0])
 		return

@@ -255,11 +255,27 @@ func (t *target) connect(ctx context.Context, conn *quic.Conn) (Session, error) 
 	return quicmux.Web(conn, wt, nil, mux.Info{Over: WebTransport, Speaks: protocol, Request: t.url}), nil
 }
 
+// quicConfig has no keep-alive. The relay's are enough while it lives, and once it is dead one of ours would only start the idle timeout afresh.
+func quicConfig(limits qmux.Limits) *quic.Config {
+	return &quic.Config{
+		HandshakeIdleTimeout: handshakeTimeout / 2,
+		MaxIdleTimeout:       QUICIdle,
+		// Windows start large, because a whole group is sent in one burst.
+		InitialStreamReceiveWindow:     limits.Stream,
+		MaxStreamReceiveWindow:         limits.Stream,
+		InitialConnectionReceiveWindow: limits.Session,
+		MaxConnectionReceiveWindow:     limits.Session,
+		MaxIncomingStreams:             int64(limits.Streams),
+		MaxIncomingUniStreams:          int64(limits.Streams),
+		// WebTransport requires these three.
+		EnableDatagrams:                  true,
+		EnableStreamResetPartialDelivery: true,
+		RequireStreamCreditRelease:       true,
+	}
+}
+
 func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	conf := quicConfig(clientLimits)
-	// The relay's keep-alives are enough while it lives. Once it is dead, one of
-	// ours would only start the idle timeout afresh.
-	conf.KeepAlivePeriod = 0
 	conf.DisablePathMTUDiscovery = t.purpose.watches() // a viewer sends nothing large
 	if t.purpose == Spare {
 		conf.MaxIdleTimeout = ParkedIdle

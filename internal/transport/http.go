@@ -25,6 +25,8 @@ const (
 	replyCost = 128
 	// tailTimeout is how long a client has to take what a handler left in the buffer, such as a refusal.
 	tailTimeout = 5 * time.Second
+	// answerTimeout is how long it has for a whole answer.
+	answerTimeout = 2 * time.Minute
 )
 
 // httpServer serves the TCP connections that speak HTTP.
@@ -64,7 +66,7 @@ func serveHTTP(l *Listener, addr net.Addr) *httpServer {
 		HTTP2:          &http.HTTP2Config{MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10},
 		Handler:        http.HandlerFunc(h.route),
 		ReadTimeout:    handshakeTimeout,
-		WriteTimeout:   2 * time.Minute,
+		WriteTimeout:   answerTimeout,
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: maxHeaders,
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {

@@ -67,9 +67,9 @@ func (d *Dialer) awaitAnswer(addr string) error {
 		return err
 	}
 	defer sock.Close()
-	const leastFirstPacket, idAt, idLength = 1200, 6, 8
+	const leastFirstPacket, longHeader, idAt, idLength = 1200, 0xc0, 6, 8
 	packet := make([]byte, leastFirstPacket)
-	packet[0], packet[idAt-1] = initialPacket, idLength
+	packet[0], packet[idAt-1] = longHeader, idLength
 	binary.BigEndian.PutUint32(packet[1:], knockVersion)
 	_, _ = rand.Read(packet[idAt:][:idLength])
 	for _, to := range addrs {

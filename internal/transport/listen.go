@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -117,11 +116,8 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	}
 	l := &Listener{cfg: cfg, complaints: rate.NewLimiter(1, 20), sessions: map[Session]struct{}{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	if l.udp, err = serveUDP(l, udp); err != nil {
-		l.cancel()
-		return nil, errors.Join(fmt.Errorf("serving QUIC on %s: %w", addr, err), tcp.Close(), l.udp.close())
-	}
 	l.tcp = serveTCP(l, tcp)
+	l.udp = serveUDP(l, udp)
 	return l, nil
 }
 
@@ -144,7 +140,7 @@ func Bind(addr string) (net.Listener, []net.PacketConn, error) {
 		// The connections that it accepts inherit these.
 		socket.WithFile(tcp, socket.DelayAcks)
 		socket.WithFile(tcp, socket.PreferBBR)
-		udp, err := socket.ListenSteered(tcp.Addr().String(), udpSockets(), markSize)
+		udp, err := socket.ListenSteered(tcp.Addr().String(), udpSockets(), 0)
 		if err == nil {
 			conns := make([]net.PacketConn, len(udp))
 			for i, conn := range udp {

@@ -33,9 +33,7 @@ func TestAKeepAliveLearnsOfARestart(t *testing.T) {
 		t.Fatal(err)
 	}
 	time.Sleep(200 * time.Millisecond) // until it has only keep-alives to send
-	for _, transport := range first.udp.transports {
-		_ = transport.Close() // as in a crash, this tells nobody
-	}
+	_ = first.udp.close()              // as in a crash, this tells nobody
 	_ = first.Close()
 	listenWithSecret(t, addr, "secret")
 
@@ -45,13 +43,8 @@ func TestAKeepAliveLearnsOfARestart(t *testing.T) {
 	}
 }
 
-// quic-go looks for these at run time, and is only slower without them.
-var _ interface {
-	quic.OOBCapablePacketConn
-	SetWriteBuffer(size int) error
-} = (*guardedSocket)(nil)
-
 func TestResets(t *testing.T) {
+	const idSize, tokenSize, leastReset, mostReset = 8, 16, 21, 43
 	// ask sends packets of these sizes for another life, and returns the first answer.
 	ask := func(l *Listener, sizes ...int) []byte {
 		t.Helper()
@@ -63,9 +56,6 @@ func TestResets(t *testing.T) {
 		defer conn.Close()
 		p := make([]byte, 1200)
 		p[0] = 0x40
-		if l.udp.transports[0].Conn.(*guardedSocket).mark == [markSize]byte{} {
-			p[1] = 1
-		}
 		for _, size := range sizes {
 			_, _ = conn.Write(p[:size])
 		}

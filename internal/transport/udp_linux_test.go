@@ -22,8 +22,8 @@ func TestAConnectionKeepsItsSocketWhenItsAddressChanges(t *testing.T) {
 	}})
 	check(t, err)
 	defer l.Close()
-	if len(l.udp.transports) != 4 {
-		t.Fatalf("16 cores have %d sockets", len(l.udp.transports))
+	if udpSockets() != 17 {
+		t.Fatalf("16 cores have %d sockets", udpSockets())
 	}
 	from := func() *quic.Transport {
 		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
@@ -32,7 +32,7 @@ func TestAConnectionKeepsItsSocketWhenItsAddressChanges(t *testing.T) {
 		return &quic.Transport{Conn: socket}
 	}
 	for range 16 {
-		conn, err := from().Dial(t.Context(), l.udp.transports[0].Conn.LocalAddr(), &tls.Config{InsecureSkipVerify: true, NextProtos: served}, nil)
+		conn, err := from().Dial(t.Context(), net.UDPAddrFromAddrPort(l.Addr().(*net.TCPAddr).AddrPort()), &tls.Config{InsecureSkipVerify: true, NextProtos: served}, nil)
 		check(t, err)
 		path, err := conn.AddPath(from())
 		check(t, err)

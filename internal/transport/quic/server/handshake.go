@@ -51,7 +51,7 @@ func (c *Conn) advanceHandshake(now time.Duration) {
 			return
 		}
 		h.tls, parameters = tls.QUICServer(&tls.QUICConfig{TLSConfig: s.cfg.TLS}), c.state.Parameters(terms.Idle, terms.KeepAlive)
-		s.waiting.Add(1)
+		s.cfg.Unheard.Add(1)
 	}
 	h.busy = true
 	go c.runTLS(h, parameters, level, messages)
@@ -106,7 +106,7 @@ func (c *Conn) runTLS(h *handshake, parameters []byte, level state.Level, messag
 		steps, err = exchange(h.tls, level, messages)
 	}
 	if parameters != nil {
-		s.waiting.Add(-1)
+		s.cfg.Unheard.Add(-1)
 	}
 
 	c.mu.Lock()

@@ -32,6 +32,8 @@ type Config struct {
 	RestartSecret []byte
 	// RetryAbove is how many handshakes may be in progress before a client must first prove its address.
 	RetryAbove int64
+	// Unheard is kept at the number of hellos that TLS has yet to answer. Screen must bound it.
+	Unheard *atomic.Int64
 	// Screen is given the ALPN tokens of each hello before TLS sees it. It must be quick.
 	Screen func(protocols []string) Terms
 	// Greet is called before the server's half of a handshake is sent. What it writes goes with that, to a client that is not yet known. It must not wait.
@@ -57,8 +59,8 @@ type Server struct {
 	door   door
 	resets resets
 
-	handshakes, waiting atomic.Int64
-	running             sync.WaitGroup
+	handshakes atomic.Int64
+	running    sync.WaitGroup
 }
 
 // New returns a server for some sockets, which it then owns. Several must be steered as by socket.ListenSteered, at offset 0.
@@ -81,9 +83,6 @@ func (s *Server) Start() {
 		s.running.Go(l.run)
 	}
 }
-
-// Waiting returns how many hellos TLS has yet to answer.
-func (s *Server) Waiting() int64 { return s.waiting.Load() }
 
 func (s *Server) now() time.Duration { return time.Since(s.origin) }
 
