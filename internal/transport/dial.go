@@ -252,7 +252,7 @@ func (t *target) connect(ctx context.Context, conn *quic.Conn) (Session, error) 
 	if protocol == "" {
 		return nil, errNotLite
 	}
-	return quicmux.Web(conn, wt, nil, mux.Info{Over: WebTransport, Speaks: protocol, Request: t.url}), nil
+	return quicmux.Web(conn, wt, mux.Info{Over: WebTransport, Speaks: protocol, Request: t.url}), nil
 }
 
 // quicConfig has no keep-alive. The relay's are enough while it lives, and once it is dead one of ours would only start the idle timeout afresh.

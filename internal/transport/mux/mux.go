@@ -101,7 +101,7 @@ type Session interface {
 	// which has no way to ask, it always has.
 	Mark() (passed func() bool)
 	// Ping asks for a sign that the peer's process runs, and answered reports whether anything
-	// has come from it since. A QUIC peer that takes no datagrams cannot be asked, and passes.
+	// has come from it since. A QUIC server that takes no datagrams cannot be asked, and passes.
 	Ping() (answered func() bool)
 
 	// Close ends the session and all its streams, and does not wait for the peer.
@@ -122,8 +122,8 @@ type SendStream interface {
 	io.Writer
 	// WriteFrames writes head and then frames, and finishes the stream if fin is
 	// set. It allocates nothing for each frame and packs everything into as few
-	// packets and system calls as it can. The buffers are only read, and not
-	// retained. After an error the stream can no longer be finished: call Reset.
+	// packets and system calls as it can. The frames' bytes must never change: a relay on
+	// QUIC sends from them until the peer has them. After an error the stream can no longer be finished: call Reset.
 	WriteFrames(head []byte, frames []media.Frame, fin bool) error
 	// WriteConfirmed is WriteFrames without fin that also waits until the peer has
 	// those bytes. That costs a round trip, and keeps a later Close from waiting
@@ -136,7 +136,7 @@ type SendStream interface {
 	FinishConfirmed(head []byte, frames []media.Frame) error
 	// JoinSeries, before the first write to a unidirectional stream, makes the peer see
 	// it finished only after those that joined the series before it, which QMux does
-	// anyway. On QUIC it is also reset with the code late, finished or not, if the
+	// anyway. On QUIC only a relay has series. There the stream is also reset with the code late, finished or not, if the
 	// peer lacks any of it at its last write deadline.
 	JoinSeries(series uint64, late Code)
 	// SetWriteDeadline makes current and later writes fail at t with an error that

@@ -33,8 +33,6 @@ type sendAlgorithm interface {
 type controller struct {
 	bbr     *bbr.Sender
 	session *session
-	acked   bool  // since CanSend was last asked
-	sent    bool  // since HasPacingBudget was last asked
 	opensAt int64 // when the session's opening lets packets go, or 0
 }
 
@@ -48,37 +46,23 @@ func (c *controller) SetMaxDatagramSize(int64)           {}
 func (c *controller) TimeUntilSend() int64 { return cmp.Or(c.opensAt, int64(c.bbr.NextSend())) }
 
 func (c *controller) HasPacingBudget(now int64) bool {
-	afterPacket := c.sent
-	c.sent = false
 	if left := c.session.opening.left(); left > 0 {
 		c.opensAt = now + int64(left)
 		return false
 	}
 	c.opensAt = 0
-	if !c.bbr.HasBudget(time.Duration(now)) {
-		return false
-	}
-	c.session.finisher.beforePacket(afterPacket) // this is the library's last question before it makes one
-	return true
+	return c.bbr.HasBudget(time.Duration(now))
 }
 
-// CanSend is asked before each packet is made, with none of the library's locks held.
-func (c *controller) CanSend(inFlight int64) bool {
-	if c.acked && inFlight == 0 {
-		c.session.finisher.allAcked()
-	}
-	c.acked = false
-	return !c.session.hold.refuses() && c.bbr.CanSend(inFlight)
-}
+func (c *controller) CanSend(inFlight int64) bool { return c.bbr.CanSend(inFlight) }
 
 func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
-	if c.sent = true; ackEliciting {
+	if ackEliciting {
 		c.bbr.OnSent(time.Duration(now), number, size)
 	}
 }
 
 func (c *controller) OnPacketAcked(number, size, _, now int64) {
-	c.acked = true
 	c.bbr.OnAcked(time.Duration(now), number, size)
 }
 
@@ -90,7 +74,6 @@ func (s *session) useBBR(str *quic.SendStream) {
 	if str == nil || s.hasController() {
 		return
 	}
-	s.Flush()
 	// A limiter runs on the connection's goroutine, and this one lets nothing through.
 	// Any other error is reported again by the write that follows.
 	_, _ = str.WriteWithLimit([]byte{0}, func(int) int {

@@ -1,21 +1,17 @@
-// Package quicmux presents raw QUIC connections and WebTransport sessions as
+// Package quicmux presents a client's raw QUIC connections and WebTransport sessions, which are quic-go's, as
 // mux.Sessions.
 package quicmux
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
-	"github.com/quic-go/quic-go/http3"
-	"github.com/quic-go/quic-go/quicvarint"
 	"github.com/quic-go/webtransport-go"
 
 	"github.com/hitless/hitless/internal/transport/mux"
@@ -28,19 +24,17 @@ const linger = time.Second
 // session is the part that raw QUIC and WebTransport share.
 type session struct {
 	mux.Info
-	conn     *quic.Conn
-	finisher finisher
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
+	conn   *quic.Conn
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
 	bbrPath atomic.Value // the peer's net.Addr when useBBR last took effect
 
-	hold    hold
 	opening opening
 }
 
 func (s *session) init(conn *quic.Conn, info mux.Info) {
-	s.Info, s.conn, s.finisher.session = info, conn, s
+	s.Info, s.conn = info, conn
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 }
 
@@ -52,6 +46,10 @@ func (s *session) Progress() mux.Progress {
 	stats := s.conn.ConnectionStats()
 	return mux.Progress{Sent: stats.PacketsSent, Answered: stats.PacketsReceived, Lost: stats.PacketsLost, MinRTT: stats.MinRTT}
 }
+
+// Hold and Flush do nothing: a client has too few writes to gain from them.
+func (*session) Hold()  {}
+func (*session) Flush() {}
 
 // Mark has nothing to wait for: a reset takes a stream's bytes back.
 func (s *session) Mark() func() bool { return func() bool { return true } }
@@ -85,11 +83,10 @@ func (s *session) openError(ctx context.Context, err error) error {
 }
 
 // openNowOrWait looks at ctx only if the stream cannot be had at once.
-func openNowOrWait[S any](ctx context.Context, s *session, now func() (S, error), wait func(context.Context) (S, error)) (S, error) {
+func openNowOrWait[S any](ctx context.Context, now func() (S, error), wait func(context.Context) (S, error)) (S, error) {
 	if str, err := now(); err == nil {
 		return str, nil
 	}
-	s.Flush()
 	return wait(ctx)
 }
 
@@ -107,15 +104,11 @@ func acceptAll[S any](accept func(context.Context) (S, error), handle func(S)) {
 type raw struct{ session }
 
 // Raw returns the session on a connection that negotiated moq-lite by ALPN. What a client
-// writes within gather from now shares packets, and so do a server's answers to it.
+// writes within gather from now shares packets.
 func Raw(conn *quic.Conn, info mux.Info, gather time.Duration) mux.Session {
 	s := new(raw)
 	s.init(conn, info)
-	if s.opening.pause = gather; info.Request != nil {
-		s.opening.wait(1)
-	} else {
-		s.opening.wait(3) // for the client's messages, which start the wait again
-	}
+	s.opening.wait(gather)
 	context.AfterFunc(conn.Context(), func() { _ = s.end(context.Cause(conn.Context())) })
 	return s
 }
@@ -146,10 +139,6 @@ func (c *credit) add(str *quic.ReceiveStream) {
 func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
 	var owed credit
 	go acceptAll(s.conn.AcceptUniStream, func(str *quic.ReceiveStream) {
-		const firstOfClient = 2
-		if str.StreamID() == firstOfClient {
-			s.opening.wait(1)
-		}
 		owed.add(str)
 		uni(newReceiver(&s.session, str))
 	})
@@ -160,7 +149,7 @@ func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
 }
 
 func (s *raw) OpenUni(ctx context.Context) (mux.SendStream, error) {
-	str, err := openNowOrWait(ctx, &s.session, s.conn.OpenUniStream, s.conn.OpenUniStreamSync)
+	str, err := openNowOrWait(ctx, s.conn.OpenUniStream, s.conn.OpenUniStreamSync)
 	if err != nil {
 		return nil, s.openError(ctx, err)
 	}
@@ -185,15 +174,12 @@ func (s *raw) Close(code mux.Code, reason string) {
 type web struct {
 	session
 	wt *webtransport.Session
-	// request is the stream that asked for the session, at the server, until the session is first used.
-	request atomic.Pointer[http3.Stream]
 }
 
 // Web returns the session for wt, which must be the only one on conn. The
-// connection ends with it. A server gives the stream that asked for it, and a client nil.
-func Web(conn *quic.Conn, wt *webtransport.Session, request *http3.Stream, info mux.Info) mux.Session {
+// connection ends with it.
+func Web(conn *quic.Conn, wt *webtransport.Session, info mux.Info) mux.Session {
 	s := &web{wt: wt}
-	s.request.Store(request)
 	s.init(conn, info)
 	context.AfterFunc(wt.Context(), func() {
 		// The library gives the reason only as the error of a later call.
@@ -215,14 +201,12 @@ const H3NoError quic.ApplicationErrorCode = 0x100
 func (s *web) Ping() func() bool { return s.ping(s.wt.SendDatagram) }
 
 func (s *web) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
-	s.request.Store(nil)
 	go acceptAll(s.wt.AcceptUniStream, func(str *webtransport.ReceiveStream) { uni(newReceiver(&s.session, str)) })
 	go acceptAll(s.wt.AcceptStream, func(str *webtransport.Stream) { bidi(newStream(&s.session, str)) })
 }
 
 func (s *web) OpenUni(ctx context.Context) (mux.SendStream, error) {
-	s.request.Store(nil)
-	str, err := openNowOrWait(ctx, &s.session, s.wt.OpenUniStream, s.wt.OpenUniStreamSync)
+	str, err := openNowOrWait(ctx, s.wt.OpenUniStream, s.wt.OpenUniStreamSync)
 	if err != nil {
 		return nil, s.openError(ctx, err)
 	}
@@ -230,7 +214,6 @@ func (s *web) OpenUni(ctx context.Context) (mux.SendStream, error) {
 }
 
 func (s *web) OpenBidi(ctx context.Context) (mux.Stream, error) {
-	s.request.Store(nil)
 	str, err := s.wt.OpenStreamSync(ctx)
 	if err != nil {
 		return nil, s.openError(ctx, err)
@@ -240,28 +223,5 @@ func (s *web) OpenBidi(ctx context.Context) (mux.Stream, error) {
 
 func (s *web) Close(code mux.Code, reason string) {
 	s.cancel(&mux.SessionError{Code: code, Reason: reason})
-	request := s.request.Swap(nil)
-	go func() {
-		if request != nil {
-			s.refuse(request, code, reason)
-		}
-		_ = s.wt.CloseWithError(webtransport.SessionErrorCode(code), reason)
-	}()
-}
-
-// refuse says why a session closes, and waits for the client to close it too. The library would also stop reading
-// the request's stream, on which Chromium reports a lost connection and no code. Once a session is in use, only
-// the library may write to that stream.
-func (s *web) refuse(request *http3.Stream, code mux.Code, reason string) {
-	const closeSession, maxReason = 0x2843, 1024
-	reason = strings.ToValidUTF8(reason[:min(len(reason), maxReason)], "")
-	capsule := quicvarint.Append(quicvarint.Append(nil, closeSession), uint64(4+len(reason)))
-	capsule = append(binary.BigEndian.AppendUint32(capsule, uint32(code)), reason...)
-	if request.TryWriteAll(capsule) != nil || request.Close() != nil {
-		return
-	}
-	select {
-	case <-s.wt.Context().Done():
-	case <-time.After(linger):
-	}
+	go func() { _ = s.wt.CloseWithError(webtransport.SessionErrorCode(code), reason) }()
 }

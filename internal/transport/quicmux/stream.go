@@ -70,15 +70,8 @@ func (s *session) translate(err error) error {
 
 // batch is how much WriteFrames gives the library at once. A write returns when
 // its bytes are in packets, so each one costs two goroutine switches and cuts a
-// run of packets short; a larger batch holds more memory for each slow viewer.
-// A caller avoids both by joining a group's frames once, for all its viewers.
+// run of packets short.
 const batch = 64 << 10
-
-// fewPackets is how many bytes a connection may owe its peer with no write waiting.
-const fewPackets = 16 << 10
-
-// headerRoom is the most that WebTransport puts before a stream's first write.
-const headerRoom = 16
 
 var batches = sync.Pool{New: func() any { return new([batch]byte) }}
 
@@ -95,21 +88,14 @@ type sender[C code] struct {
 	raw      *quic.SendStream // under str, if that is unidirectional
 	state    atomic.Int32
 	writeErr error // why WriteFrames failed
-
-	entry *entry // if the stream is in a series
-	late  mux.Code
-
-	mu       sync.Mutex
-	deadline time.Time
 }
 
 func newSender[C code](s *session, str sendSide[C]) *sender[C] {
 	return &sender[C]{session: s, str: str, raw: underlying(str)}
 }
 
-func (w *sender[C]) JoinSeries(series uint64, late mux.Code) {
-	w.entry, w.late = w.session.finisher.join(series, w.raw, w), late
-}
+// JoinSeries does nothing: on QUIC only a relay has series.
+func (*sender[C]) JoinSeries(uint64, mux.Code) {}
 
 func (w *sender[C]) cannotWrite() error {
 	if w.state.Load() == finished {
@@ -125,41 +111,11 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
 	}
-	if len(p) > fullPacket || w.entry != nil || w.session.opening.left() > 0 {
+	if len(p) > fullPacket || w.session.opening.left() > 0 {
 		w.session.useBBR(w.raw)
 	}
-	queued := w.queue(p)
-	if queued > 0 && queued == len(p) {
-		return queued, nil
-	}
-	if w.session.hold.holding.Load() && (w.raw == nil || !takesAtOnce(w.raw, len(p)-queued+headerRoom)) {
-		w.session.Flush()
-	}
-	n, err := w.str.Write(p[queued:])
-	return queued + n, w.session.translate(err)
-}
-
-// queue hands p over without waiting for it to be sent, if little is owed and the library can,
-// and returns how much it took. Otherwise the last packet leaves before the write returns, and a FIN needs another.
-//
-// It goes round WebTransport, which adds only a header, since a relay asks for none of its flow
-// control. The check sends that header.
-func (w *sender[C]) queue(p []byte) (n int) {
-	if w.entry == nil || len(p) == 0 || len(p) > fewPackets {
-		return 0
-	}
-	finisher := &w.session.finisher
-	if _, owed := finisher.behind(w.entry); owed+len(p) > fewPackets || w.check() != nil {
-		return 0
-	}
-	if len(p) > fullPacket && w.raw.TryWriteAll(p[:1]) == nil {
-		n = 1
-		finisher.lend(w.entry)
-	}
-	if w.raw.TryWriteAll(p[n:]) != nil {
-		return n
-	}
-	return len(p)
+	n, err := w.str.Write(p)
+	return n, w.session.translate(err)
 }
 
 // check reports a passed deadline, a reset or a stop, which only a write tells.
@@ -202,54 +158,14 @@ func (w *sender[C]) writeAll(head []byte, frames []media.Frame) error {
 }
 
 func (w *sender[C]) WriteConfirmed(head []byte, frames []media.Frame) error {
-	if err := w.WriteFrames(head, frames, false); err != nil || w.entry == nil {
-		return err
-	}
-	finisher, deadline := &w.session.finisher, w.writeBy()
-	for began := time.Now(); w.writeErr == nil; w.writeErr = w.check() {
-		// The latest round trip includes the queue on a slow line, which may still be growing.
-		left := time.Until(deadline) - 4*w.session.conn.ConnectionStats().LatestRTT
-		if own, all := finisher.behind(w.entry); own == 0 || float64(all) < slowestLine*left.Seconds() {
-			w.writeErr = w.check()
-			break
-		}
-		w.session.Flush()
-		time.Sleep(finisher.pause(time.Since(began)))
-	}
-	return w.writeErr
+	return w.WriteFrames(head, frames, false)
 }
 
 func (w *sender[C]) FinishConfirmed(head []byte, frames []media.Frame) error {
-	if err := w.WriteConfirmed(head, frames); err != nil {
-		return err
-	}
-	// Other streams' bytes are a queue, which in slow start doubles with each round trip.
-	if deadline := w.writeBy(); w.entry != nil && !deadline.IsZero() && time.Until(deadline) < 2*w.queueing() {
-		if _, all := w.session.finisher.behind(w.entry); all > fewPackets {
-			w.writeErr = os.ErrDeadlineExceeded
-		}
-	}
-	return w.Close()
+	return w.WriteFrames(head, frames, true)
 }
 
-// queueing is how much of the latest round trip was spent in queues.
-func (w *sender[C]) queueing() time.Duration {
-	stats := w.session.conn.ConnectionStats()
-	return stats.LatestRTT - stats.MinRTT
-}
-
-func (w *sender[C]) writeBy() time.Time {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.deadline
-}
-
-func (w *sender[C]) SetWriteDeadline(t time.Time) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.deadline = t
-	return w.str.SetWriteDeadline(t)
-}
+func (w *sender[C]) SetWriteDeadline(t time.Time) error { return w.str.SetWriteDeadline(t) }
 
 func (w *sender[C]) Close() error {
 	if w.state.Load() == finished {
@@ -258,25 +174,12 @@ func (w *sender[C]) Close() error {
 	if err := w.cannotWrite(); err != nil {
 		return err
 	}
-	if w.state.CompareAndSwap(open, finished) && w.finish() == nil {
+	if w.state.CompareAndSwap(open, finished) && w.str.Close() == nil {
 		return nil
 	}
 	w.state.Store(reset)
 	return w.check()
 }
-
-func (w *sender[C]) finish() error {
-	if w.entry == nil {
-		return w.str.Close()
-	}
-	w.session.finisher.close(w.entry, w.writeBy())
-	return nil
-}
-
-func (w *sender[C]) sendFin() { _ = w.str.Close() } // it fails only on a stream that has been reset
-
-// expire stops what would be sent again, after a FIN too.
-func (w *sender[C]) expire() { w.str.CancelWrite(C(w.late)) }
 
 func (w *sender[C]) Reset(code mux.Code) {
 	if w.state.CompareAndSwap(open, reset) {

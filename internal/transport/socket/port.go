@@ -39,8 +39,7 @@ func (p *plainPort) Receive() ([]Datagram, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	remote := from.(*net.UDPAddr).AddrPort()
-	p.in[0] = Datagram{Bytes: p.buffer[:n], Remote: netip.AddrPortFrom(remote.Addr().Unmap(), remote.Port())}
+	p.in[0] = Datagram{Bytes: p.buffer[:n], Remote: from.(*net.UDPAddr).AddrPort()}
 	return p.in[:], false, nil
 }
 

@@ -1,4 +1,4 @@
-package quicmux_test
+package server_test
 
 import (
 	"math"

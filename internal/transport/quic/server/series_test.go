@@ -1,4 +1,4 @@
-package quicmux_test
+package server_test
 
 import (
 	"crypto/ed25519"
@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -19,6 +20,8 @@ import (
 	"github.com/quic-go/quic-go/testutils/simnet"
 
 	"github.com/hitless/hitless/internal/transport/mux"
+	"github.com/hitless/hitless/internal/transport/quic/server"
+	"github.com/hitless/hitless/internal/transport/quic/state"
 	"github.com/hitless/hitless/internal/transport/quicmux"
 )
 
@@ -109,8 +112,14 @@ func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 		near, far := simnet.NewSimConn(relayAddr, l), simnet.NewSimConn(viewerAddr, l)
 		defer near.Close()
 		defer far.Close()
-		listener := must(quic.Listen(near, conf, &quic.Config{DisablePathMTUDiscovery: true}))
-		defer listener.Close()
+		accepted := make(chan mux.Session, 1)
+		relay := server.New([]net.PacketConn{near}, server.Config{
+			TLS: conf, Limits: state.Limits{Data: 8 << 20, StreamData: 4 << 20, BidiStreams: 100, UniStreams: 100}, RetryAbove: 10, Unheard: new(atomic.Int64),
+			Screen: func([]string) server.Terms { return server.Terms{Idle: 30 * time.Second, KeepAlive: time.Minute} },
+			Greet:  func(*server.Conn) {}, Serve: func(c *server.Conn) { accepted <- c },
+		})
+		relay.Start()
+		defer relay.Close()
 		dialer := &quic.Transport{Conn: far}
 		defer dialer.Close()
 		conn := must(dialer.Dial(t.Context(), relayAddr, conf, &quic.Config{MaxIncomingUniStreams: 1000}))
@@ -123,9 +132,7 @@ func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 			must(0, path.Switch())
 		}
 		l.viewer = quicmux.Raw(conn, mux.Info{Over: mux.QUIC, Request: new(url.URL)}, gather)
-		l.accept = func() mux.Session {
-			return quicmux.Raw(must(listener.Accept(t.Context())), mux.Info{Over: mux.QUIC}, gather)
-		}
+		l.accept = func() mux.Session { return <-accepted }
 		f(l)
 		l.viewer.Close(0, "")
 		l.relay.Close(0, "")
