@@ -142,6 +142,6 @@ var retryCipher = sync.OnceValue(func() cipher.AEAD {
 func NewRetry(original, to, from, token []byte) []byte {
 	const nonce = "\x46\x15\x99\xd3\x5d\x63\x2b\xf2\x23\x98\x25\xbb"
 	b := append(append(make([]byte, 0, 192), byte(len(original))), original...)
-	b = append(appendInvariants(b, byte(Retry)<<4, Version, to, from), token...)
+	b = append(appendInvariants(b, byte(Retry)<<4|0x0f, Version, to, from), token...)
 	return append(b[1+len(original):], retryCipher().Seal(nil, []byte(nonce), nil, b)...)
 }

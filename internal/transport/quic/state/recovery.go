@@ -48,6 +48,7 @@ type recovery struct {
 	inFlight   int64 // bytes, at the Application level
 	timeouts   int   // since the last acknowledgement
 	probes     int   // packets that may be sent whatever the window
+	stalled    bool  // see maxRepairs
 	reordering int64
 	lately     []int64 // the numbers of packets that were taken for lost
 	// A number is left out now and then, which exposes a client that acknowledges what it has not received.
@@ -146,6 +147,9 @@ func (c *Conn) onAck(now time.Duration, s *space, f *packet.Frame) *Error {
 	}
 	if marked := c.resolve(now, s, f.Acked); newest && marked > 0 && c.ecn.onAck(f, marked) {
 		c.sender.OnMarked()
+	}
+	if c.stalled {
+		return fault(protocolViolation, "one part of a stream is never acknowledged")
 	}
 	return nil
 }

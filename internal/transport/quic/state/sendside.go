@@ -9,6 +9,9 @@ import (
 // maxUnacked is how far a stream may run ahead of a byte that the client does not acknowledge. All between is held.
 const maxUnacked = 16 << 20
 
+// maxRepairs is how many times in a row that byte may be lost. Past that it is the client's choice, and the connection is closed.
+const maxRepairs = 32
+
 type sendSide struct {
 	out         outgoing
 	firstChunks [3]chunk // saves most streams an allocation
@@ -19,6 +22,7 @@ type sendSide struct {
 	finished, finDue, finAcked bool
 	resetDue, resetAcked       bool
 	sendOver, cutShort         bool
+	repairs                    uint8
 	sendErr                    *StreamError
 	inSeries
 }
@@ -162,7 +166,9 @@ func (s *Stream) onAcked(r *record) {
 		s.conn.queue.push(s)
 	}
 	s.finAcked, s.resetAcked = s.finAcked || r.fin, s.resetAcked || r.kind == packet.ResetStream
-	s.finDue = s.finDue && !s.finAcked
+	if s.finDue = s.finDue && !s.finAcked; s.waitsFor(r) {
+		s.repairs = 0
+	}
 	if n := s.out.ack(r.offset, r.offset+int64(r.length)); n > 0 && s.sendErr == nil {
 		if s.count(0, -n); s.owed == 0 {
 			s.noteChange()
@@ -176,7 +182,16 @@ func (s *Stream) onAcked(r *record) {
 	}
 }
 
+// waitsFor reports whether a record has the first byte that the client lacks.
+func (s *Stream) waitsFor(r *record) bool {
+	return r.offset <= s.out.acked.whole && s.out.acked.whole < r.offset+int64(r.length)
+}
+
 func (s *Stream) onLost(r *record) {
+	if s.waitsFor(r) {
+		s.repairs++
+		s.conn.stalled = s.conn.stalled || s.repairs > maxRepairs
+	}
 	switch r.kind {
 	case packet.Stream:
 		s.out.lose(r.offset, r.offset+int64(r.length))
