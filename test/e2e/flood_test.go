@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"hash/crc32"
@@ -222,19 +221,16 @@ func TestFloodOfHalfHellosKeepsNoSourceOffQUIC(t *testing.T) {
 	s.Close(0, "")
 }
 
-// As many bytes in full packets would count for a thirtieth of the strangers' share.
-func TestFloodOfOneByteFramesIsCounted(t *testing.T) {
+// A piece of memory for each frame would come to more than all strangers may hold.
+func TestFloodOfOneByteFramesHoldsLittle(t *testing.T) {
+	const strangersShare, allocated = 8 << 20, "go_memstats_alloc_bytes_total"
 	t.Setenv("GOMEMLIMIT", "64MiB")
 	o := operateAlone(t, "", "a,b")
-	h := o.crumbHog(1)
-	meshtest.Eventually(t, func() error {
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		if err := h(ctx); o.number("a", "hitless_connections_evicted_total") == 0 {
-			return errors.Join(errors.New("the connection has not given way"), err)
-		}
-		return nil
-	})
+	before := o.number("a", allocated)
+	o.check(o.crumbHog(1)(t.Context()))
+	if n := o.number("a", allocated) - before; before == 0 || n > strangersShare/2 {
+		t.Errorf("the relay allocated %v bytes", n)
+	}
 }
 
 func TestFloodAtARelayThatIsOutOfFilesIsReportedAndHoldsUpNoSource(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/transport/mux"
-	"github.com/hitless/hitless/internal/transport/quic/server"
 )
 
 const (
@@ -19,7 +18,7 @@ const (
 
 // capsules reads the body of a session's request, which is capsules (RFC 9297) cut into frames anyhow.
 type capsules struct {
-	stream *server.Stream
+	stream reader
 	left   int64 // of the DATA frame
 }
 
@@ -71,14 +70,14 @@ func nextCapsule(r reader) (*mux.SessionError, error) {
 }
 
 func (s *session) readCapsule() {
-	why, err := nextCapsule(&s.request)
+	why, err := nextCapsule(&s.body)
 	if err != nil {
 		s.conn.punish(err)
 		why = &mux.SessionError{Lost: true, Reason: "its request ended: " + err.Error()}
 	}
 	if why == nil {
-		s.request.stream.WhenReadable(s.readCapsule)
-	} else if s.EndSession(why, s.request.stream, nil) {
+		s.request.WhenReadable(s.readCapsule)
+	} else if s.EndSession(why, s.request, nil) {
 		s.Abort(noError, "")
 	}
 }
@@ -86,7 +85,7 @@ func (s *session) readCapsule() {
 // Close goes on reading the request's stream. If that is stopped, Chromium reports a lost connection and no code.
 func (s *session) Close(code mux.Code, reason string) {
 	body := append(binary.BigEndian.AppendUint32(nil, uint32(code)), strings.ToValidUTF8(reason[:min(len(reason), maxReason)], "")...)
-	if s.EndSession(&mux.SessionError{Code: code, Reason: reason}, s.request.stream, appendFrame(nil, dataFrame, appendFrame(nil, closeCapsule, body))) {
+	if s.EndSession(&mux.SessionError{Code: code, Reason: reason}, s.request, appendFrame(nil, dataFrame, appendFrame(nil, closeCapsule, body))) {
 		time.AfterFunc(linger, func() { s.Abort(noError, "") })
 	}
 }

@@ -125,7 +125,7 @@ func (c *conn) isFirst(kind int64) bool {
 }
 
 // follow reads from a stream that must never end: once now, and then whenever more has come.
-func (c *conn) follow(s *server.Stream, now, later func(*server.Stream) error) {
+func (c *conn) follow(s *server.Stream, now, later func(reader) error) {
 	if err := now(s); err == nil {
 		s.WhenReadable(func() { c.follow(s, later, later) })
 	} else if _, over := errors.AsType[*mux.SessionError](err); !over && !c.punish(err) {
@@ -133,7 +133,7 @@ func (c *conn) follow(s *server.Stream, now, later func(*server.Stream) error) {
 	}
 }
 
-func (c *conn) readSettings(s *server.Stream) error {
+func (c *conn) readSettings(s reader) error {
 	kind, length, err := readHeader(s)
 	switch {
 	case err != nil:
@@ -166,7 +166,7 @@ func (c *conn) readSettings(s *server.Stream) error {
 }
 
 // readControlFrame has nothing to do with any: those that a client may send are about pushes.
-func readControlFrame(s *server.Stream) error {
+func readControlFrame(s reader) error {
 	kind, length, err := readHeader(s)
 	if err != nil {
 		return err
@@ -178,7 +178,7 @@ func readControlFrame(s *server.Stream) error {
 }
 
 // readEncoder allows the one instruction that needs no table.
-func readEncoder(s *server.Stream) error {
+func readEncoder(s reader) error {
 	const setCapacityToZero = 0x20
 	b, err := s.ReadByte()
 	if err == nil && b != setCapacityToZero {
@@ -187,7 +187,7 @@ func readEncoder(s *server.Stream) error {
 	return err
 }
 
-func readDecoder(s *server.Stream) error {
+func readDecoder(s reader) error {
 	_, err := s.Read(make([]byte, 512))
 	return err
 }

@@ -50,7 +50,8 @@ type session struct {
 	conn     *conn
 	url      *url.URL
 	protocol string
-	request  capsules
+	request  *server.Stream
+	body     capsules
 	// These begin the streams that the server opens.
 	uniHeader, bidiHeader []byte
 
@@ -79,7 +80,7 @@ func Upgrade(writer http.ResponseWriter, r *http.Request, protocols []string) (m
 	w := writer.(*response)
 	c, id := w.conn, w.stream.ID()
 	s := &session{
-		Conn: c.quic, conn: c, url: r.URL, protocol: choose(r.Header, protocols), request: capsules{stream: w.stream},
+		Conn: c.quic, conn: c, url: r.URL, protocol: choose(r.Header, protocols), request: w.stream, body: capsules{stream: w.stream},
 		uniHeader: packet.Append(nil, webUniStream, id), bidiHeader: packet.Append(nil, webBidiStream, id),
 	}
 	if s.protocol == "" {
@@ -159,7 +160,7 @@ const maxEarly = 1024
 
 func (s *session) handOver(w webStream) {
 	switch {
-	case w.session != s.request.stream.ID():
+	case w.session != s.request.ID():
 		w.Abort(streamRejected)
 	case w.bidirectional:
 		s.onBidi(w.Stream)

@@ -1,0 +1,163 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/testutils/simnet"
+
+	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/transport/mux"
+	"github.com/hitless/hitless/internal/transport/quic/packet"
+	"github.com/hitless/hitless/internal/transport/quic/state"
+	"github.com/hitless/hitless/internal/transport/socket"
+)
+
+var stranger = netip.MustParseAddrPort("192.0.2.1:1")
+
+// rig is a server and a dialer in virtual time, on a path with a round trip of 20 ms. It counts the server's datagrams.
+type rig struct {
+	*Server
+	simnet.PerfectRouter
+	dial          func(protocols ...string) (*quic.Conn, error)
+	sent, retries atomic.Int64
+}
+
+func (r *rig) SendPacket(p simnet.Packet) error {
+	if p.From.(*net.UDPAddr).Port == 1 {
+		if r.sent.Add(1); p.Data[0] >= 0xf0 {
+			r.retries.Add(1)
+		}
+	}
+	time.AfterFunc(10*time.Millisecond, func() { _ = r.PerfectRouter.SendPacket(p) })
+	return nil
+}
+
+// withRig also checks that the server holds nothing once its clients have gone silent.
+func withRig(t *testing.T, retryAbove int64, f func(*testing.T, *rig)) {
+	synctest.Test(t, func(t *testing.T) {
+		r, conf := new(rig), auth.Dev("dev").ServerTLS()
+		near, far := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 1}, r), simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 2}, r)
+		conf.NextProtos = []string{"test"}
+		r.Server = New([]net.PacketConn{near}, Config{
+			TLS: conf, RetryAbove: retryAbove, Unheard: new(atomic.Int64), Greet: func(*Conn) {},
+			Serve: func(c *Conn) { c.Accept(func(mux.RecvStream) {}, func(mux.Stream) {}) },
+			Screen: func(protocols []string) Terms {
+				return Terms{Refused: len(protocols) > 1, Reason: "full", Idle: time.Minute, KeepAlive: 25 * time.Second}
+			},
+		})
+		r.Start()
+		defer r.Close()
+		dialer := &quic.Transport{Conn: far}
+		r.dial = func(protocols ...string) (*quic.Conn, error) {
+			secure := &tls.Config{InsecureSkipVerify: true, NextProtos: protocols, CurvePreferences: []tls.CurveID{tls.CurveP256}}
+			return dialer.Dial(t.Context(), near.LocalAddr(), secure, &quic.Config{MaxIdleTimeout: time.Minute, DisablePathMTUDiscovery: true})
+		}
+		f(t, r)
+		_ = errors.Join(dialer.Close(), far.Close())
+		time.Sleep(2 * time.Minute)
+		synctest.Wait()
+		if l := r.loops[0]; len(l.conns)+len(l.timers)+len(r.door.conns) > 0 || r.handshakes.Load() != 0 || r.cfg.Unheard.Load() != 0 {
+			t.Errorf("%d IDs, %d timers and %d handshakes are left", len(l.conns)+len(r.door.conns), len(l.timers), r.handshakes.Load())
+		}
+	})
+}
+
+func TestParkedConnectionsHaveNoGoroutinesAndTakeFewPackets(t *testing.T) {
+	withRig(t, 100, func(t *testing.T, r *rig) {
+		const count = 20
+		var last *quic.Conn
+		for range count {
+			last, _ = r.dial("test")
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		stacks := make([]byte, 1<<20)
+		all := string(stacks[:runtime.Stack(stacks, true)])
+		if strings.Contains(all, "server.(*Conn)") || strings.Contains(all, "serverHandshake") {
+			t.Errorf("a connection has a goroutine:\n%s", all)
+		}
+		handshakes := r.sent.Swap(0)
+		time.Sleep(100 * time.Second)
+		if err := context.Cause(last.Context()); err != nil || handshakes > 3*count || r.sent.Load() > 4*count {
+			t.Errorf("%d datagrams for handshakes, and %d for keep-alives: %v", handshakes, r.sent.Load(), err)
+		}
+	})
+}
+
+func TestUnderLoadAClientProvesItsAddressUnlessItIsRefused(t *testing.T) {
+	withRig(t, 0, func(t *testing.T, r *rig) {
+		_, err := r.dial("test", "unwelcome")
+		if refusal, ok := errors.AsType[*quic.TransportError](err); !ok || refusal.ErrorMessage != "full" || r.sent.Load() != 1 {
+			t.Errorf("a refusal took %d datagrams: %v", r.sent.Load(), err)
+		}
+		for others := range int64(2) { // with any, the hello is not even read
+			r.handshakes.Add(others)
+			if _, err := r.dial("test"); err != nil || r.retries.Swap(0) == 0 {
+				t.Errorf("no Retry, or %v", err)
+			}
+			r.handshakes.Add(-others)
+		}
+		if _, err := r.dial("unknown"); err == nil {
+			t.Error("an unknown protocol was accepted")
+		}
+	})
+}
+
+func TestATokenIsGoodForOneAddressAndIDAndNotForLong(t *testing.T) {
+	tokens := newTokens()
+	issued := state.Arrival{From: state.Route{Remote: stranger}, Destination: packet.IDOf([]byte("retry-id")), BeforeRetry: packet.IDOf([]byte("first-id"))}
+	token := tokens.issue(time.Minute, &issued)
+	same, moved, renamed := issued, issued, issued
+	same.BeforeRetry, moved.From.Remote, renamed.Destination = packet.ID{}, netip.AddrPortFrom(stranger.Addr(), 2), issued.BeforeRetry
+	if !tokens.check(time.Minute+tokenLife, token, &same) || same != issued {
+		t.Error("it was not accepted")
+	}
+	if tokens.check(2*time.Minute, token, &same) || tokens.check(time.Minute, token, &moved) || tokens.check(time.Minute, token, &renamed) || newTokens().check(time.Minute, token, &same) {
+		t.Error("it was accepted where it should not be")
+	}
+}
+
+// sealInitial returns a client's first datagram with these frames, and padding.
+func sealInitial(id string, frames []byte) []byte {
+	keys, _ := packet.InitialKeys([]byte(id))
+	header := packet.AppendLong(make([]byte, 0, 2*packet.MinSize+len(frames)), packet.Initial, []byte(id), nil)
+	return keys.Seal(append(append(append(header, 0), frames...), make([]byte, packet.MinSize)...), len(header), len(header)+1, 0)
+}
+
+func TestForgedHellosHoldLittleAndKeepNobodyOut(t *testing.T) {
+	const retryAbove = 10
+	withRig(t, retryAbove, func(t *testing.T, r *rig) {
+		for i := range rune(500) {
+			r.loops[0].dispatch([]socket.Datagram{{Bytes: sealInitial("clientID"+string(i), []byte("\x06\x00\x02ab")), Remote: stranger}})
+		}
+		held := r.handshakes.Load()
+		if _, err := r.dial("test"); err != nil || held > 2*retryAbove+1 {
+			t.Errorf("%d handshakes were held: %v", held, err)
+		}
+	})
+}
+
+// Anybody can seal an Initial packet, so the bytes are tried as its frames too.
+func FuzzFirstDatagram(f *testing.F) {
+	f.Add([]byte("\x06\x00\x06\x01\x00\x00\x02ab"))
+	f.Add([]byte("\xc0\x00\x00\x00\x02\xff"))
+	f.Add([]byte("\x40 a packet of a connection that is gone"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		withRig(t, 1, func(_ *testing.T, r *rig) {
+			for _, datagram := range [][]byte{sealInitial("clientID", b), append(b[:len(b):len(b)], make([]byte, packet.MinSize)...), []byte(string(b))} {
+				r.loops[0].dispatch([]socket.Datagram{{Bytes: datagram, Remote: stranger}})
+			}
+		})
+	})
+}

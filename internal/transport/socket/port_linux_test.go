@@ -1,0 +1,78 @@
+package socket
+
+import (
+	"bytes"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+func openPorts(t *testing.T, addr string, n int) (ports []Port, number uint16) {
+	t.Helper()
+	conns, err := ListenSteered(addr, n, 0)
+	if err != nil {
+		t.Skip(err) // as on a machine without IPv6
+	}
+	for _, conn := range conns {
+		t.Cleanup(func() { _ = conn.Close() })
+		_ = conn.SetReadDeadline(time.Now().Add(30 * time.Second))
+		ports = append(ports, NewPort(conn))
+	}
+	return ports, conns[0].LocalAddr().(*net.UDPAddr).AddrPort().Port()
+}
+
+func receive(t *testing.T, p Port) []Datagram {
+	t.Helper()
+	in, _, err := p.Receive()
+	if len(in) == 0 {
+		t.Fatalf("nothing came: %v", err)
+	}
+	return in
+}
+
+func TestAPortAnswersFromTheAddressThatWasAskedWithMarksAndInRuns(t *testing.T) {
+	for _, c := range [][2]string{{"127.0.0.1:0", "127.0.0.1"}, {":0", "127.0.0.2"}, {":0", "::1"}} {
+		t.Run(c[1], func(t *testing.T) {
+			ip := netip.MustParseAddr(c[1])
+			server, number := openPorts(t, c[0], 1)
+			client, _ := openPorts(t, netip.AddrPortFrom(ip, 0).String(), 1)
+			asked := netip.AddrPortFrom(ip, number)
+			client[0].Send(Datagram{Bytes: []byte("?"), Remote: asked, ECN: 3}, 1)
+			d := receive(t, server[0])[0]
+			d.Bytes = []byte("aabbc")
+			server[0].Send(d, 2)
+			for want := []string{"aa", "bb", "c"}; len(want) > 0; {
+				for _, got := range receive(t, client[0]) {
+					if string(got.Bytes) != want[0] || got.Remote != asked || got.ECN != 3 {
+						t.Errorf("got %+v, want %q", got, want[0])
+					}
+					want = want[1:]
+				}
+			}
+		})
+	}
+}
+
+func TestAStormOfFirstPacketsLeavesTheOtherSocketsEmpty(t *testing.T) {
+	free, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = free.Close()
+	server, number := openPorts(t, free.LocalAddr().String(), 3)
+	client, _ := openPorts(t, "127.0.0.1:0", 1)
+	send := func(header string) []byte {
+		b := append([]byte(header), make([]byte, 1200)...)
+		client[0].Send(Datagram{Bytes: b, Remote: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), number)}, len(b))
+		return b
+	}
+	for i := range 10_000 { // more than a buffer holds
+		send("\xc0\x00\x00\x00\x01\x08" + string(rune(i%2)))
+	}
+	for i, header := range []string{"\x40\x04", "\xc0\x00\x00\x00\x01\x07\x05"} {
+		if sent := send(header); !bytes.Equal(receive(t, server[i])[0].Bytes, sent) {
+			t.Errorf("socket %d got another's packet", i)
+		}
+	}
+}
