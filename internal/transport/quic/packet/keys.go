@@ -40,9 +40,14 @@ func expand(secret []byte, label string, length int) []byte {
 	if len(secret) == sha512.Size384 {
 		hash = sha512.New384
 	}
-	info := string([]byte{0, byte(length), byte(len("tls13 ") + len(label))}) + "tls13 " + label + "\x00"
-	key, _ := hkdf.Expand(hash, secret, info, length)
+	key, _ := hkdf.Expand(hash, secret, string(appendLabel(make([]byte, 0, 32), label, length)), length)
 	return key
+}
+
+func appendLabel(b []byte, label string, length int) []byte {
+	const prefix = "tls13 "
+	b = append(b, 0, byte(length), byte(len(prefix)+len(label)))
+	return append(append(append(b, prefix...), label...), 0)
 }
 
 func keySize(suite uint16) int {
@@ -80,14 +85,6 @@ func (k *Keys) Next() *Keys {
 	next := *k
 	next.use(expand(k.secret, "quic ku", len(k.secret)))
 	return &next
-}
-
-// InitialKeys returns the keys of both sides' Initial packets, which follow from the ID that the client sends them to.
-func InitialKeys(id []byte) (client, server *Keys) {
-	const salt = "\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a"
-	secret, _ := hkdf.Extract(sha256.New, id, []byte(salt))
-	return NewKeys(tls.TLS_AES_128_GCM_SHA256, expand(secret, "client in", sha256.Size)),
-		NewKeys(tls.TLS_AES_128_GCM_SHA256, expand(secret, "server in", sha256.Size))
 }
 
 func (k *Keys) setNonce(number int64) {

@@ -154,3 +154,10 @@ func FuzzHandshake(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkInitialKeys(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		InitialKeys([]byte("clientID"))
+	}
+}

@@ -12,11 +12,11 @@ import (
 )
 
 const (
-	// opensPerLoop is how many first packets are decrypted in a second, which takes about a tenth of the cores.
+	// opensPerLoop is how many first packets are decrypted in a second: as many as a core could make handshakes of.
 	// Clients that have proved their addresses have as many again.
-	opensPerLoop = 4000
+	opensPerLoop = 1000
 	// answersPerLoop is how many packets are answered in a second with a Retry or with the versions.
-	answersPerLoop = 16_000
+	answersPerLoop = 4000
 )
 
 // door is where clients arrive. Each step costs more than the one before, and has a limit past which packets are dropped.

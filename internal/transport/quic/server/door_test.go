@@ -31,15 +31,18 @@ type rig struct {
 	simnet.PerfectRouter
 	dial          func(protocols ...string) (*quic.Conn, error)
 	sent, retries atomic.Int64
+	queue         atomic.Int64 // a Duration that the server's datagrams wait
 }
 
 func (r *rig) SendPacket(p simnet.Packet) error {
+	delay := 10 * time.Millisecond
 	if p.From.(*net.UDPAddr).Port == 1 {
+		delay += time.Duration(r.queue.Load())
 		if r.sent.Add(1); p.Data[0] >= 0xf0 {
 			r.retries.Add(1)
 		}
 	}
-	time.AfterFunc(10*time.Millisecond, func() { _ = r.PerfectRouter.SendPacket(p) })
+	time.AfterFunc(delay, func() { _ = r.PerfectRouter.SendPacket(p) })
 	return nil
 }
 
@@ -91,6 +94,25 @@ func TestParkedConnectionsHaveNoGoroutinesAndTakeFewPackets(t *testing.T) {
 		time.Sleep(100 * time.Second)
 		if err := context.Cause(last.Context()); err != nil || handshakes > 3*count || r.sent.Load() > 4*count {
 			t.Errorf("%d datagrams for handshakes, and %d for keep-alives: %v", handshakes, r.sent.Load(), err)
+		}
+	})
+}
+
+func TestAQueueAtTheServersOwnPortDrawsFewProbes(t *testing.T) {
+	withRig(t, 100, func(t *testing.T, r *rig) {
+		const count = 200
+		for range count {
+			_, _ = r.dial("test")
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		r.sent.Store(0)
+		r.queue.Store(int64(170 * time.Millisecond))
+		for _, c := range r.door.conns {
+			c.Ping()
+		}
+		if time.Sleep(time.Second); r.sent.Load() < count || r.sent.Load() > count*3/2 {
+			t.Errorf("%d packets became %d", count, r.sent.Load())
 		}
 	})
 }

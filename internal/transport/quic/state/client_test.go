@@ -64,6 +64,7 @@ func (c *client) NewID() (id [IDSize]byte) {
 	return id
 }
 
+func (*client) MayProbeEarly() bool                       { return true }
 func (c *client) RetireID(id [IDSize]byte)                { delete(c.ids, id) }
 func (*client) ResetToken([IDSize]byte) packet.ResetToken { return packet.ResetToken{} }
 

@@ -18,6 +18,9 @@ const (
 	leastReordering, mostReordering = 3, 64
 	// rememberedLosses is how many lost packets may yet be found to have arrived.
 	rememberedLosses = 32
+	// When many connections miss their acknowledgements at once, the server's own port or cores are behind, and a probe from each
+	// after every few milliseconds keeps them so. They then wait for patientProbe, as TCP does, and at random for up to as long again.
+	patientProbe = 200 * time.Millisecond
 	// longestProbeWait bounds the backing off.
 	longestProbeWait = time.Minute
 )
@@ -45,10 +48,11 @@ func (r *roundTrip) add(sample, ackDelay time.Duration) {
 
 type recovery struct {
 	rtt        roundTrip
-	inFlight   int64 // bytes, at the Application level
-	timeouts   int   // since the last acknowledgement
-	probes     int   // packets that may be sent whatever the window
-	stalled    bool  // see maxRepairs
+	inFlight   int64         // bytes, at the Application level
+	timeouts   int           // since the last acknowledgement
+	leastWait  time.Duration // for a probe, until the next acknowledgement
+	probes     int           // packets that may be sent whatever the window
+	stalled    bool          // see maxRepairs
 	reordering int64
 	lately     []int64 // the numbers of packets that were taken for lost
 	// A number is left out now and then, which exposes a client that acknowledges what it has not received.
@@ -79,7 +83,11 @@ func (c *Conn) recoveryAt() time.Duration {
 	if lossAt != 0 || askedAt == 0 || c.path.allowance() < packet.MinSize {
 		return lossAt
 	}
-	return askedAt + min(min(c.probeTimeout(), longestProbeWait)<<min(c.timeouts, 16), longestProbeWait)
+	return askedAt + c.probeWait()
+}
+
+func (c *Conn) probeWait() time.Duration {
+	return max(min(min(c.probeTimeout(), longestProbeWait)<<min(c.timeouts, 16), longestProbeWait), c.leastWait)
 }
 
 // recover acts when recoveryAt has come.
@@ -89,6 +97,10 @@ func (c *Conn) recover(now time.Duration) {
 			c.resolve(now, s, nil)
 			return
 		}
+	}
+	if c.probeWait() < patientProbe && !c.host.MayProbeEarly() {
+		c.leastWait = patientProbe + time.Duration(c.host.Uint64()%uint64(patientProbe))
+		return
 	}
 	if c.timeouts++; c.timeouts > 1 {
 		c.ecn.onSilence()
@@ -218,7 +230,7 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 }
 
 func (c *Conn) onPacketAcked(now time.Duration, s *space, r *record) {
-	c.timeouts = 0
+	c.timeouts, c.leastWait = 0, 0
 	if c.mtu.onAcked(int(r.size)); s.level != Application {
 		return
 	}
