@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/transport"
 )
 
 // Config sizes a Gate. With the zero value it finds out for itself.
@@ -154,16 +153,12 @@ func (g *Gate) AdmitPlayer() bool {
 
 // CountRefusal counts a client that was refused before it could subscribe.
 func (g *Gate) CountRefusal() {
-	g.countRefusal(transport.TLS)
+	g.Meter.arrived(refusalCost)
+	g.CountEarlyRefusal()
 }
 
 // CountEarlyRefusal counts a client that was refused at its first packet, which costs next to nothing.
 func (g *Gate) CountEarlyRefusal() {
 	g.refused.Add(1)
 	g.Meter.Locked((*room.Room).Refused)
-}
-
-func (g *Gate) countRefusal(kind transport.Kind) {
-	g.Meter.arrived(kind, refusalCost, quicRefusalCost)
-	g.CountEarlyRefusal()
 }

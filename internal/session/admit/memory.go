@@ -18,7 +18,7 @@ const (
 	UsualRequests = 16
 
 	// What a session that watches holds, in bytes.
-	tcpSession, quicSession = 50 << 10, 110 << 10
+	tcpSession, quicSession = 50 << 10, 25 << 10
 )
 
 // memory follows how much of the process's memory is held. Only a collection tells, and a

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// What a client's arrival costs a fast core, with and without its handshake,
+	// What a client's arrival costs a fast core, with and without its handshake.
 	joinCost, refusalCost = time.Millisecond, 50 * time.Microsecond
-	// and what QUIC adds to a handshake, and to a subscription that is refused.
-	quicJoinCost, quicRefusalCost = 1300 * time.Microsecond, 300 * time.Microsecond
 
 	// Smaller sends are a lone packet on any path, and so are no probes.
 	leastProbe = 3000
@@ -28,7 +26,7 @@ const (
 	usualLoss = 0.05
 
 	// QUICWeight is the work of a bit on QUIC, relative to TLS.
-	QUICWeight = 5
+	QUICWeight = 2
 )
 
 // weight is the work of a bit on a transport, relative to TLS.
@@ -88,13 +86,8 @@ func (m *Meter) left(mover bool) (left float64) {
 // Begun returns the bytes of all the writes that have begun.
 func (m *Meter) Begun() int64 { return m.begun.Load() }
 
-// arrived takes the cost of a handshake or a refusal, and what QUIC adds to it.
-func (m *Meter) arrived(kind transport.Kind, cost, onQUIC time.Duration) {
-	if kind.OverQUIC() {
-		cost += onQUIC
-	}
-	m.arrivals.Add(int64(cost))
-}
+// arrived takes the cost of a handshake or a refusal.
+func (m *Meter) arrived(cost time.Duration) { m.arrivals.Add(int64(cost)) }
 
 // read gives the Room its readings, until ctx ends. The process had used spent at the start.
 func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {

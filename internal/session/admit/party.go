@@ -42,7 +42,7 @@ type Party struct {
 
 // NewParty counts a session that has made its handshake, until it ends.
 func (g *Gate) NewParty(session transport.Session, notices *notice.Stream, a Arrival) *Party {
-	g.Meter.arrived(session.Kind(), joinCost, quicJoinCost)
+	g.Meter.arrived(joinCost)
 	p := &Party{Arrival: a, Session: session, Notices: notices, Began: time.Now(), gate: g}
 	g.memory.count(session)
 	if p.Spare {
@@ -70,7 +70,7 @@ func (p *Party) SetWatching(watching bool) {
 // CountRefusal counts a subscription that was refused.
 func (p *Party) CountRefusal() {
 	p.refusedAt.Store(new(time.Now()))
-	p.gate.countRefusal(p.Session.Kind())
+	p.gate.CountRefusal()
 }
 
 // UntilRefusal returns how long a stock viewer that has asked again after a refusal should wait for the next. Only our libraries can be told when to come back.

@@ -110,6 +110,7 @@ func TestAQueueAtTheServersOwnPortDrawsFewProbes(t *testing.T) {
 		r.queue.Store(int64(170 * time.Millisecond))
 		for _, c := range r.door.conns {
 			c.Ping()
+			time.Sleep(10 * time.Microsecond) // the sockets hold few packets
 		}
 		if time.Sleep(time.Second); r.sent.Load() < count || r.sent.Load() > count*3/2 {
 			t.Errorf("%d packets became %d", count, r.sent.Load())
