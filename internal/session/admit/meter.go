@@ -25,8 +25,8 @@ const (
 	// usualLoss is the share of a send's packets that a poor line may lose by itself.
 	usualLoss = 0.05
 
-	// QUICWeight is the work of a bit on QUIC, relative to TLS.
-	QUICWeight = 2
+	// quicWeight is the work of a bit on QUIC, relative to TLS.
+	quicWeight = 2
 )
 
 // weight is the work of a bit on a transport, relative to TLS.
@@ -38,7 +38,7 @@ func weight(kind transport.Kind) float64 {
 		return 1.5
 	case transport.QUIC, transport.WebTransport:
 	}
-	return QUICWeight
+	return quicWeight
 }
 
 // extraHeaders is the bytes that each further write of a group takes of the port, beyond the share that the Room

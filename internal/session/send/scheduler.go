@@ -218,7 +218,8 @@ func packing(size int) float64 {
 	if size == 0 {
 		return 0
 	}
-	return room.Work(8*float64(size), admit.QUICWeight)
+	const weight = 5 // over twice what a bit costs, so that cores with a queue have time for that too
+	return room.Work(8*float64(size), weight)
 }
 
 func (s *Subscription) nextWrite() int {
