@@ -1,0 +1,47 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/transport/quic/packet"
+)
+
+// Limits rise before the client is told, so one that acknowledges nothing can still open stream after stream.
+func TestStreamsThatAreOverDoNotPileUpBehindAFullWindow(t *testing.T) {
+	c := connect(t)
+	c.serve(1 << 20)
+	c.wait(10 * time.Second)
+	for id := int64(2); id < 4*5000 && c.conn.Err() == nil; id += 4 {
+		c.send(streamFrame(id, 0, 1, 0))
+		if s := c.conn.find(id); s != nil {
+			s.Stop(1)
+		}
+		c.send(frame(packet.ResetStream, id, 0, 1))
+		for c.conn.NextChanged() != nil {
+			continue
+		}
+	}
+	queued := 0
+	for s := c.conn.queue.first; s != nil; s = s.behind {
+		queued++
+	}
+	if _, counted, _ := c.conn.Load(); queued > 100 {
+		t.Errorf("%d streams are held, and %d counted", queued, counted)
+	}
+}
+
+// Its owner stops counting what it holds at the end, and the client chooses how long it is remembered.
+func TestAConnectionThatWasClosedLetsGoOfItsStreams(t *testing.T) {
+	c := connect(t)
+	c.serve(1 << 20)
+	c.send(streamFrame(28, 40<<10, 1, 0))
+	c.conn.Close(c.now, &Error{Application: true})
+	for c.conn.NextChanged() != nil {
+		continue
+	}
+	c.wait(ms)
+	if n := len(c.conn.streams); n > 0 || c.conn.queue.first != nil {
+		t.Errorf("it holds %d streams", n)
+	}
+}
