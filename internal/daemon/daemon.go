@@ -62,7 +62,7 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	var flush func()
 	d.log, flush = logqueue.New(logs, d.logFormat)
 	defer flush()
-	slog.SetDefault(d.log) // quic-go warns through the standard logger
+	slog.SetDefault(d.log) // libraries warn through the standard logger
 	if s.Dev {
 		d.auth = auth.Dev(s.Name)
 	} else if d.auth, err = auth.Load(s.Auth()); err != nil {

@@ -18,9 +18,8 @@ const (
 // WatchPauses closes the QUIC sessions of viewers that cannot have waited out a pause of this
 // process. It returns when ctx ends.
 //
-// A crowd's last packets are lost in the socket's full buffer. On waking, quic-go sends each of them a
-// keep-alive, which starts the idle timeout afresh, and then some 15 probes. An acknowledgement that waited
-// out the pause stretches that timeout to over three times the pause. Meanwhile those viewers would keep
+// A crowd's last packets wait in the socket's buffer. On waking they start
+// the idle timeout afresh, and a keep-alive does so again. Meanwhile those viewers would keep
 // their seats and their turns, and a crowded relay would have no time for anybody else.
 func (srv *Server) WatchPauses(ctx context.Context) {
 	for before := time.Now(); ; {

@@ -81,6 +81,8 @@ func TestAClientThatBreaksHTTP3IsToldHow(t *testing.T) {
 		"a setting of HTTP/2":    {"\x00\x04\x02\x02\x00", "", http3.ErrCodeSettingsError},
 		"settings twice":         {control + "\x04\x00", "", http3.ErrCodeFrameUnexpected},
 		"the control stream end": {control, "", http3.ErrCodeClosedCriticalStream},
+		"a push cancelled":       {control + "\x03\x01\x00", "", http3.ErrCodeIDError},
+		"a long GOAWAY":          {control + "\x07\x02\x00\x00", "", http3.ErrCodeFrameError},
 		"a push":                 {"\x01", "", http3.ErrCodeStreamCreationError},
 		"a body first":           {"", "\x00\x01x", http3.ErrCodeFrameUnexpected},
 		"half a frame":           {"", "\x01\x05x", http3.ErrCodeFrameError},

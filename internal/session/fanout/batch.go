@@ -37,8 +37,8 @@ type Batch struct {
 	Joined func() []media.Frame
 }
 
-// joinOnce returns frames in one buffer, which is made when it is first needed. QUIC copies
-// small frames for each viewer, but sends one large buffer from where it is.
+// joinOnce returns frames in one buffer, which is made when it is first needed. A QUIC stream
+// keeps a list of the buffers that it sends from, which for a thin group's frames would be as large as they are.
 func joinOnce(frames []media.Frame) func() []media.Frame {
 	return sync.OnceValue(func() []media.Frame { return []media.Frame{slices.Concat(frames...)} })
 }

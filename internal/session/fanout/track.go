@@ -56,7 +56,7 @@ type Track struct {
 type View struct {
 	Info      media.Info           // Timescale is 0 until it is known
 	Groups    []*media.Group       // rising; those within the budget, and always the latest
-	Joined    func() []media.Frame // the latest one's frames in one buffer, made when first needed; nil if it is small
+	Joined    func() []media.Frame // the latest one's frames in one buffer, made when first needed
 	Open      Opening
 	Condition port.Condition
 	Detail    string
@@ -235,9 +235,7 @@ func (t *Track) Deliver(g *media.Group) {
 	t.change(func(v *View) {
 		v.Open.LastWhole = v.Open.Attempt
 		v.Open.close()
-		if v.Joined = nil; g.Size > SmallGroup { // a smaller one is copied for each viewer anyway
-			v.Joined = joinOnce(g.Frames)
-		}
+		v.Joined = joinOnce(g.Frames)
 		if t.IsState {
 			v.Groups = []*media.Group{g}
 			return

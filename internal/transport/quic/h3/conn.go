@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quic-go/quic-go/quicvarint"
+
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 	"github.com/hitless/hitless/internal/transport/quic/server"
@@ -168,13 +170,22 @@ func (c *conn) readSettings(s reader) error {
 // readControlFrame has nothing to do with any: those that a client may send are about pushes.
 func readControlFrame(s reader) error {
 	kind, length, err := readHeader(s)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if isKnown(kind) && kind != cancelPushFrame && kind != goAwayFrame && kind != maxPushIDFrame {
+	case !isKnown(kind):
+		return skip(s, length)
+	case kind == cancelPushFrame:
+		return &violation{idError, "nothing was pushed"}
+	case kind != goAwayFrame && kind != maxPushIDFrame:
 		return errUnexpected
 	}
-	return skip(s, length)
+	const longestNumber = 8
+	payload, err := readPayload(s, min(length, longestNumber))
+	if _, n, bad := quicvarint.Parse(payload); err == nil && (bad != nil || int64(n) != length) {
+		return &violation{frameError, "a frame is not just one number"}
+	}
+	return err
 }
 
 // readEncoder allows the one instruction that needs no table.

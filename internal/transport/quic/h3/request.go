@@ -2,6 +2,7 @@ package h3
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -40,7 +41,7 @@ func (c *conn) serveBidi(s *server.Stream) {
 	switch {
 	case err == nil:
 		r.RemoteAddr, w.bodiless = c.quic.RemoteAddr().String(), r.Method == http.MethodHead
-		c.answer(w, r.WithContext(c.base))
+		c.answer(w, r)
 	case errors.Is(err, errTooLarge):
 		w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 		w.finish()
@@ -53,6 +54,10 @@ func (c *conn) serveBidi(s *server.Stream) {
 
 // answer lets a handler's panic end only its own request, as package http does.
 func (c *conn) answer(w *response, r *http.Request) {
+	ctx, cancel := context.WithCancel(c.base)
+	defer cancel()
+	w.stream.CancelOnReset(cancel)
+	defer w.stream.CancelOnReset(nil)
 	c.countRequests(1)
 	defer c.countRequests(-1)
 	defer func() {
@@ -62,7 +67,7 @@ func (c *conn) answer(w *response, r *http.Request) {
 			}
 		}
 	}()
-	if c.handler.ServeHTTP(w, r); !w.upgraded {
+	if c.handler.ServeHTTP(w, r.WithContext(ctx)); !w.upgraded {
 		w.finish()
 	}
 }

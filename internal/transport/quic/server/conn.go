@@ -31,6 +31,7 @@ type Conn struct {
 	handshake *handshake
 	timerAt   time.Duration
 	counted   int64 // in the account
+	unpaid    int   // bytes of the last datagram, if the pace did not allow for it
 	holding   bool
 	ending    bool // see expectEnd
 	codes     Codes
@@ -74,10 +75,17 @@ func (s *Server) newConn(a *state.Arrival, d *socket.Datagram) {
 }
 
 // receive drops what is over the account's pace, so that the client slows down as for a loss.
+// Only genuine packets count, or anybody who had seen one could use up the pace.
 func (c *Conn) receive(now time.Duration, d *socket.Datagram) {
 	const honestHandshake = 32 // packets, with all of its repeats
-	if !c.state.Established() && c.state.Stats().Received < honestHandshake || c.Held.Take(len(d.Bytes)) {
-		c.state.Receive(now, d.Bytes, routeOf(d), packet.ECN(d.ECN))
+	if c.unpaid > 0 && !c.Held.Take(c.unpaid) {
+		return
+	}
+	before := c.state.Stats().Received
+	free := !c.state.Established() && before < honestHandshake
+	c.state.Receive(now, d.Bytes, routeOf(d), packet.ECN(d.ECN))
+	if c.unpaid = 0; !free && c.state.Stats().Received > before && !c.Held.Take(len(d.Bytes)) {
+		c.unpaid = len(d.Bytes)
 	}
 }
 
@@ -105,6 +113,7 @@ func (c *Conn) settle(now time.Duration) {
 	at := c.state.Deadline()
 	if why := c.state.Err(); why != nil {
 		c.ended(why)
+		c.state.Release()
 		if c.state.Forgotten() {
 			at = 0
 			c.loop.server.door.leave(c)

@@ -3,10 +3,12 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/quic-go/quic-go/testutils/simnet"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 	"github.com/hitless/hitless/internal/transport/quic/state"
@@ -53,7 +56,7 @@ func withRig(t *testing.T, retryAbove int64, f func(*testing.T, *rig)) {
 		near, far := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 1}, r), simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 2}, r)
 		conf.NextProtos = []string{"test"}
 		r.Server = New([]net.PacketConn{near}, Config{
-			TLS: conf, RetryAbove: retryAbove, Unheard: new(atomic.Int64), Greet: func(*Conn) {},
+			TLS: conf, Ledger: ledger.New(1<<30, 1), RetryAbove: retryAbove, Unheard: new(atomic.Int64), Greet: func(*Conn) {},
 			Serve: func(c *Conn) { c.Accept(func(mux.RecvStream) {}, func(mux.Stream) {}) },
 			Screen: func(protocols []string) Terms {
 				return Terms{Refused: len(protocols) > 1, Reason: "full", Idle: time.Minute, KeepAlive: 25 * time.Second}
@@ -114,6 +117,23 @@ func TestAQueueAtTheServersOwnPortDrawsFewProbes(t *testing.T) {
 		}
 		if time.Sleep(time.Second); r.sent.Load() < count || r.sent.Load() > count*3/2 {
 			t.Errorf("%d packets became %d", count, r.sent.Load())
+		}
+	})
+}
+
+func TestJunkWithAConnectionsIDTakesNoneOfItsPace(t *testing.T) {
+	withRig(t, 100, func(t *testing.T, r *rig) {
+		_, _ = r.dial("test")
+		time.Sleep(time.Second)
+		synctest.Wait()
+		for id, c := range r.loops[0].conns {
+			junk := append(binary.LittleEndian.AppendUint64([]byte{0x40}, id), make([]byte, 30)...)
+			for range 10_000 {
+				r.loops[0].dispatch([]socket.Datagram{{Bytes: slices.Clone(junk), Remote: stranger}})
+			}
+			if !c.Held.Take(100) {
+				t.Fatal("it took it all")
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"io"
 	"os"
 	"sync"
@@ -16,8 +17,8 @@ type Stream struct {
 	state   *state.Stream
 	changed sync.Cond
 	// The deadlines are by the server's clock, and 0 is none.
-	readBy, writeBy time.Duration
-	onReadable      func()
+	readBy, writeBy     time.Duration
+	onReadable, onReset func()
 
 	finished, inSeries bool
 	late               mux.Code
@@ -38,7 +39,14 @@ func (s *Stream) wake() {
 		go s.onReadable()
 		s.onReadable = nil
 	}
+	if s.onReset != nil && s.state.SendErr() != nil {
+		s.onReset()
+		s.onReset = nil
+	}
 }
+
+// CancelOnReset has a context cancelled if the sending side is reset, as it is when the client stops the stream. Nil calls that off.
+func (s *Stream) CancelOnReset(cancel context.CancelFunc) { s.change(func() { s.onReset = cancel }) }
 
 func (s *Stream) isPast(deadline time.Duration) bool {
 	return deadline != 0 && deadline <= s.conn.loop.server.now()

@@ -169,6 +169,9 @@ func (s *Stream) finish() {
 	s.finished = true
 	s.state.Finish()
 	s.state.ExpireAt(s.writeBy, s.conn.codes.ToWire(s.late))
+	if !s.conn.state.HasFrames() { // the FIN has left with the last bytes, so nothing else sets the timer
+		s.conn.settle(s.conn.loop.server.now())
+	}
 }
 
 // Reset implements mux.SendStream.

@@ -40,6 +40,7 @@ func TestAConnectionThatWasClosedLetsGoOfItsStreams(t *testing.T) {
 	for c.conn.NextChanged() != nil {
 		continue
 	}
+	c.conn.Release()
 	c.wait(ms)
 	if n := len(c.conn.streams); n > 0 || c.conn.queue.first != nil {
 		t.Errorf("it holds %d streams", n)

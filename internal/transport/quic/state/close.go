@@ -83,6 +83,14 @@ func (c *Conn) Close(now time.Duration, why *Error) {
 	c.end = &ending{why: why, forgetAt: now + linger, due: !why.Remote}
 }
 
+// Release lets go of all that a connection which has ended does not need in order to say so. Whoever has one of its streams can still read that.
+func (c *Conn) Release() {
+	c.streamTable, c.app.history, c.inFlight = streamTable{}, history{}, 0
+	if h := c.shake; h != nil {
+		h.in, h.out, h.early = [Application]incoming{}, [Application]outgoing{}, nil
+	}
+}
+
 // Abandon ends the connection and forgets it, with no word to the client.
 func (c *Conn) Abandon(now time.Duration, reason string) {
 	c.Close(now, &Error{Reason: reason})

@@ -203,10 +203,11 @@ func (s *Stream) noteChange() {
 	}
 }
 
-// forgetIfOver drops a stream once both of its sides are over, and lets the client open another.
+// forgetIfOver drops a stream once both of its sides are over, and lets the client open another. One in the queue
+// counts until its turn, or a client that acknowledges nothing could leave any number there.
 func (s *Stream) forgetIfOver() {
 	c := s.conn
-	if !s.sendOver || !s.receiveOver || c.find(s.id) == nil {
+	if !s.sendOver || !s.receiveOver || s.queued || c.find(s.id) == nil {
 		return
 	}
 	delete(c.streams, s.id)
@@ -265,6 +266,7 @@ func (c *Conn) appendStreams(d *draft) {
 		s.appendReceiverFrames(d)
 		if s.appendSenderFrames(d) {
 			q.pop()
+			s.forgetIfOver()
 			continue
 		}
 		if s.behind != nil {
