@@ -15,7 +15,7 @@ type record struct {
 	size           uint16 // of the packet, in its last record only
 	kind           uint8  // the frame's type
 	fin            bool
-	marked         bool // with ECT(0)
+	marked         bool // for ECN
 	repeated       bool // in a probe, so its loss calls for nothing more
 }
 
@@ -46,7 +46,7 @@ func (h *history) makeRoom() {
 	old, live := h.records, h.live()
 	switch {
 	case len(live) < cap(old)/2:
-		h.records, h.first = append(old[:0], live...), 0
+		h.records, h.first = old[:copy(old, live)], 0
 		return
 	case cap(old) == 0:
 		h.records = make([]record, 0, few)

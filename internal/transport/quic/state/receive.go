@@ -102,7 +102,8 @@ func (c *Conn) onUnreadable(p []byte) *Error {
 func (c *Conn) onFrames(now time.Duration, s *space, frames []byte, on *path, to []byte) (asks, moves bool, err *Error) {
 	f := framePool.Get().(*packet.Frame)
 	defer framePool.Put(f)
-	for ok := true; len(frames) > 0 && err == nil; {
+	for len(frames) > 0 && err == nil {
+		var ok bool
 		if frames, ok = f.Parse(frames); !ok {
 			return false, false, fault(frameEncodingError, "a malformed frame")
 		}
