@@ -31,7 +31,7 @@ func TestCancelledHTTP3RequestsDoNotWaitForTheirTurn(t *testing.T) {
 		s.CancelRead(0)
 	}
 	stacks := make([]byte, 64<<20)
-	if n := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte(".AwaitRequest(")); n > 576 {
+	if n := bytes.Count(stacks[:runtime.Stack(stacks, true)], []byte(".AwaitRequestUntil(")); n > 576 {
 		t.Errorf("%d requests wait, which is more than may be open", n)
 	}
 }

@@ -100,7 +100,9 @@ func (u *udpServer) serve(conn *server.Conn) {
 
 func (u *udpServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !h3.IsWebTransport(w) {
-		r.Context().Value(httpConnKey{}).(*httpConn).account.AwaitRequest()
+		if r.Context().Value(httpConnKey{}).(*httpConn).account.AwaitRequestUntil(r.Context().Done()); r.Context().Err() != nil {
+			return
+		}
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTimeout))
 		u.tcp.http.route(w, r)
 		return

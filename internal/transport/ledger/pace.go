@@ -87,9 +87,19 @@ func (a *Account) Await(n int) {
 }
 
 // AwaitRequest waits until the relay should begin another of the connection's requests, where many may be in progress.
-func (a *Account) AwaitRequest() {
-	for a.Await(requestWork); a.pressed() && !a.ledger.requests.Allow(); {
-		time.Sleep(retry)
+func (a *Account) AwaitRequest() { a.AwaitRequestUntil(nil) }
+
+// AwaitRequestUntil is AwaitRequest for one that its client may give up.
+func (a *Account) AwaitRequestUntil(cancelled <-chan struct{}) {
+	for paid := false; ; {
+		if paid = paid || a.Take(requestWork); paid && (!a.pressed() || a.ledger.requests.Allow()) {
+			return
+		}
+		select {
+		case <-cancelled:
+			return
+		case <-time.After(retry):
+		}
 	}
 }
 

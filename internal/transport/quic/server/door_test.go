@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
 	"runtime"
@@ -117,6 +118,35 @@ func TestAQueueAtTheServersOwnPortDrawsFewProbes(t *testing.T) {
 		}
 		if time.Sleep(time.Second); r.sent.Load() < count || r.sent.Load() > count*3/2 {
 			t.Errorf("%d packets became %d", count, r.sent.Load())
+		}
+	})
+}
+
+func TestAPortThatDropsEverythingIsOfferedLittleAndRecovers(t *testing.T) {
+	withRig(t, 100, func(t *testing.T, r *rig) {
+		const count, messages = 400, 9
+		for range count {
+			_, _ = r.dial("test")
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		r.sent.Store(0)
+		r.queue.Store(int64(time.Minute))
+		answered := map[*Conn]func() bool{}
+		for range messages {
+			for _, c := range slices.SortedFunc(maps.Values(r.door.conns), func(a, b *Conn) int { return slices.Compare(a.firstID.Bytes(), b.firstID.Bytes()) }) {
+				answered[c] = c.Ping()
+				time.Sleep(100 * time.Millisecond / count)
+			}
+		}
+		if r.queue.Store(0); r.sent.Load() > count*messages/3 {
+			t.Errorf("%d messages became %d packets", count*messages, r.sent.Load())
+		}
+		time.Sleep(1500 * time.Millisecond)
+		for _, answered := range answered {
+			if !answered() {
+				t.Fatal("a connection has not recovered")
+			}
 		}
 	})
 }

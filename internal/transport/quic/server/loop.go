@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 	"github.com/hitless/hitless/internal/transport/quic/state"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -23,8 +21,6 @@ const (
 	readFirst = 4 * time.Millisecond
 	// timersAtOnce is how many connections' timers fire between two reads.
 	timersAtOnce = 16
-	// earlyProbes is how many probes a loop sends in a second as soon as they are due. That covers the last packets of its writes at 1% loss.
-	earlyProbes = 250
 	// worthMoving is how much later a connection's deadline must become for its timer to be moved, and not just fire in vain.
 	worthMoving = 100 * time.Millisecond
 )
@@ -35,7 +31,7 @@ type loop struct {
 	index  int
 	socket net.PacketConn
 	port   socket.Port
-	probes *rate.Limiter
+	probes probeBudget
 
 	mu     sync.Mutex
 	conns  map[uint64]*Conn // by each of their IDs
@@ -44,7 +40,7 @@ type loop struct {
 }
 
 func newLoop(s *Server, conn net.PacketConn, index int) *loop {
-	return &loop{server: s, index: index, socket: conn, port: socket.NewPort(conn), probes: rate.NewLimiter(earlyProbes, earlyProbes/10), conns: map[uint64]*Conn{}}
+	return &loop{server: s, index: index, socket: conn, port: socket.NewPort(conn), probes: newProbeBudget(), conns: map[uint64]*Conn{}}
 }
 
 func (l *loop) run() {
@@ -54,6 +50,7 @@ func (l *loop) run() {
 			return
 		}
 		l.dispatch(in)
+		l.probes.earn(len(in))
 		if now := l.server.now(); !more || now-firedAt > readFirst {
 			firedAt = now
 			l.fire(now)

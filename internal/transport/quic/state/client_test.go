@@ -42,6 +42,7 @@ type client struct {
 	gave, took map[Route]int
 	answered   map[Route]bool // the client has shown that it can read there
 	heard      []heard
+	crowded    bool // probes are denied
 	// carries says whether a datagram arrives, and may change its mark.
 	carries func(size int, mark *packet.ECN) bool
 	buffer  [BatchSize]byte
@@ -64,7 +65,7 @@ func (c *client) NewID() (id [IDSize]byte) {
 	return id
 }
 
-func (*client) MayProbeEarly() bool                       { return true }
+func (c *client) MayProbe(bool) bool                      { return !c.crowded }
 func (c *client) RetireID(id [IDSize]byte)                { delete(c.ids, id) }
 func (*client) ResetToken([IDSize]byte) packet.ResetToken { return packet.ResetToken{} }
 

@@ -27,8 +27,8 @@ type Host interface {
 	NewID() [IDSize]byte
 	RetireID(id [IDSize]byte)
 	ResetToken(id [IDSize]byte) packet.ResetToken
-	// MayProbeEarly reports whether so few of the server's connections are missing acknowledgements that the cause is likely their own.
-	MayProbeEarly() bool
+	// MayProbe reports whether the server's budget has room for a probe. An early one is the first to go without.
+	MayProbe(early bool) bool
 	// The peer must not be able to predict the Source.
 	rand.Source
 }

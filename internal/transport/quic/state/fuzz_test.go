@@ -74,7 +74,7 @@ func (s *script) clientStep() {
 		s.carries = func(int, *packet.ECN) bool { n++; return every == 0 || n%every != 0 }
 	case 12:
 		s.next[Application] += s.pick(4)
-		s.mark = packet.ECN(s.pick(4))
+		s.mark, s.crowded = packet.ECN(s.pick(4)), s.pick(2) == 0
 	case 13, 14:
 		s.wait(ms << s.pick(13))
 	default:

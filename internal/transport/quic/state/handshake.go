@@ -140,7 +140,7 @@ func (c *Conn) SetPeerParameters(now time.Duration, b []byte) {
 func (c *Conn) TLSIsDone(now time.Duration, complete bool) {
 	early := c.shake.early
 	if c.shake.busy, c.shake.early = false, nil; complete {
-		c.shake, c.timeouts, c.sender = nil, 0, bbr.New(c.rtt.least)
+		c.shake, c.timeouts, c.leastWait, c.sender = nil, 0, 0, bbr.New(c.rtt.least)
 		c.due |= handshakeDoneDue
 		c.issueIDs()
 	}

@@ -18,9 +18,10 @@ const (
 	leastReordering, mostReordering = 3, 64
 	// rememberedLosses is how many lost packets may yet be found to have arrived.
 	rememberedLosses = 32
-	// When many connections miss their acknowledgements at once, the server's own port or cores are behind, and a probe from each
-	// after every few milliseconds keeps them so. They then wait for patientProbe, as TCP does, and at random for up to as long again.
-	patientProbe = 200 * time.Millisecond
+	// When many connections miss their acknowledgements at once, the server's own port or cores are behind, and more packets keep them so.
+	// One that is denied its probe sends nothing new, and asks again after patientProbe and at random up to as long again.
+	// After longestDenial it need not ask.
+	patientProbe, longestDenial = 200 * time.Millisecond, time.Second
 	// longestProbeWait bounds the backing off.
 	longestProbeWait = time.Minute
 )
@@ -50,7 +51,7 @@ type recovery struct {
 	rtt        roundTrip
 	inFlight   int64         // bytes, at the Application level
 	timeouts   int           // since the last acknowledgement
-	leastWait  time.Duration // for a probe, until the next acknowledgement
+	leastWait  time.Duration // for a probe, from when one is denied until the next acknowledgement
 	probes     int           // packets that may be sent whatever the window
 	stalled    bool          // see maxRepairs
 	reordering int64
@@ -98,8 +99,8 @@ func (c *Conn) recover(now time.Duration) {
 			return
 		}
 	}
-	if c.probeWait() < patientProbe && !c.host.MayProbeEarly() {
-		c.leastWait = patientProbe + time.Duration(c.host.Uint64()%uint64(patientProbe))
+	if waited := c.probeWait(); waited < longestDenial && !c.host.MayProbe(waited < patientProbe) {
+		c.leastWait = waited + now - c.recoveryAt() + patientProbe + time.Duration(c.host.Uint64()%uint64(patientProbe))
 		return
 	}
 	if c.timeouts++; c.timeouts > 1 {
@@ -154,7 +155,7 @@ func (c *Conn) onAck(now time.Duration, s *space, f *packet.Frame) *Error {
 	}
 	newest := largest > s.acked
 	if newest {
-		s.acked = largest
+		s.acked, c.leastWait = largest, 0
 		c.measure(now, s, f.Delay)
 	}
 	if marked := c.resolve(now, s, f.Acked); newest && marked > 0 && c.ecn.onAck(f, marked) {
@@ -230,7 +231,7 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 }
 
 func (c *Conn) onPacketAcked(now time.Duration, s *space, r *record) {
-	c.timeouts, c.leastWait = 0, 0
+	c.timeouts = 0
 	if c.mtu.onAcked(int(r.size)); s.level != Application {
 		return
 	}

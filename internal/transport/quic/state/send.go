@@ -78,7 +78,7 @@ func (c *Conn) HasFrames() bool {
 
 // mayAsk reports whether a packet may be sent that has to be acknowledged. The sender is asked even if there is nothing to send: that is how it learns of it.
 func (c *Conn) mayAsk(now time.Duration) bool {
-	room := c.sender.CanSend(c.inFlight) && len(c.app.history.live()) < maxRecords
+	room := c.sender.CanSend(c.inFlight) && len(c.app.history.live()) < maxRecords && (c.leastWait == 0 || c.inFlight == 0)
 	paced := room && !c.sender.HasBudget(now)
 	switch {
 	case !c.HasFrames():
