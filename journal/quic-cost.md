@@ -40,7 +40,7 @@ The relay is no cheaper than it was. Wrong guess: one early pair on a busy machi
 | GRO on the relay's sockets | Not used: a run of several connections' packets would be steered by its first. |
 | Fewer acknowledgements, by asking | quic-go has no ACK_FREQUENCY. |
 | Runs of 64 KB for `sendmsg` | Not built. quic-go hands over 20 KB, joining them costs a copy, and the calls' fixed cost is under 5%. |
-| A QUIC stack of our own, which sends from the shared group | Not built. By the profile it is the only way to twice as many a busy core. It is also a second implementation of a security protocol to maintain. |
+| A QUIC stack of our own, which sends from the shared group | [Built later](quic-server.md). By the profile it is the only way to twice as many a busy core. It is also a second implementation of a security protocol to maintain. |
 
 ## Sending from the shared bytes
 
