@@ -9,6 +9,6 @@ At `hitless-join.…`, a stock source was read as a newcomer. It was shown with 
 
 **Fix.** A token counts only with its length before it, after another token. The hello is not parsed, since clients cut it into pieces and the packet may lack some.
 
-**Tests.** `TestARelaysNameIsNotTakenForAPurpose` and `TestAPurposeIsReadOnlyFromTheListOfProtocols`, in `internal/transport`.
+**Tests.** `TestARelaysNameIsNotTakenForAPurpose` in `internal/transport`, and `TestProtocolsAreReadOnlyFromTheirListInAWholeHello` in its `quic/packet`.
 
 **Cost.** None.

@@ -17,7 +17,9 @@ but quic-go keeps each unread frame apart, and one of 128 bytes keeps a whole pa
 **Fix.** A socket counts what is queued behind a blocked write. HTTP/2 counts a reply for each frame until as many bytes have left. On QUIC the relay
 sees each packet, and every few kilobytes counts the frames that wait in the connection's streams, its handshake and its datagrams (`quicmux/pieces.go`).
 
-**Tests.** `TestFloodOfOneByteFramesIsCounted` in test/e2e, `TestHTTP2PingsCountUntilTheyAreAnswered` in `internal/transport` and
+[Our own QUIC server](../quic-server.md) later made that count needless: it keeps no piece for a frame.
+
+**Tests.** `TestFloodOfOneByteFramesHoldsLittle` in test/e2e, `TestHTTP2PingsCountUntilTheyAreAnswered` in `internal/transport` and
 `TestRepliesThatAreNotTakenAreCounted` in `transport/socket`. The table is from `TestFloodsNeitherFillARelayNorKeepOthersOut`, with `-floods`.
 
 **Cost.** One more indirect call for each QUIC packet, and more private fields of quic-go. A source's tiny unread frames count for more than they hold.

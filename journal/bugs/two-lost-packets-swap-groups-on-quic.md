@@ -10,7 +10,7 @@ A batch of over about 200 was split with no repair at all.
 **Fix.** A batch is set only when the connection is about to make a packet, and no stream has a repair waiting. At most 48 FINs are on their way in batches,
 so they also fit one packet when they are repaired.
 
-**Test.** `TestABacklogFinishesInOrderWhenTwoPacketsAreLost` in `transport/quicmux`. Each of its three cases fails without the fix.
+**Test.** `TestABacklogFinishesInOrderWhenTwoPacketsAreLost` in `transport/quic/server`. Each of its three cases fails without the fix.
 A wider search, of 21,491 choices of one or two lost packets in backlogs of 3 to 300 groups, found no swap.
 
 **Cost.** A backlog passes 48 groups in a round trip, where it passed all. It reads two more private fields of quic-go.
