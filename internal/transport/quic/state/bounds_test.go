@@ -46,3 +46,14 @@ func TestAConnectionThatWasClosedLetsGoOfItsStreams(t *testing.T) {
 		t.Errorf("it holds %d streams", n)
 	}
 }
+
+// Whoever is counted at every sweep is the first to give way.
+func TestBytesThatWereReadAreNotCounted(t *testing.T) {
+	c := connect(t)
+	c.send(streamFrame(2, 0, 200, 0))
+	_, _, unread := c.conn.Load()
+	n, _, _ := c.conn.find(2).Read(make([]byte, 200))
+	if _, _, left := c.conn.Load(); unread < int64(n) || left != 0 {
+		t.Errorf("%d bytes were counted, and then %d", unread, left)
+	}
+}

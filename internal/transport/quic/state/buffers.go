@@ -130,8 +130,18 @@ func (in *incoming) put(offset int64, data []byte) bool {
 // ready returns the bytes that can be read.
 func (in *incoming) ready() []byte { return in.buffer[in.start:][:in.have.whole-in.read] }
 
+// worthKeeping is the largest buffer that outlasts its bytes. It holds a packet, and is part of what any stream costs.
+const worthKeeping = 2 << 10
+
+// held is the room that unread bytes take. It must be 0 for a stream that is read promptly, or its client would pass for a hog.
+func (in *incoming) held() int {
+	if len(in.buffer) == 0 {
+		return 0
+	}
+	return cap(in.buffer)
+}
+
 func (in *incoming) skip(n int) {
-	const worthKeeping = 32 << 10
 	in.read += int64(n)
 	if in.start += n; in.start < len(in.buffer) {
 		return

@@ -128,7 +128,7 @@ func (s *script) checkBooks() {
 	var want [4]int64
 	for stream := range c.Streams() {
 		unsent, owed := stream.Backlog()
-		want[0], want[1], want[2] = want[0]+unsent, want[1]+owed, want[2]+int64(cap(stream.in.buffer))
+		want[0], want[1], want[2] = want[0]+unsent, want[1]+owed, want[2]+int64(stream.in.held())
 	}
 	for _, r := range c.app.history.live() {
 		want[3] += int64(r.size)

@@ -37,9 +37,9 @@ func (s *Stream) onData(f *packet.Frame) *Error {
 		return err
 	}
 	if !s.abandoned() {
-		before := cap(s.in.buffer)
+		before := s.in.held()
 		ok := s.in.put(f.Offset, f.Data)
-		if s.conn.buffered += int64(cap(s.in.buffer) - before); !ok {
+		if s.conn.buffered += int64(s.in.held() - before); !ok {
 			return fault(protocolViolation, "too many gaps in a stream")
 		}
 	}
@@ -84,10 +84,10 @@ func (s *Stream) Read(p []byte) (n int, finished bool, err *StreamError) {
 		if s.receiveErr != nil {
 			p = p[:min(int64(len(p)), s.readable-s.in.read)]
 		}
-		before := cap(s.in.buffer)
+		before := s.in.held()
 		n = copy(p, s.in.ready())
 		s.in.skip(n)
-		s.conn.buffered += int64(cap(s.in.buffer) - before)
+		s.conn.buffered += int64(s.in.held() - before)
 		s.readerDone = s.in.read == s.final // it need not ask again
 	}
 	s.settleReceiver()
@@ -111,7 +111,7 @@ func (s *Stream) Stop(code int64) {
 func (s *Stream) settleReceiver() {
 	c, done := s.conn, s.in.read
 	if s.abandoned() || s.in.read == s.final {
-		c.buffered -= int64(cap(s.in.buffer))
+		c.buffered -= int64(s.in.held())
 		done, s.in = s.window.used, incoming{read: s.in.read, have: coverage{whole: s.in.read}}
 	}
 	n := done - s.window.released
