@@ -33,7 +33,7 @@ type Conn struct {
 	counted   int64 // in the account
 	unpaid    int   // bytes of the last datagram, if the pace did not allow for it
 	holding   bool
-	ending    bool // see expectEnd
+	ending    bool // see awaitEnd
 	codes     Codes
 	err       *mux.SessionError // why the session has ended, which may be before the connection has
 

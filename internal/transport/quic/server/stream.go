@@ -103,19 +103,24 @@ func (s *Stream) Read(p []byte) (int, error) {
 		case s.isPast(s.readBy):
 			return 0, os.ErrDeadlineExceeded
 		case why != nil:
-			c.expectEnd()
+			return 0, c.awaitEnd()
 		}
 	}
 	return 0, c.err
 }
 
-// expectEnd bounds the wait for the reason of a client that has begun to close its session.
-func (c *Conn) expectEnd() {
+// awaitEnd gives up the lock until a client that has begun to close its session has said why, or has had time to.
+// A reader can't wait for that on its stream, which is over and so is not woken.
+func (c *Conn) awaitEnd() error {
 	const patience = time.Second
 	if !c.ending {
 		c.ending = true
 		time.AfterFunc(patience, func() { c.Abort(noError, "the client has given up its session") })
 	}
+	c.mu.Unlock()
+	<-c.ctx.Done()
+	c.mu.Lock()
+	return c.err
 }
 
 // ReadByte implements mux.RecvStream.
