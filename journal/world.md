@@ -15,7 +15,7 @@ One edge's crash collapsed a region on real machines, and no test on one machine
 | The network | Our own, with TCP in packets. Links and viewers then lose packets in the same queue, and the relay's probes have counters to read. | quic-go's `simnet` has only UDP. |
 | CPU | A price for each call on a socket, and for each handshake seen on the wire. Product code needs no hook. | Real CPU time would not repeat. |
 
-The prices were set from a join's 1 ms on TLS and 2.3 ms on QUIC, and from 2.2 cores for 25,000 thin viewers.
+The prices were set from a join's 1 ms on TLS and [0.9 ms on QUIC](quic-server.md), its packets included, and from 2.2 cores for 25,000 thin viewers on quic-go.
 
 ## What failed on the way
 

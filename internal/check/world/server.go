@@ -24,7 +24,7 @@ import (
 var prices = [...]time.Duration{
 	network.TCPRead: 15 * time.Microsecond, network.TCPWrite: 35 * time.Microsecond, network.TCPByte: 1,
 	network.UDPRead: 25 * time.Microsecond, network.UDPWrite: 80 * time.Microsecond, network.UDPByte: 3,
-	network.TCPAccept: 50 * time.Microsecond, network.TLSHandshake: 700 * time.Microsecond, network.QUICHandshake: 1700 * time.Microsecond,
+	network.TCPAccept: 50 * time.Microsecond, network.TLSHandshake: 700 * time.Microsecond, network.QUICHandshake: 400 * time.Microsecond,
 }
 
 const (
