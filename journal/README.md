@@ -52,6 +52,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [head-start](head-start.md) | After an early fault, a slow line is sent the standby's group before it is whole |
 | [fanout](fanout.md), [quic-cost](quic-cost.md) | Viewers a core, round by round |
 | [quic-server](quic-server.md) | A QUIC server of our own, with no goroutine for a connection |
+| [quic-gate](quic-gate.md) | That server against the RFCs, four other stacks and its fuzzers |
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
 | [short-of-cpu](short-of-cpu.md) | A relay that loses cores spends the rest on groups; what a thin group costs |
 | [cursor](cursor.md) | What a viewer is sent, as a pure state machine |
