@@ -50,6 +50,13 @@ func (r *rig) SendPacket(p simnet.Packet) error {
 	return nil
 }
 
+// conns lists the connections, always in one order.
+func (r *rig) conns() []*Conn {
+	r.door.mu.Lock()
+	defer r.door.mu.Unlock()
+	return slices.SortedFunc(maps.Values(r.door.conns), func(a, b *Conn) int { return slices.Compare(a.firstID.Bytes(), b.firstID.Bytes()) })
+}
+
 // withRig also checks that the server holds nothing once its clients have gone silent.
 func withRig(t *testing.T, retryAbove int64, f func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -112,7 +119,7 @@ func TestAQueueAtTheServersOwnPortDrawsFewProbes(t *testing.T) {
 		synctest.Wait()
 		r.sent.Store(0)
 		r.queue.Store(int64(170 * time.Millisecond))
-		for _, c := range r.door.conns {
+		for _, c := range r.conns() {
 			c.Ping()
 			time.Sleep(10 * time.Microsecond) // the sockets hold few packets
 		}
@@ -134,7 +141,7 @@ func TestAPortThatDropsEverythingIsOfferedLittleAndRecovers(t *testing.T) {
 		r.queue.Store(int64(time.Minute))
 		answered := map[*Conn]func() bool{}
 		for range messages {
-			for _, c := range slices.SortedFunc(maps.Values(r.door.conns), func(a, b *Conn) int { return slices.Compare(a.firstID.Bytes(), b.firstID.Bytes()) }) {
+			for _, c := range r.conns() {
 				answered[c] = c.Ping()
 				time.Sleep(100 * time.Millisecond / count)
 			}
@@ -156,7 +163,10 @@ func TestJunkWithAConnectionsIDTakesNoneOfItsPace(t *testing.T) {
 		_, _ = r.dial("test")
 		time.Sleep(time.Second)
 		synctest.Wait()
-		for id, c := range r.loops[0].conns {
+		r.loops[0].mu.Lock()
+		ids := maps.Clone(r.loops[0].conns)
+		r.loops[0].mu.Unlock()
+		for id, c := range ids {
 			junk := append(binary.LittleEndian.AppendUint64([]byte{0x40}, id), make([]byte, 30)...)
 			for range 10_000 {
 				r.loops[0].dispatch([]socket.Datagram{{Bytes: slices.Clone(junk), Remote: stranger}})
