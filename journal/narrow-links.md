@@ -54,3 +54,33 @@ In [the world](world.md), a lone source stalls for 5 s behind a link of 1.4 copi
 
 A router's queue of over 30 ms still makes the gauge overrate a line.
 
+## Results
+
+`bench/sim -first 1130000000`, at 2a768fc0 and 69efab40. The rules were tuned on the first two rows. Each build has its own model of links, and the later one has other fixes too.
+
+| Sweep | Seeds | Failed | Groups skipped | MB between relays | Hit p99 in ms: crash, silent, gray |
+|---|---|---|---|---|---|
+| `-floor` | 4,000 | 16, 5 | 81, 38 | 1874, 1891 | 985, 540, 880; then 965, 605, 830 |
+| `-narrow` | 12,000 | 117, 74 | 447, 319 | 5568, 5604 | 1435, 860, 1365; then 1260, 810, 1175 |
+| Plain | 6,000 | 0, 0 | 0, 0 | 2694, 2703 | 175, 255, 450; then 182, 244, 450 |
+| `-crowded` | 4,000 | 0, 0 | 0, 0 | 2732, 2760 | 195, 305, 510; then 192, 305, 495 |
+| `-sources mixed` | 3,000 | 0, 0 | 1, 0 | 1367, 1377 | 207, 280, 535; then 207, 280, 505 |
+| `-near` | 4,000 | 3, 2 | 10, 9 | 1791, 1800 | 1200, 1184, 1030; then 1360, 1183, 1075 |
+| `-lossy` | 2,000 | 13, 12 | 4, 2 | 905, 908 | 243, 275, 725; then 246, 275, 570 |
+
+**The aims were missed:** under 19 of `-narrow`, no single fault at the floor, and no more bytes. Just before the last changes 77 failed, and 66 of those were sorted by kind.
+28 had a source of whole groups, 18 had frames or batches over 200 ms apart, 17 had a link of under 1.5 copies, and 3 had none of those.
+`Result.BeyondAnyMesh` shows that no mesh could pass 5 of the 74. It grants instant knowledge of the fault and no margin for doubt, so more are probably arithmetic.
+One at the floor is: if a standby of whole groups trails by 500 ms, the next group can end 2.5 s after the fault, and needs a link of four copies.
+
+The smaller ration of detours has a cost. In the world, the longest gap of `faults/slow-links.yaml` is 2722 to 2906 ms in five seeds, and 2539 to 2585 ms in three with the old ration. Nobody froze in either.
+With 800 tracks late, `BenchmarkLateTracks` takes 0.13 to 0.27 cores, where it took 0.34 to 0.70 before the rules went. That is one run of each.
+
+On real processes the builds ran alternately, on a machine that other work kept very busy. The first three pairs of each drill were at af08e16f, and the later ones at 69efab40.
+
+| Drill | ae1f77f5 | After |
+|---|---|---|
+| 800 sources of 100 kbit/s killed, as in `scale/mass-death.yaml`: worst hit in ms | 278, 345, 226 | 218, 117, 115 |
+| `faults/starved-gateway.yaml`, at loads of 87 to 190: groups skipped | 3,959; 4,571 (void); 0 | 5,050 (void); 0, but it broke P2; 5,207 (void) |
+| The same, on a quieter machine | 0; 2,324 | 0; 0, and nobody froze |
+| `faults/tight-links.yaml`, quieter: changes of source | 103 | 94 |

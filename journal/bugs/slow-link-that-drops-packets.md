@@ -22,3 +22,5 @@
 A pause for a repair used to restart that second, and no longer does. Of 48 runs at 40% and 66%, 14 still break P2, where 15 did. On real processes one run resumed after 5.2 s, before that change.
 
 **Also open.** If the link has 700 kbit/s from the start, 8 of 16 seeds fail. The three that were looked at skip a group at 6 s, before the stall. The padding that warms a new link is the likely cause, which was not checked.
+
+At 69efab40, `faults/slow-links.yaml` froze nobody in five seeds, with 39 to 52 moves.
