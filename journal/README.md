@@ -388,6 +388,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [HLS plays the wrong language of a radio channel](bugs/hls-plays-the-wrong-language-of-a-radio-channel.md)
 - [HLS viewers behind a cache stay dark while its relay is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md)
 - [Half a mesh file expels peers and lifts revocations](bugs/half-a-mesh-file-is-obeyed.md)
+- [Half a mesh file lifts a recent revocation](bugs/half-a-file-lifts-a-recent-revocation.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
 - [If its input stalls in the first group, `hitless publish` replays the backlog as fresh](bugs/stall-in-the-first-group-replays-a-backlog.md)

@@ -45,7 +45,7 @@ func (d *daemon) reload(first, asked bool) {
 	s, mesh, err := d.input.Resolve()
 	if err == nil && mesh != nil && !asked {
 		if err = mesh.CheckWhole(d.mesh, s.Name); err != nil && !s.Dev {
-			err = errors.Join(err, d.revokeToo(s.RevokedTokens))
+			err = errors.Join(err, d.revokeToo(s.RevokedTokens, mesh))
 		}
 	}
 	if err == nil {
@@ -96,21 +96,26 @@ func (d *daemon) keepUp() {
 	case mesh.Whole():
 		d.reload(false, false)
 	case !s.Dev:
-		if err := d.revokeToo(mesh.WithoutStump(s.RevokedTokens)); err != nil {
+		if err := d.revokeToo(mesh.WithoutStump(s.RevokedTokens), mesh); err != nil {
 			d.log.Error("cannot apply the revocations of a file that keeps changing", "error", err)
 		}
 	}
 }
 
 // revokeToo adds to the revocations in force, which is safe even from half a file.
-func (d *daemon) revokeToo(tokens []string) error {
+func (d *daemon) revokeToo(tokens []string, from *config.Mesh) error {
 	s := d.settings
-	s.RevokedTokens = slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.RevokedTokens, tokens))))
+	inForce := slices.Sorted(slices.Values(s.RevokedTokens))
+	added := slices.DeleteFunc(slices.Clone(tokens), func(token string) bool {
+		_, found := slices.BinarySearch(inForce, token)
+		return found
+	})
+	s.RevokedTokens = slices.Compact(slices.Sorted(slices.Values(slices.Concat(inForce, added))))
 	if err := d.auth.Reload(s.Auth()); err != nil {
 		return err
 	}
 	d.relay.CloseRevoked()
-	d.adopt(s, d.mesh)
+	d.adopt(s, d.mesh.WithRevocations(added, from))
 	return nil
 }
 

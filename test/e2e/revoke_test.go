@@ -64,26 +64,41 @@ func TestAFileThatMayBeCutShortStillRevokesAndLiftsNothing(t *testing.T) {
 	o.check(err)
 	_, rest, _ := strings.Cut(string(file), "\n")
 	tokens := []string{o.run("token", "--publish", "news"), o.run("token", "--publish", "news")}
-	refused := func(source *client.Publisher) {
-		t.Helper()
-		select {
-		case <-source.Done():
-		case <-meshtest.Context(t).Done():
-		}
-		if !errors.Is(source.Err(), client.ErrRefused) {
-			t.Fatalf("the revoked source got %v", source.Err())
-		}
-	}
 	// The second edit drops the revocation that ended the file.
 	for _, token := range tokens {
 		source := o.publish("news", "main", 0, o.reach(token, "a"))
 		o.WaitRoutes("b", "news", 1)
 		o.rewrite(rest + "defaults:\n  revoked-tokens:\n    - " + token + "\n")
-		refused(source)
+		awaitRevoked(t, source)
 		o.WaitRoutes("b", "news", 0)
 	}
 	o.awaitText("a", "/status", "may have been cut short")
-	refused(o.publish("news", "main", 0, o.reach(tokens[0], "a")))
+	awaitRevoked(t, o.publish("news", "main", 0, o.reach(tokens[0], "a")))
+}
+
+func TestAFileThatMayBeCutShortLiftsNothingThatARefusedOneRevoked(t *testing.T) {
+	o := operate(t, "", "a,b")
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	_, rest, _ := strings.Cut(string(file), "\n")
+	half, _, _ := strings.Cut(rest, "  b: ")
+	token := o.run("token", "--publish", "news")
+	o.rewrite("defaults: {revoked-tokens: [" + token + "]}\n" + half)
+	o.awaitText("a", "/status", "ends without the relay b")
+	o.rewrite(rest)
+	o.awaitText("a", "/status", "ends without a token that is revoked")
+	awaitRevoked(t, o.publish("news", "main", 0, o.reach(token, "a")))
+}
+
+func awaitRevoked(t *testing.T, source *client.Publisher) {
+	t.Helper()
+	select {
+	case <-source.Done():
+	case <-meshtest.Context(t).Done():
+	}
+	if !errors.Is(source.Err(), client.ErrRefused) {
+		t.Fatalf("the revoked source got %v", source.Err())
+	}
 }
 
 func TestAPublicCertificateKeepsThoseWhoTrustTheMesh(t *testing.T) {

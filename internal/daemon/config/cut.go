@@ -49,7 +49,7 @@ func (m *Mesh) CheckWhole(inForce *Mesh, relay string) error {
 	if m.Whole() {
 		return nil
 	}
-	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostPrivacy, m.lostLineup} {
+	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostLaterRevocation, m.lostPrivacy, m.lostLineup} {
 		if what := loss(inForce, relay); what != "" {
 			return fmt.Errorf("%s may have been cut short, since it %s; if it is whole, end it with a line of three dots (...), or send SIGHUP", m.Path, what)
 		}
@@ -131,6 +131,8 @@ func (m *Mesh) lostLink(old *Mesh, relay string) string {
 
 func (l Link) ends() [2]string { return [2]string{min(l.A.Name, l.B.Name), max(l.A.Name, l.B.Name)} }
 
+const lacksRevocation = "ends without a token that is revoked"
+
 // lostRevocation goes by the order too: an entry was dropped on purpose if one that came after it is left.
 func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 	s, _ := m.Settings(relay)
@@ -155,7 +157,42 @@ func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 		return false
 	}
 	if m.open("defaults", revokedKey) && lifts(old.defaults, m.defaults) || m.open("relays", relay, revokedKey) && lifts(old.Relay(relay).entries, m.Relay(relay).entries) {
-		return "ends without a token that is revoked"
+		return lacksRevocation
+	}
+	return ""
+}
+
+type revocation struct {
+	value string
+	stump bool // its file stopped in it
+}
+
+// WithRevocations returns the file in force at a relay that has taken only some revocations from a later one.
+func (m *Mesh) WithRevocations(values []string, later *Mesh) *Mesh {
+	with := *m
+	with.revokedSince = slices.Clip(m.revokedSince)
+	for _, value := range values {
+		with.revokedSince = append(with.revokedSince, revocation{value, later.stopsIn(value)})
+	}
+	return &with
+}
+
+// lostLaterRevocation has no order to go by, since those came from several files.
+func (m *Mesh) lostLaterRevocation(old *Mesh, relay string) string {
+	if !m.open("defaults", revokedKey) && !m.open("relays", relay, revokedKey) {
+		return ""
+	}
+	s, _ := m.Settings(relay)
+	revoked := auth.RevokedIDs(s.RevokedTokens)
+	for _, r := range old.revokedSince {
+		if r.stump && slices.ContainsFunc(s.RevokedTokens, func(value string) bool { return strings.HasPrefix(value, r.value) }) {
+			continue
+		}
+		for id := range auth.RevokedIDs([]string{r.value}) {
+			if !revoked[id] {
+				return lacksRevocation
+			}
+		}
 	}
 	return ""
 }

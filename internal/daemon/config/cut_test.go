@@ -108,6 +108,28 @@ func TestTheStartOfARevocationIsNoneWhileItsFileGrows(t *testing.T) {
 	}
 }
 
+func TestARevocationFromAFileThatWasNotTakenIsGuardedToo(t *testing.T) {
+	head, _, _ := strings.Cut(orders[3], "\n    - FIRST")
+	const kept = "\n    - FIRST\n    - SECOND\n"
+	for _, c := range []struct {
+		added, next string
+		taken       bool
+	}{
+		{"user-1\n", kept, false},
+		{"user-1", kept, false},
+		{"user-1\n", kept + "    - user-12\n", false},
+		{"user-1", kept + "    - user-12\n", true},
+		{"user-1\n", "\n    - SECOND\n    - user-1\n", true},
+		{"user-1\n", kept + "...\n", true},
+		{"user-1\n", " []\n", true},
+	} {
+		inForce := mustParse(t, head+kept).WithRevocations([]string{"user-1"}, mustParse(t, head+kept+"    - "+c.added))
+		if err := mustParse(t, head+c.next).CheckWhole(inForce, "a"); (err == nil) != c.taken {
+			t.Errorf("%q after %q: got %v", c.next, c.added, err)
+		}
+	}
+}
+
 func TestADeliberateEditIsTakenAtOnceOrWithAnEndMarker(t *testing.T) {
 	dropC := []string{"  c: {address: 'c:1'}\n", "", "  - between: [b, c]\n  - between: [a, c]\n", ""}
 	for name, c := range map[string]struct {

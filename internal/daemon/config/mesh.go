@@ -25,6 +25,8 @@ type Mesh struct {
 	defaults []entry
 	byName   map[string]*Relay
 	doubts   Problems // values that may not be what was meant
+
+	revokedSince []revocation // by later files, which were not taken whole
 }
 
 // Relay is one relay's entry.
