@@ -89,11 +89,10 @@ func TestAReceiverThatStartsAfterAWrapIsAStandby(t *testing.T) {
 	args := testCard + encode + "-tune zerolatency -video_track_timescale 90000 "
 	// They see one feed, but the first has been counting for three days. The second's sender skips
 	// the 2 s that the first needs for a group.
-	main, _ := s.source("main", 0, args+fmt.Sprintf("-output_ts_offset %f ", 5000+threeWraps)+toMP4)
 	video := s.groupsOf("video")
+	main, startStandby := s.staggered(args+fmt.Sprintf("-output_ts_offset %f ", 5000+threeWraps)+toMP4, args+"-output_ts_offset 5002 "+toMP4)
 	video()
-	_, standby := s.source("standby", 10, args+"-output_ts_offset 5002 "+toMP4)
-	awaitOutput(t, standby, `wraps=3`)
+	awaitOutput(t, startStandby(), `wraps=3`)
 	last := video()
 	main.Kill()
 	next := video()

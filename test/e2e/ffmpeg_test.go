@@ -53,17 +53,25 @@ func (s studio) source(name string, cost int, args string) (encoder, publisher *
 // loaded is source for an ffmpeg that waits until its gate is closed. On a busy machine one can take over half
 // a second longer to load than another, and a main source that trails by that is rightly never played.
 func (s studio) loaded(name string, cost int, args string) (encoder, publisher *localmesh.Process, gate *os.File) {
+	args, awaitLoaded := s.gated(name, args)
+	encoder, publisher = s.source(name, cost, args)
+	return encoder, publisher, awaitLoaded()
+}
+
+// gated adds a gate to an ffmpeg's arguments. awaitLoaded returns it once that ffmpeg waits there.
+func (s studio) gated(name, args string) (withGate string, awaitLoaded func() *os.File) {
 	// -re counts from when the last input is open, and this one has no streams.
 	path := filepath.Join(s.t.TempDir(), name)
 	if err := syscall.Mkfifo(path, 0o600); err != nil {
 		s.t.Fatal(err)
 	}
-	encoder, publisher = s.source(name, cost, strings.Replace(args, encode, "-f ffmetadata -i "+path+" "+encode, 1))
-	meshtest.Eventually(s.t, func() (err error) {
-		gate, err = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
-		return err
-	})
-	return encoder, publisher, gate
+	return strings.Replace(args, encode, "-f ffmetadata -i "+path+" "+encode, 1), func() (gate *os.File) {
+		meshtest.Eventually(s.t, func() (err error) {
+			gate, err = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+			return err
+		})
+		return gate
+	}
 }
 
 // pair starts a main source and a standby in step.
@@ -74,8 +82,27 @@ func (s studio) pair(mainArgs, standbyArgs string) (encoder, publisher *localmes
 	return encoder, publisher
 }
 
+// staggered starts a main source, and its standby's encoder one group later by the clock. Only that one's publisher
+// waits for the caller, since a standby that trails by 1.5 s is rightly not played for 20 s.
+func (s studio) staggered(mainArgs, standbyArgs string) (main *localmesh.Process, startStandby func() *localmesh.Process) {
+	standbyArgs, awaitLoaded := s.gated("standby", standbyArgs)
+	encoder, publish := ffmpegtest.Command(s.t, standbyArgs), s.publishCommand("standby", 10)
+	s.t.Cleanup(s.join(encoder, publish))
+	s.Exec("standby-ffmpeg", encoder)
+	standbyGate := awaitLoaded()
+	main, _, mainGate := s.loaded("main", 0, mainArgs)
+	_ = mainGate.Close()
+	time.Sleep(2 * time.Second)
+	_ = standbyGate.Close()
+	return main, func() *localmesh.Process { return s.Exec("standby-publish", publish) }
+}
+
+func (s studio) publishCommand(name string, cost int) *exec.Cmd {
+	return s.Command("publish", "--relay", s.Relay(name).URL(), "--source", name, "--cost", fmt.Sprint(cost), "tv")
+}
+
 func (s studio) pipe(name string, cost int, ffmpeg *exec.Cmd) (encoder, publisher *localmesh.Process) {
-	publish := s.Command("publish", "--relay", s.Relay(name).URL(), "--source", name, "--cost", fmt.Sprint(cost), "tv")
+	publish := s.publishCommand(name, cost)
 	defer s.join(ffmpeg, publish)()
 	return s.Exec(name+"-ffmpeg", ffmpeg), s.Exec(name+"-publish", publish)
 }

@@ -27,10 +27,10 @@ func TestALoneSourceWhoseKeyframesComeJustBeforeABoundaryStartsAtOnce(t *testing
 func TestAStandbyWhoseKeyframesComeJustBeforeABoundaryTakesItsPartnersNumbers(t *testing.T) {
 	t.Parallel()
 	s := newStudio(t)
-	main, _ := s.source("main", 0, justBefore(2500, 10*time.Millisecond))
 	video := s.groupsOf("video")
+	main, startStandby := s.staggered(justBefore(2500, 10*time.Millisecond), justBefore(2501, 46*time.Millisecond))
 	first := video()
-	s.source("standby", 10, justBefore(int(first.Seq)+1, 46*time.Millisecond))
+	startStandby()
 	for range 3 {
 		video()
 	}
