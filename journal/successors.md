@@ -40,8 +40,11 @@ In [the world](world.md), one seed each, with the earlier library and the new on
 
 The scenarios of `lines/` have no site, and were alike but for the draw of lost packets: the worst hits of `lossy-move` were 719 and 776 ms, and of `lossy` 482 and 663.
 
+`faults/site-moves.yaml` ran on eight cores of a busy machine, three times each with 2a768fc0 and with successors, in turn. Two of the former runs were void.
+The pause's worst hit was 600 ms before, and 256, 255 and 190 after. The drain's was 175 before, and **118, 342 and 495** after, which was not traced. A relay's peak memory rose from 141 MB to 207 to 241, partly as collections are now put off.
+
 On twelve real relays of 25,000 viewers, an edge's crash once cost no skip, and froze 1,758 of its own viewers and 2 others. About 30% of the site had no spare then, after earlier trouble.
-**That run and three others collapsed for other reasons,** which follow. [scale.md](scale.md) is the place for later runs.
+**That run and three others collapsed for other reasons,** which follow. With all the changes below and others, the next run did not: 50 groups were skipped and 2,584 viewers froze through three faults. [scale.md](scale.md) has the region's runs.
 
 ## What failed
 
