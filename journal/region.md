@@ -7,6 +7,7 @@
 1. With the retry gate and rationing, but before successors: how far does the region get, and what starts the waves of moves that come with no fault? One machine holds neither 25,000 viewers on each
    of 12 relays nor their heap, and collections are the suspect. The first 100 s are enough, with packets sampled ten times a second beside the collector's trace.
 2. Do successors carry a crash and a pause at full density, and what do 25,000 parked connections cost a relay? Each later run asks the same of the fixes that the one before led to.
+3. Once it no longer collapses: does it pass all seven faults, and recover from a pause of half its relays?
 
 ## Runs
 
@@ -18,6 +19,9 @@
 | D | 096360b5; 140 s | Void from 101 s. The edge's crash cost no skip, and froze 1,758 of its viewers and 2 others. But each collection lasted 2 to 3 s and drove its relay's viewers away. Three at once, at 94 s, collapsed the region, and 40 s later 125,000 were playing. |
 | E | The first with our own QUIC server; 140 s | Void: one machine of the load stalled for 5 s. One relay's transmit queue overflowed at 1.2 Gbit/s, and its repairs kept it so. From 60 s nobody played, since edges kept asking starved gateways for groups that came too late. |
 | F | With a budget for QUIC's probes, and that storm of requests fixed; 140 s | Void from 68 s. The joins were clean at last: 40 froze, and all had parked by 55 s, on 3 of 8 cores. The sources' death then overflowed a gateway's port, as thin groups had been sent ahead and were sent again. Edges that lacked groups for 0.7 s sent 138,000 signs of life and answers a second, and the region collapsed. TLS viewers got groups 12 to 50 s old. |
+| G | With thin groups in one write, paced signs of life, and a pace that follows links and drops; 140 s | Valid, and **no collapse**. 50 groups were skipped, and 2,584 viewers froze. P2 was breached 307 times, and P4 once. |
+| H | The same; all 316 s | Valid, and no collapse. 1,930 groups were skipped, and 20,295 viewers froze. P2 to P4 were breached. Until the drain at 168 s nothing was skipped, and there were 468 freezes. Two relays lost 3 to 4.8 cores to their hosts, away from any fault, and had nine tenths of all freezes. |
+| I | The same; six relays, one a gateway, pause for 10 s | Valid. The other six kept only 71,000 of their 150,000. 10 s after the waking 146,000 to 160,000 played, after 30 s 251,000, and after 40 s 281,000. |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs 1,000.
 
@@ -25,3 +29,12 @@ Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. Th
 
 **The waves of moves were one relay's host.** In B it withheld 3 to 4.4 of that relay's 8 cores for the first minute, where other hosts withheld up to 1.3. That relay lost 26,160 viewers, and the others 5,400 to 9,700.
 Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0.5 to 0.9 s, every 4 to 14 s.
+
+## What is left
+
+- **The burst's end has no margin.** Nearly every hit was 0, yet viewers froze, as their group came over 1 s later than it had when they joined.
+- **A relay that is short of cores hands over too late.** In H its viewers froze and then left all at once. It later traded 75,000 UDP packets a second each way, for no known reason.
+- **A drain overflows the draining relay's port**, with 19,000 drops a second. Goodbyes and closes probably come on top of the burst.
+- **Stock viewers of a relay that crashed in mid-burst** were counted as skipping the group that it had not yet sent them. That may be the judge's error.
+- **Half a site's pause still takes the other half down.** The scaled world recovers within 10 s, so it lacks something. Twice as many viewers as fit was not tried.
+- Seen once each, and not traced: `faults/mixed.yaml` in the world, seed 1 at 74b0781d, gave a group 7.07 s old after a relay had been starved. A void capacity run had two groups over the budget on a library's wire.

@@ -1,10 +1,10 @@
-# In a dense site, one relay's failure freezes its neighbours' viewers too
+# In a dense site, faults and slow hosts freeze some viewers
 
-**Open.**
+**Open.** The collapse that came with it is fixed.
 
-**Found by** `scenarios/scale/site-overload.yaml` on real machines. It needs them: `region-packets.yaml` shows a small form on ten cores, and there is no test in virtual time.
+**Found by** `scenarios/scale/region.yaml` on real machines. It needs them: the scaled region in virtual time does not show it.
 
-**How it shows.** With 18,000 viewers on each of eight relays, a crash and restart cost 30,000 to 76,000 freezes, most of them other relays' viewers', and P2 to P4 were breached. With no fault, a relay whose
-transmit queue overflows can lose two fifths of its viewers. Stock viewers on TLS got groups up to 4.6 s old. When half the relays paused, the rest lost many of their own viewers too.
+**How it shows.** Each of the seven faults froze from 1 to 1,700 of 300,000 viewers. A drain overflowed its relay's port, and 94 groups were skipped. A relay whose host withheld 4 of its 8 cores froze 14,000.
+Three stock viewers on TLS got a group over the budget at that drain, the first at 4.18 s. When half the relays paused, the rest lost half of their own viewers.
 
-**Cause.** Moves need more handshakes than the neighbours have time for, and late groups set off more moves. [errands.md](../errands.md) has the runs, what rationing gained, and what is left.
+**Cause.** An aligned burst takes 0.7 s of a player's 1 s of margin, so little more is needed to freeze those at its end. [region.md](../region.md) has the runs, and what is left.
