@@ -21,7 +21,7 @@
 | F | With a budget for QUIC's probes, and that storm of requests fixed; 140 s | Void from 68 s. The joins were clean at last: 40 froze, and all had parked by 55 s, on 3 of 8 cores. The sources' death then overflowed a gateway's port, as thin groups had been sent ahead and were sent again. Edges that lacked groups for 0.7 s sent 138,000 signs of life and answers a second, and the region collapsed. TLS viewers got groups 12 to 50 s old. |
 | G | With thin groups in one write, paced signs of life, and a pace that follows links and drops; 140 s | Valid, and **no collapse**. 50 groups were skipped, and 2,584 viewers froze. P2 was breached 307 times, and P4 once. |
 | H | The same; all 316 s | Valid, and no collapse. 1,930 groups were skipped, and 20,295 viewers froze. P2 to P4 were breached. Until the drain at 168 s nothing was skipped, and there were 468 freezes. Two relays lost 3 to 4.8 cores to their hosts, away from any fault, and had nine tenths of all freezes. |
-| I | The same; six relays, one a gateway, pause for 10 s | Valid. The other six kept only 71,000 of their 150,000. 10 s after the waking 146,000 to 160,000 played, after 30 s 251,000, and after 40 s 281,000. |
+| I | The same; six relays, one a gateway, pause for 10 s | Valid. Only 71,000 played meanwhile, though the other six had had 150,000. 10 s after the waking 137,000 played, after 30 s 227,000, and after 40 s 281,000. |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs 1,000.
 

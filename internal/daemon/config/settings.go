@@ -100,7 +100,7 @@ var settings = []setting{
 	// gain was not measured apart from the site's other referrals. See journal/site.md.
 	{key: "public-address", usage: "`HOST:PORT` at which any viewer can reach this relay; its neighbours then send viewers who don't list it",
 		set: setPublicAddress},
-	{key: "public-cert", usage: "certificate chain `FILE` shown to sources and viewers (default: the mesh certificate)", isPath: true,
+	{key: "public-cert", usage: "certificate chain `FILE` shown to sources and viewers, except under --dev (default: the mesh certificate)", isPath: true,
 		set: func(s *Settings, v string) error { s.PublicCert = v; return nil }},
 	{key: "public-key", usage: "private key `FILE` of --public-cert", isPath: true,
 		set: func(s *Settings, v string) error { s.PublicKey = v; return nil }},
