@@ -20,14 +20,17 @@ type brake struct {
 
 // Glance takes one.
 func (r *Room) Glance(g Glance, now time.Time) {
-	const step, most, recovery = 0.1, 0.5, 4 * time.Second
+	// The brake is off again before the next burst. A port that stays slow is for the probes to find.
+	const step, most, recovery = 0.1, 0.5, 500 * time.Millisecond
 	b, p := &r.brake, r.port()
 	span, pace := now.Sub(b.glancedAt).Seconds(), p.Pace()
 	if b.glancedAt, b.stretch = now, 0; pace == 0 || span <= 0 {
 		return
 	}
-	if b.dropping = max(b.dropping-most*span/recovery.Seconds(), 0); g.Dropped {
+	if g.Dropped {
 		b.dropping = min(b.dropping+step, most)
+	} else {
+		b.dropping = max(b.dropping-most*span/recovery.Seconds(), 0)
 	}
 	left := pace*(1-b.dropping) - max(g.Forwarded/span-r.cores.forwarded, 0)
 	b.stretch = max(pace/max(left, r.mean.bits/moverLimits.mean, pace/4)-1, 0) // any slower, and the viewers would fall behind for good

@@ -28,3 +28,16 @@ func TestLinksAndDropsComeOffThePaceAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestDropsInOneBurstDoNotSlowTheNext(t *testing.T) {
+	const pace = 0.95e9
+	start := time.Unix(0, 0)
+	r, now := room.New(room.Config{Cores: 1, Egress: 1e9}, start), start
+	for now.Sub(start) < time.Second {
+		now = now.Add(room.GlanceEvery)
+		r.Glance(room.Glance{Dropped: now.Sub(start) < 300*time.Millisecond}, now)
+	}
+	if r.Book(pace, now); r.Wait(now) > 1010*time.Millisecond {
+		t.Errorf("700 ms after the last drop, a burst of 1 s takes %v", r.Wait(now))
+	}
+}
