@@ -48,7 +48,7 @@ type limits struct {
 	burst time.Duration
 	// coresBurst is that for the cores.
 	coresBurst time.Duration
-	// wait bounds what whole groups are seen to wait, burst after burst.
+	// wait bounds what whole groups are seen to wait, burst after burst. The last of a burst also wait for the other channels that overtake it.
 	wait time.Duration
 	// lag bounds that in the burst under way.
 	lag time.Duration
@@ -61,7 +61,7 @@ var (
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies. A port's
 	// rate is found to within a few percent, and gets a little less. Cores that are shared can lose a
 	// third of their speed, and must then still carry these viewers and a dead neighbour's tenth.
-	newcomerLimits = limits{mean: 0.79, cores: 0.6, unordered: 0.35, burst: 900 * time.Millisecond, coresBurst: 600 * time.Millisecond, wait: time.Second, lag: 800 * time.Millisecond, capacity: 0.8}
+	newcomerLimits = limits{mean: 0.79, cores: 0.6, unordered: 0.35, burst: 900 * time.Millisecond, coresBurst: 600 * time.Millisecond, wait: 1100 * time.Millisecond, lag: 800 * time.Millisecond, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
 	// filled. That is a fault already, so their room
 	// need not allow for the worst one as well.

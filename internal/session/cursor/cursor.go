@@ -6,6 +6,7 @@
 package cursor
 
 import (
+	"math"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
@@ -65,6 +66,8 @@ type Cursor struct {
 	credit   int           // groups that may be finished without a round trip
 	failures int           // groups given up since one was finished
 
+	shortestWait time.Duration // for a turn, from when a group is usually whole
+
 	wanted    time.Time // it first asked for the track, perhaps in an earlier request
 	since     time.Time // it subscribed, or last had a group to be sent
 	served    time.Time // it subscribed, or last had a group finished
@@ -76,7 +79,7 @@ type Cursor struct {
 
 // New returns the Cursor of a viewer who subscribes now, and has wanted the track since some time.
 func New(contract Contract, wanted, now time.Time) Cursor {
-	return Cursor{Contract: contract, wanted: wanted, since: now, served: now}
+	return Cursor{Contract: contract, wanted: wanted, since: now, served: now, shortestWait: math.MaxInt64}
 }
 
 // StartAt passes over the groups below seq.

@@ -21,14 +21,19 @@ const (
 	earlyPatience = 800 * time.Millisecond
 	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
 	catchUpPatience = 4 * time.Second
+	// waitGrain rounds the shortest waits, so that viewers of one track are served together, from the core's cache.
+	waitGrain = 25 * time.Millisecond
 )
 
 // Urgency returns the deadline of the next turn, in two parts: since when it is owed, and an offset that follows
-// from the viewer's slot. So a viewer's place is the same from group to group, a channel that a failover
+// from the viewer's slot and its shortest wait. So a viewer keeps its place as a burst grows, a channel that a failover
 // made late overtakes the rest, and bytes that go ahead take only the time that nobody else wants.
 func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset time.Duration) {
 	latest, calm := v.Latest(), v.FailedAt.IsZero() && v.Open.CutAt.IsZero()
 	slot := room.Turn(c.Slot, c.lineTime(v), !c.HoldsEnds)
+	if !c.HoldsEnds { // a player runs a fixed margin behind the earliest that a group has come
+		slot = min(slot, c.shortestWait)
+	}
 	if offset = slot; c.HoldsEnds && calm {
 		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
 		offset = min(slot, max(room.ResumeWithin-v.Period, 0))
@@ -57,6 +62,13 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		return from, min(slot, v.FailedAt.Add(room.ResumeTurn(slot)).Sub(from))
 	}
 	return from, offset
+}
+
+// noteWait learns from the turn in which the latest group is sent. A viewer's first group did not wait for the relay.
+func (t *Turn) noteWait() {
+	if v := &t.View; t.joined && t.Parcel.Group == v.Latest() {
+		t.shortestWait = min(t.shortestWait, t.now.Sub(v.UsuallyWhole).Truncate(waitGrain))
+	}
 }
 
 // NextWrite is about how many bytes the next turn will send, of groups and batches of these sizes.

@@ -27,6 +27,7 @@ const (
 func (t *Turn) sendWhole(g *media.Group) {
 	p := &t.Parcel
 	*p = Parcel{Seq: g.Seq, Born: g.Born, Group: g, frames: g.Frames, size: g.Size, timed: !t.writing}
+	t.noteWait()
 	t.release()
 	// It was opened before its dates were known. Or a library that has no time to lose will check the doubt itself.
 	if t.writing || t.resumes() && t.Notices {

@@ -1,0 +1,53 @@
+package cursor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/cursor"
+)
+
+// deadlineAfter returns when the next group is owed, from when it is whole, to a viewer of whole groups who has waited so long for each earlier one.
+func deadlineAfter(t *testing.T, slot time.Duration, mover bool, waits []time.Duration) time.Duration {
+	t.Helper()
+	contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget}, Notices: true, Mover: mover}
+	r := run{Cursor: cursor.New(contract, start, start), now: start}
+	r.Slot = slot
+	for i := range r.lines {
+		r.lines[i] = 1e6
+	}
+	for i, wait := range waits {
+		r.now = start.Add(time.Duration(i+1)*period + wait)
+		r.play()
+		r.turn(new(cursor.Turn))
+	}
+	if len(r.got) != len(waits) {
+		t.Fatalf("the viewer got groups %v in %d turns", r.got, len(waits))
+	}
+	r.now = start.Add(time.Duration(len(waits)+1) * period)
+	r.play()
+	from, offset := r.Urgency(&r.track, r.now)
+	return from.Add(offset).Sub(r.now).Round(time.Millisecond)
+}
+
+func TestAGroupIsOwedWhenThePlayerExpectsIt(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		slot  time.Duration
+		mover bool
+		waits []time.Duration
+		want  time.Duration
+	}{
+		"a channel that is outside the burst": {slot: 1200 * ms, waits: []time.Duration{0, 0, 0}, want: 0},
+		"a burst that has grown":              {slot: 1200 * ms, waits: []time.Duration{900 * ms, 200 * ms, 900 * ms}, want: 200 * ms},
+		"a viewer who has always come last":   {slot: 1200 * ms, waits: []time.Duration{0, 900 * ms, 900 * ms}, want: 600 * ms},
+		"a newcomer":                          {slot: 1200 * ms, waits: []time.Duration{0}, want: 600 * ms},
+		"a mover":                             {slot: 500 * ms, mover: true, waits: []time.Duration{0, 900 * ms}, want: 250 * ms},
+	} {
+		if got := deadlineAfter(t, c.slot, c.mover, c.waits); got != c.want {
+			t.Errorf("%s: the group is owed %v after it is whole, want %v", name, got, c.want)
+		}
+	}
+}
