@@ -28,7 +28,21 @@ In [the region](region.md) a relay has 9,000 viewers and 25,000 parked connectio
 ## Speed
 
 `bench/fanout --cores 1`, in turn with ae1f77f5. To stand in for browsers, both relays were built with `bbr`'s pace capped at 100 Mbit/s, and the viewers with a quic-go that acknowledges every 10 packets.
-The machine's load average was 40 to 300, so only the pairs compare. Of 300 viewers, ae1f77f5 refused a quarter to two thirds.
+These are of 4bae20de, with 300 viewers. The four rows ran side by side, on a machine that ran nothing else. ae1f77f5 delivered 18-47% too few groups in ten runs of twelve, and ours all.
+
+| Viewers a busy core | ae1f77f5 | Ours | Ratio of the medians |
+|---|---|---|---|
+| QUIC | 751, 754, 665 | 1,554, 1,435, 1,578 | 2.07 |
+| WebTransport | 745, 704, 624 | 1,612, 1,477, 1,578 | 2.24 |
+| QUIC, 20 channels, whose ingest counts too | 806, 748, 633 | 1,363, 1,149, 1,449 | **1.82** |
+| WebTransport, the same | 654, 666, 556 | 1,345, 1,162, 1,333 | 2.04 |
+
+The aim was 2,100. With one channel a viewer took 77-90 KB, from 248-344.
+
+`bench/capacity 1 quic 2400 130` there carried 970-1,026 with the movers, on 46-52% of the core. The promises held and nobody froze, but two runs of three missed a target, which was not recorded. With 900 and 90 all were met.
+The aim of 1,200 would need a higher `unordered` limit in `core/room`, which was set for quic-go. On a machine with a load average of 150, a run with 1,157 breached P2 and P4.
+
+Earlier runs were on a machine whose load average was 40 to 600, so only their pairs compare. Of 300 viewers, ae1f77f5 refused a quarter to two thirds.
 
 | Viewers a busy core | ae1f77f5 | Ours | Ratio in each pair |
 |---|---|---|---|
@@ -36,7 +50,7 @@ The machine's load average was 40 to 300, so only the pairs compare. Of 300 view
 | QUIC, 300 | 692, 623 | 1,361, 1,678 | **1.97**, 2.7 |
 | WebTransport, 200 | 855, 769, 673, 829, 804 | 1,428, 2,051, 1,758, 1,367, 1,632 | **1.7**, 2.7, 2.6, **1.6**, 2.0 |
 | WebTransport, 300 | 581, 722 | 1,832, 1,818 | 3.2, 2.5 |
-| QUIC, 200 of 20 channels, whose ingest counts too | 683, 617, 701 | 1,250, 993, 952 | **1.8, 1.6, 1.4** |
+| QUIC, 200 of 20 channels, whose ingest counts too | 683, 617, 701, 720 | 1,250, 993, 952, 958 | **1.8, 1.6, 1.4, 1.3** |
 
 | One run each | Before | Ours | Aim |
 |---|---|---|---|
@@ -61,7 +75,7 @@ A join is 28% TLS, 10% the token and 17% the loops, as dear as on TCP.
 
 ## The check
 
-A second model, which wrote none of it, read it against the security considerations of RFC 9000, 9001 and 9114. It ran quic-go, aioquic, Chromium and Firefox through 2% loss, reordering and rebinding, and saw no wrong byte.
+A second model, which wrote none of it, [read](quic-gate.md) it against the security considerations of RFC 9000, 9001 and 9114. It ran quic-go, aioquic, Chromium and Firefox through 2% loss, reordering and rebinding, and saw no wrong byte.
 Each fault that it found has a test:
 
 - Streams that were over piled up behind a full window, and a closed connection kept its streams. Neither was counted.
