@@ -45,6 +45,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [sending-ahead](sending-ahead.md) | A group's bytes go while it is made, and its end waits for a slot. It replaced [whole-or-stream](whole-or-stream.md). |
 | [one-measure](one-measure.md) | Thin groups in two writes, collections, cheaper joins, and the end of withholding groups |
 | [recovery](recovery.md) | Why an overloaded site stayed dark, and what each remedy gained |
+| [send-order](send-order.md) | A viewer is owed its group by its shortest wait so far |
 | [errands](errands.md) | Handshakes, refusals and signs of life share a bounded part of a relay; what that gained on real machines, and what it did not |
 | [room](room.md) | One measure admits and paces. It replaced [send-slots](send-slots.md), [poor-lines](poor-lines.md) and much of [overload](overload.md). |
 | [slow-viewers](slow-viewers.md) | A group's end waits until the viewer has the rest |
