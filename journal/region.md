@@ -22,6 +22,7 @@
 | G | With thin groups in one write, paced signs of life, and a pace that follows links and drops; 140 s | Valid, and **no collapse**. 50 groups were skipped, and 2,584 viewers froze. P2 was breached 307 times, and P4 once. |
 | H | The same; all 316 s | Valid, and no collapse. 1,930 groups were skipped, and 20,295 viewers froze. P2 to P4 were breached. Until the drain at 168 s nothing was skipped, and there were 468 freezes. Two relays lost 3 to 4.8 cores to their hosts, away from any fault, and had nine tenths of all freezes. |
 | I | The same; six relays, one a gateway, pause for 10 s | Valid. Only 71,000 played meanwhile, though the other six had had 150,000. 10 s after the waking 137,000 played, after 30 s 227,000, and after 40 s 281,000. |
+| J | b38754c1, with the [new order of sends](send-order.md) and a brake that lets go sooner; all 316 s | Valid, and **it collapsed**. Three hosts withheld 2 to 4 cores, and their relays' viewers had crowded the others before any fault. The sources' death left 145,000 playing, and 99% were back 80 s later. 3.1 million groups were skipped. Whether the hosts or the change made the difference from H is not known. |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs 1,000.
 
@@ -32,6 +33,8 @@ Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0
 
 ## What is left
 
+- **A site that is over full still collapses at a fault**, as in I and J. Run H's build and J's alternately on the same machines first.
+- **TLS viewers still get old groups from a port that drops packets.** Aborting their connections after two timeouts did not end that: J had 16,000.
 - **The burst's end has no margin.** Nearly every hit was 0, yet viewers froze, as their group came over 1 s later than it had when they joined.
 - **A relay that is short of cores hands over too late.** In H its viewers froze and then left all at once. It later traded 75,000 UDP packets a second each way, for no known reason.
 - **A drain overflows the draining relay's port**, with 19,000 drops a second. Goodbyes and closes probably come on top of the burst.
