@@ -13,7 +13,17 @@ With `egress` set, a 5 KB group was three writes and a held end. One edge on fou
 
 The second was kept. On real machines two writes then left the port no lull, and made a failover send resets and second copies. So groups now stay whole while the port can carry their burst, or the cores are the fuller.
 
-Before this, the same run admitted only 8,700 of its viewers, since newcomers' handshakes gave way to batches, of which some were always waiting. They now give way only to whole groups.
+That rule first left out the other channels that overtake a burst. In the scaled region it counted under 0.8 s for a burst whose last groups came 1 s late, and a drained gateway's viewers took the edges past P2's limit.
+
+| What is cut | `gateway drains`, seeds 0 to 3 | Raw lateness at seed 0, p99 |
+|---|---|---|
+| Nothing, until the burst alone takes 0.8 s | All four breach P2 | 865 ms, before [send-order](send-order.md) |
+| Every track, once more falls due in 0.9 s than the port can send | Three keep a newcomer out, at seed 0 from a gateway. The further headers probably filled it. | 595 ms |
+| **Only the tracks that make the burst, then (chosen)** | All hold | 635 ms |
+
+The first rule stays beside it, or a lone burst would have newcomers refused before it was cut. This has not run on real machines.
+
+Before these changes, the run on one edge admitted only 8,700 of its viewers, since newcomers' handshakes gave way to batches, of which some were always waiting. They now give way only to whole groups.
 Dropping their limit on the cores was a mistake: on real machines parking took the cores from late groups. It is back, from 250 ms later than the bursts usually are.
 
 ## Garbage collection

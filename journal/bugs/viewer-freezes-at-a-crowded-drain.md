@@ -7,3 +7,9 @@
 **Cause.** Not traced. The draining relay did not bring that group, and the viewer took 0.7 s to ask another.
 
 **Open.** `TestRegion` in `internal/check/world` marks up to five such viewers.
+
+**On real machines** an edge's drain froze 800 of its viewers, and 94 skipped. Its port dropped up to 19,000 packets a second in the next burst, while it sent 75,000 to 84,000 in place of 54,000.
+The eight viewers looked at were all on QUIC, and most first asked another relay over 3 s after their last group. From the code, and untested:
+
+- A viewer that is told to move waits for its next group, so `drainTimes` paces the notices but not the departures. Those of aligned channels fall within the burst.
+- Neither the notices nor the closes are taken off the pace of groups.

@@ -11,6 +11,8 @@ const (
 	phases = 40
 	// thinGroup is the most bits of a group whose every further write adds much to its packets and its work.
 	thinGroup = 8 * 16 << 10
+	// Groups that the port sends within leastBurst make no burst. See journal/one-measure.md.
+	leastBurst = 100 * time.Millisecond
 )
 
 // bursts holds what cannot be sent before its group is whole, by when in the cycle that is.
@@ -53,11 +55,14 @@ func (r *Room) Cut(rate float64, period time.Duration) Cut {
 	return Cut{last, last}
 }
 
-// LeavesWhole reports whether groups of so many bits should not be Cut just now. A second write doubles a thin
-// group's packets, and in a failover adds a reset. So it waits until whole groups would nearly fill a burst.
-func (r *Room) LeavesWhole(size float64) bool {
-	const nearlyFull = 800 * time.Millisecond
-	return size <= thinGroup && r.whole.needs(nearlyFull).bits <= r.port().Rate()
+// LeavesWhole reports whether a track's groups should not be Cut just now. A second write doubles a thin group's
+// packets, and in a failover adds a reset. So it waits until whole groups would nearly fill a burst.
+func (r *Room) LeavesWhole(p Price) bool {
+	const nearlyFull = 800 * time.Millisecond // before newcomers would be refused
+	port, limit := r.port().Rate(), newcomerLimits.burst
+	// A burst's last viewers also wait for the other channels that fall due meanwhile.
+	prolonged := r.whole.at[phaseOf(p.Whole)].bits > port*leastBurst.Seconds() && r.whole.within(limit).bits > port*limit.Seconds()
+	return p.Thin() && !prolonged && r.whole.needs(nearlyFull).bits <= port
 }
 
 // Thin reports whether the groups are only a few packets each.
@@ -66,49 +71,59 @@ func (p Price) Thin() bool { return p.Size <= thinGroup }
 // InOneWrite reports whether a viewer who could be sent its groups ahead had better get each whole, at price p.
 // That halves the packets of a thin group. It is done until such groups make a burst, and for as long as the cores are fuller than the port.
 func (r *Room) InOneWrite(p Price) bool {
-	const most = 100 * time.Millisecond // journal/one-measure.md
 	if !p.Thin() {
 		return false
 	}
 	if r.portUsed(newcomerLimits, false) < r.coresUsed(newcomerLimits) && r.cores.covered > 0 {
 		return true
 	}
-	before := r.uncut.needs(most).bits
+	before := r.uncut.needs(leastBurst).bits
 	r.uncut.add(p, 1)
 	defer r.uncut.add(p, -1)
-	return r.uncut.needs(most).bits <= max(r.port().Rate(), before)
+	return r.uncut.needs(leastBurst).bits <= max(r.port().Rate(), before)
 }
+
+func phaseOf(t time.Duration) int { return int(t.Abs() % cycle / (cycle / phases)) }
 
 // add counts n viewers of one price. Groups that are short beside a burst cause none.
 func (b *bursts) add(p Price, n float64) {
-	const step = cycle / phases
 	if p.Period < cycle/8 {
 		return
 	}
 	for after := time.Duration(0); after == 0 || after+p.Period/2 <= cycle; after += p.Period {
-		phase := (p.Whole + after).Abs() % cycle
-		b.at[phase/step].add(p.of(p.AtEnd), n)
+		b.at[phaseOf(p.Whole+after)].add(p.of(p.AtEnd), n)
 	}
 	b.stale = true
 }
 
 // needs returns the lowest rates at which nothing waits for longer than wait.
 func (b *bursts) needs(wait time.Duration) (rate demand) {
-	if b.stale {
-		b.widest, b.stale = [phases]demand{}, false
-		for first := range b.at {
-			var sum demand
-			for n := range b.widest {
-				sum.add(b.at[(first+n)%phases], 1)
-				if most := &b.widest[n]; sum.bits > most.bits || sum.work > most.work { // which is seldom, and max is slow
-					*most = demand{max(most.bits, sum.bits), max(most.work, sum.work)}
-				}
-			}
-		}
-	}
+	b.refresh()
 	for n, sum := range b.widest {
 		span := (wait + time.Duration(n)*cycle/phases).Seconds()
 		rate = demand{max(rate.bits, sum.bits/span), max(rate.work, sum.work/span)}
 	}
 	return rate
+}
+
+// within returns the most that falls due in any such part of a cycle.
+func (b *bursts) within(span time.Duration) demand {
+	b.refresh()
+	return b.widest[span*phases/cycle-1]
+}
+
+func (b *bursts) refresh() {
+	if !b.stale {
+		return
+	}
+	b.widest, b.stale = [phases]demand{}, false
+	for first := range b.at {
+		var sum demand
+		for n := range b.widest {
+			sum.add(b.at[(first+n)%phases], 1)
+			if most := &b.widest[n]; sum.bits > most.bits || sum.work > most.work { // which is seldom, and max is slow
+				*most = demand{max(most.bits, sum.bits), max(most.work, sum.work)}
+			}
+		}
+	}
 }

@@ -60,7 +60,7 @@ func (t *Prices) Reprice(v *fanout.View) {
 func (t *Prices) sizeBatches(r *room.Room, v *fanout.View) {
 	const most = 8 * fanout.MaxBatch
 	cut := cmp.Or(r.Cut(v.Rate, v.Period), room.Cut{Batch: most, Last: most})
-	if r.LeavesWhole(v.GroupBits()) {
+	if r.LeavesWhole(t.price(tariff{whole: true}, v)) {
 		cut = room.Cut{Batch: most, Last: most}
 	}
 	t.last = min(cut.Last, most)
