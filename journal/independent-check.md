@@ -535,6 +535,34 @@ Not checked: full relays, crowds of thousands, packet loss, NATs, and whether a 
 | The world's `faults/slow-links` and `successors/real-bitrate` | **Looser**, though new: the first is marked for any number of freezes, and the second is held to the promises alone. |
 | A forgotten spare's cost | **Looser**, though new: a handshake more than a move with no spare, in place of a fixed limit. |
 
+### The repeat, on the relay's own QUIC server
+
+Somebody else repeated the core of that check with the second recorder, three meshes at a time on six cores, at load averages of 12 to 34. Each run was made once.
+Sources and relays were killed, paused, cut off, drained and restarted. Unless the table says otherwise, the seed gave Go clients `tls`, `wss`, `moql` or `https` for each relay. Node's viewers use WebSocket.
+
+| Commit | Seeds | Runs | Held | Broke | Void |
+|---|---|---|---|---|---|
+| b38754c1 | 7301 | Faults of sources, transit relays and edges; drains; three sites with parking; 1,660 viewers; 3 Mbit/s; a lone source; a restart of the whole mesh; paused viewers; takes; endings | 15 | 0 | 0 |
+| b38754c1 | 7302-7305 | Clients of ae1f77f5; some or all relays of it; a rolling upgrade | 6 | 0 | 0 |
+| b38754c1 | 7306, 7307 | With tokens: reloads, and a site with every Go client on WebTransport | 2 | 0 | 0 |
+| 7b48fdb1 | 7311-7313 | That site on QUIC, on WebTransport, and on QUIC with clients and a relay of ae1f77f5; 1,660 viewers; overlapping faults; 3 Mbit/s | 6 | 0 | 0 |
+
+The judge caught all 12 planted breaches. In both runs at 3 Mbit/s, a stock viewer behind a delayed TCP line got groups 1.1 to 1.3 s late after a source's stall: one at b38754c1, and four at 7b48fdb1 with another seed. P2 allows that, but its player would freeze.
+The other control gave one of its two findings. It wrongly expects the standby, but with this seed the standby began 0.12 s earlier, and the viewer really stayed on it for 12 s.
+
+Not checked: **loss, delay or a cut on a QUIC client's line**, since the recorder's proxies carry only TCP; browsers; HLS; full relays; and the slow links above, which are known to break. No run had a burst as large as those that 7b48fdb1 changes.
+
+| Changed test | Right, and as strict? |
+|---|---|
+| `stranded` and `calmAfter`, as tightened above | Yes. Both only take excuses away, and their three new tests fail on the judge as it was. |
+| `TestNarrowUplinks` | Stricter than before. But for whole groups its mark allows five findings under P2 **however late** they are, where 4.8 s was seen. |
+| Six new marks | Each is on a new test. That of an edge's slow link allows a breach of P2 of any size. |
+| The world's price for a QUIC handshake, from 1,700 to 400 µs | Right for QUIC. With its packets, a join there came to 0.84 ms. One run of `bench/moves` on the busy machine gave 0.92 ms, and 1.13 on WebTransport. It **lightens** every crowd's move in the world, so earlier results don't compare. |
+| Two standby encoders that start by the clock, in ac374f5d | Yes. The timing moved because it was wrong. Each publisher still starts after the first group, and the assertions are the same. |
+| `TestFloodOfOneByteFramesHoldsLittle` | Right in kind: it bounds memory, where its forerunner demanded an eviction. **Weaker** in that it would pass if the relay closed the connection before the flood. |
+| The tests of Initial packets, and of quic-go's private send state | Gone with their subjects. The new server has tests and a fuzzer for first packets. |
+| The flood tests' largest source declares its period | The **workload changed**, and the assertions did not. That test no longer has a source with no clock. |
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,
