@@ -19,8 +19,9 @@ type outcome struct {
 	raw     time.Duration // the same, with no time allowed for the port or the line's rate
 	gap     time.Duration // since the delivery before
 	froze   bool
-	relay   int  // the viewer's, when it began to wait for the group
-	aside   bool // the load ran late while it waited, and that explains any harm
+	pace    record.Event // the delivery that came earliest for its group, and so set the player's clock
+	relay   int          // the viewer's, when it began to wait for the group
+	aside   bool         // the load ran late while it waited, and that explains any harm
 }
 
 // measure takes the join time, the lateness and the hits, and checks the skips.
@@ -66,6 +67,7 @@ func (t *trial) count(o outcome) {
 	}
 	if o.skipped || o.froze {
 		t.trouble(o.due, o.relay, trouble)
+		t.fileHarm(o, trouble)
 		if step := t.step(o.due); step.Harm.Who == "" {
 			step.Harm = t.harm(o)
 		}
@@ -89,7 +91,10 @@ func (t *trial) harm(o outcome) record.Example {
 	if o.skipped {
 		return t.example(o.due, fmt.Sprintf("group %d was skipped", plan.FirstSeq+o.group))
 	}
-	return t.example(o.due+o.late, fmt.Sprintf("group %d came %v after it was due", plan.FirstSeq+o.group, o.late.Round(time.Millisecond)))
+	behind := o.due + o.late - o.pace.At - time.Duration(o.group-int(o.pace.Group))*t.Channel.Group
+	return t.example(o.due+o.late, fmt.Sprintf("group %d came %v after it was due, and %v behind the pace set at %.3fs by source %s at %s",
+		plan.FirstSeq+o.group, o.late.Round(time.Millisecond), behind.Round(time.Millisecond),
+		o.pace.At.Seconds(), t.Channel.Sources[o.pace.Source].Name, t.world.Relays[o.pace.Relay].Name))
 }
 
 func (t *trial) measureJoin() {
@@ -117,6 +122,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 	}
 	// The player runs playerMargin behind the earliest that a group has come.
 	earliest, relay := plan.Never, t.relays[0]
+	var pace record.Event
 	for group := first; t.world.born(t.Channel, t.track, group) < t.To; group++ {
 		i, delivered := got[group]
 		if !delivered && t.world.born(t.Channel, t.track, group)+t.Viewer.Audience.Budget > t.To {
@@ -151,7 +157,9 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			o.raw = o.late + t.sendTime(relay)
 			waited := min(o.due, e.At) - inFlight
 			o.aside = t.ranLate(waited, e.At) && (!o.froze || t.explains(offset-earliest-playerMargin, waited, e.At))
-			earliest = min(earliest, offset)
+			if o.pace = pace; offset < earliest {
+				earliest, pace = offset, e
+			}
 			if !o.aside && t.owed(group-1) {
 				t.record.Gaps.Add(o.gap)
 			} else {

@@ -50,6 +50,8 @@ type Report struct {
 	Aside          record.Aside           `json:"aside"`
 	Timeline       []Step                 `json:"timeline"`
 	Spots          map[string]record.Spot `json:"trouble_by_relay"`
+	Harms          []*record.Harm         `json:"harms"`
+	HarmByPart     map[string]int         `json:"harm_by_process"`
 	Relays         []*record.Relay        `json:"relays"`
 	Links          record.Links           `json:"links"`
 	BusiestLink    string                 `json:"busiest_link"`
@@ -134,7 +136,7 @@ func Verdict(p *plan.Plan, r *record.Record) *Report {
 	w := New(p, r).world
 	report := &Report{
 		Scenario: p.Path, Failures: r.Failures, Aside: r.Aside, Timeline: w.timeline(r), Spots: r.Spots,
-		Counts: r.Counts, NeedlessSwitch: r.NeedlessSwitch, FirstFreeze: r.FirstFreeze,
+		Counts: r.Counts, NeedlessSwitch: r.NeedlessSwitch, FirstFreeze: r.FirstFreeze, Harms: r.Harms, HarmByPart: r.HarmByPart,
 		Promises: w.promises(r), Hits: w.hits(r), Targets: w.targets(r),
 		Gap: ms(r.Gaps.Max), GapP99: ms(r.Gaps.Quantile(0.99)), Relays: r.Relays, Seconds: p.Duration.Seconds(), flat: p.Flat,
 	}

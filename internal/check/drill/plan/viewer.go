@@ -108,6 +108,9 @@ func (a *Audience) weigh() {
 	}
 }
 
+// IsHottest reports whether a channel is the one that most of these viewers watch.
+func (a *Audience) IsHottest(c *Channel) bool { return a.popularity != nil && a.channels[0] == c.Index }
+
 // setRedraw finds the least chance of a second draw that puts enough viewers outside.
 func (p *Plan) setRedraw(a *Audience) {
 	home := make([]float64, len(a.regions))

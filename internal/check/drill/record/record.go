@@ -37,6 +37,10 @@ type Record struct {
 	Timeline Timeline        `json:"timeline"`
 	Spots    map[string]Spot `json:"spots"` // by relay
 	Aside    Aside           `json:"aside"`
+	Harms    []*Harm         `json:"harms"`
+	harms    map[HarmKey]*Harm
+	// HarmByPart counts the skips and freezes of each process whose record was merged into this one.
+	HarmByPart map[string]int `json:"-"`
 
 	Lags   map[string]Lag `json:"lags"` // by part
 	Relays []*Relay       `json:"relays"`
@@ -211,6 +215,7 @@ func (r *Record) Merge(o *Record) {
 		r.AddSpot(relay, spot)
 	}
 	r.Aside.add(o.Aside)
+	r.mergeHarms(o)
 	for part, lag := range o.Lags {
 		r.AddLag(part, lag)
 	}

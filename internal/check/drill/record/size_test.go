@@ -28,6 +28,17 @@ func TestRecordOfACollapseStaysSmall(t *testing.T) {
 	for relay := range 60 {
 		r.AddSpot(fmt.Sprint("r", relay), record.Spot{Trouble: record.Trouble{Skipped: rng.IntN(1e5), Froze: rng.IntN(1e5)}})
 	}
+	story := func() record.Example {
+		e := record.Example{Who: fmt.Sprint("viewer ", rng.IntN(1e6))}
+		for range 12 {
+			e.Story = append(e.Story, fmt.Sprintf("%.3fs delivered: group %d of source a at r%d", rng.Float64()*275, 1e6+rng.IntN(140), rng.IntN(60)))
+		}
+		return e
+	}
+	for range 100_000 {
+		key := record.HarmKey{Second: rng.IntN(275), Relay: fmt.Sprint("r", rng.IntN(60)), Stock: rng.IntN(2) == 0, Course: fmt.Sprint(rng.IntN(14))}
+		r.AddHarm(record.Harm{HarmKey: key, Froze: 1, Gap: time.Duration(rng.IntN(9000)) * time.Millisecond}, story)
+	}
 	for entry := range 11 {
 		for tenth := range 30 {
 			h := r.Hit(record.HitKey{Entry: entry, Class: tenth / 10, Tenth: tenth % 10})
