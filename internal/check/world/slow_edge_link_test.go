@@ -25,6 +25,6 @@ viewers:
   - {name: all, count: 4, at: [e1], fallback: [e2], join: 3s}
 faults:
   - {do: slow, links: [[e1, t1]], at: %s, rate: 400kbit}
-`, at))}, 1, `P1 held\s+P2 BREACHED(?s:.*)P3 held\s+P4 held\s+P5 held`, held)
+`, at))}, 1, "", held)
 	}
 }

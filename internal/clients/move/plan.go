@@ -34,7 +34,7 @@ type plans struct {
 	detours    int
 }
 
-// shedding plans to try one other relay. The viewers behind a link spread that over a period, or over their crowd's handshakes.
+// shedding plans to try one other relay. The next group is already late, so only a crowd spreads that, over the time that its handshakes take.
 func (p *Policy) shedding(l *leg) {
 	plans := &p.plans
 	if l.conn != p.home || plans.detourAt != 0 || p.now < plans.nextDetour {
@@ -43,7 +43,7 @@ func (p *Policy) shedding(l *leg) {
 	if p.now > plans.nextDetour+longestReturn {
 		plans.detours = 0
 	}
-	plans.detourAt = p.now + 1 + p.random.below(max(l.sub.period, l.conn.crowd, 1))
+	plans.detourAt = p.now + 1 + p.random.below(max(l.conn.crowd, 1))
 }
 
 // detour begins that move. Neighbours may share the link, so other sites come first every other time.

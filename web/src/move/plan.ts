@@ -35,11 +35,11 @@ export class Plans {
   detours = 0;
 }
 
-/** Plans to try one other relay, spread over a period or over the crowd's handshakes. */
-export function shedding({ plans, home, now, random }: Policy, { conn, sub }: Leg): void {
+/** Plans to try one other relay. Only a crowd spreads that, over its handshakes. */
+export function shedding({ plans, home, now, random }: Policy, { conn }: Leg): void {
   if (conn !== home || plans.detourAt !== 0 || now < plans.nextDetour) return;
   if (now > plans.nextDetour + longestReturn) plans.detours = 0;
-  plans.detourAt = now + 1 + random.below(Math.max(sub.period, conn.crowd, 1));
+  plans.detourAt = now + 1 + random.below(Math.max(conn.crowd, 1));
 }
 
 /** Begins that move. Neighbours may share the link, so other sites come first every other time. */
