@@ -57,6 +57,9 @@ func (w *Watcher) dial(a move.Action) {
 		params.Set("delivery", "stream")
 	case DeliveryWhole:
 	}
+	if w.cfg.Buffer > 0 {
+		params.Set("buffer", strconv.FormatInt(w.cfg.Buffer.Milliseconds(), 10))
+	}
 	// The hello gets it through the handshake queue. The URL speaks for its subscriptions, which
 	// name no start group after a change of channel.
 	if a.Purpose != move.ToJoin {

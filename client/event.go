@@ -41,6 +41,7 @@ type EarlyFrame struct {
 	Seq   uint64
 	Index int // position in the group, from 0
 	Frame
+	Timescale uint64 // as in Group
 }
 
 // Cut withdraws the early frames of a group. The group may start again, from

@@ -108,8 +108,8 @@ func ExampleTrackConfig_state() {
 // Early frames give sub-second delay, at the price of having to undo a group.
 func ExampleSubscribeOptions_early() {
 	watcher, err := client.NewWatcher(client.WatcherConfig{
-		Mesh:     client.Mesh{Relays: []string{"tls://a.example.com:4443", "tls://b.example.com:4443"}, Token: "JWT"},
-		Delivery: client.DeliveryStream,
+		Mesh:   client.Mesh{Relays: []string{"tls://a.example.com:4443", "tls://b.example.com:4443"}, Token: "JWT"},
+		Buffer: 300 * time.Millisecond,
 	})
 	check(err)
 	defer watcher.Close()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
@@ -147,6 +148,11 @@ var noticeEvents = map[lite.NoticeKind]move.EventKind{
 }
 
 func (r *request) notice(n lite.Notice, now time.Time) {
+	if n.Kind == lite.NoticeBridge {
+		r.sub.bridges = strings.Split(n.Text, "\n")
+	} else if n.Kind == lite.NoticeOpen && r.sub.source == "" {
+		r.sub.source = n.Text
+	}
 	kind, known := noticeEvents[n.Kind]
 	if !known {
 		return

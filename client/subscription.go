@@ -36,6 +36,8 @@ type Subscription struct {
 	stretch  fmp4.Stretch // of the last group delivered
 	extent   extent       // of the last group that was finished
 	offered  *flight      // the group that the policy is being asked about
+	bridges  []string
+	source   string // that the relay last named
 	// details are the latest words for each signal.
 	details map[move.Cause]error
 
@@ -77,6 +79,14 @@ func (s *Subscription) Next(ctx context.Context) (Event, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// Bridges returns the channel's tracks that may be had from its standby, and the source to give as SubscribeOptions.Avoid
+// for them. A Watcher with a Buffer knows both by its first whole group, and usually by its first early frame.
+func (s *Subscription) Bridges() (tracks []string, avoid string) {
+	s.w.mu.Lock()
+	defer s.w.mu.Unlock()
+	return slices.Clone(s.bridges), s.source
 }
 
 // newest returns the last event in the queue, or nil.
@@ -234,6 +244,7 @@ func (s *Subscription) deliver(seq uint64) {
 		s.withdraw(s.previewing)
 	}
 	s.previewing, s.next = nil, seq+1
+	s.source = f.source
 	clear(s.details)
 	s.push(&Group{Seq: seq, Frames: f.frames, Timescale: f.request.timescale, Source: f.source, Relay: f.request.conn.relay, storage: f.storage}, born)
 }
@@ -241,7 +252,7 @@ func (s *Subscription) deliver(seq uint64) {
 // preview queues the frames that an unfinished group has so far, if the
 // application wants them. They come from one relay at a time.
 func (s *Subscription) preview(f *flight, now time.Time) {
-	if !s.early || s.state != nil || f.seq < s.next || len(f.frames) == 0 {
+	if !s.early || s.state != nil || f.seq < s.next || len(f.frames) == 0 || f.request.timescale == 0 {
 		return
 	}
 	born := f.bornAt()
@@ -253,7 +264,7 @@ func (s *Subscription) preview(f *flight, now time.Time) {
 		s.previewing, s.previewed = f, 0
 	}
 	for ; s.previewing == f && s.previewed < len(f.frames); s.previewed++ {
-		s.push(EarlyFrame{f.seq, s.previewed, f.frames[s.previewed]}, born)
+		s.push(EarlyFrame{f.seq, s.previewed, f.frames[s.previewed], f.request.timescale}, born)
 	}
 }
 

@@ -37,6 +37,11 @@ const (
 type WatcherConfig struct {
 	Mesh
 	Delivery Delivery
+	// Buffer, unless 0, is how long the application keeps early frames before it shows them, and implies DeliveryStream.
+	// A relay then holds a frame for at most a quarter of that, and starts a subscription at the open group.
+	// It is off because such frames can be withdrawn, and cost the relay more. Turn it on, with
+	// SubscribeOptions.Early, for a delay under a second. See journal/low-latency.md.
+	Buffer time.Duration
 	// A Watcher parks an idle connection at a neighbour that its relay names, so that a move needs no handshake.
 	// If it can use none, it parks at the next listed relay once its own is crowded, or always with Spare.
 	// With NoSpare it never parks.
@@ -68,11 +73,14 @@ type SubscribeOptions struct {
 	Budget time.Duration
 	// Start is the lowest group wanted; 0 means the newest whole one.
 	Start uint64
-	// Early asks for frames before their group is whole. It needs DeliveryStream.
+	// Early asks for frames before their group is whole. It needs DeliveryStream or a Buffer.
 	// A frame then comes up to a group's length sooner, though the delay to the screen was not
 	// measured with it. It is off because such frames can be withdrawn. Turn it on only if the
 	// application can take them back. See journal/whole-or-stream.md.
 	Early bool
+	// Avoid makes the subscription a bridge: it comes from any other source than this one, while another works. Give the
+	// source of the track that is being shown, and subscribe anew when that changes. See Subscription.Bridges.
+	Avoid string
 	// Sparse is for a track of events, such as captions or cues. Only a relay can then say that it is
 	// unavailable, where 8 s without a group would otherwise do. It is off because media needs that
 	// deadline. It has no gain to measure. journal/one-clock.md says how relays judge such tracks.
@@ -112,6 +120,11 @@ func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cfg.Buffer != 0 {
+		if cfg.Delivery = DeliveryStream; cfg.Buffer < time.Millisecond || cfg.Buffer > media.MaxBudget {
+			return nil, fmt.Errorf("a buffer must be between 1ms and %v, not %v", media.MaxBudget, cfg.Buffer)
+		}
+	}
 	cfg.ticket = new(transport.Ticket)
 	rules := move.Config{Relays: relays, InOrder: cfg.InOrder, Seed: seed()}
 	switch {
@@ -130,9 +143,12 @@ func NewWatcher(cfg WatcherConfig) (*Watcher, error) {
 }
 
 // Subscribe asks for one track of a channel, and returns at once. A Watcher can
-// have one subscription to each track.
+// have one subscription to each track, and one for each source that it avoids.
 func (w *Watcher) Subscribe(channel, track string, opts SubscribeOptions) (*Subscription, error) {
 	channel = media.CleanPath(channel)
+	if opts.Avoid != "" {
+		track = media.Bridge(opts.Avoid, track)
+	}
 	err := cmp.Or(checkName("channel", channel, media.MaxPath), checkName("track", track, media.MaxName))
 	switch {
 	case err != nil:

@@ -26,6 +26,7 @@ const (
 type channel struct {
 	shard     *Shard
 	path      string
+	preview   bool // or a bridge
 	shared    splice.Channel
 	watches   []*Watch
 	announced bool
@@ -74,8 +75,9 @@ func (s *Shard) noteStopped(now time.Time, ch *channel, stopped []string, playin
 func (s *Shard) channel(path string) *channel {
 	ch := s.channels[path]
 	if ch == nil {
-		ch = &channel{shard: s, path: path}
-		ch.shared.Routing, ch.shared.Preview = ch, media.ChannelOf(path) != path
+		ch = &channel{shard: s, path: path, preview: media.ChannelOf(path) != path}
+		_, bridge := avoided(path) // whose feeds must not give way, since a failover is when they are needed
+		ch.shared.Routing, ch.shared.Preview = ch, ch.preview && !bridge
 		ch.useOwnEntry()
 		s.channels[path] = ch
 	}

@@ -12,9 +12,14 @@ import (
 
 // listing returns what is known of a channel or a preview.
 func (r *Router) listing(path string) route.Listing {
+	avoid, bridge := avoided(path)
 	switch channel, source := media.CutPreview(path); {
 	case source == "":
 		return r.Routes.Listing(path, r.watched[path])
+	case r.watched[path] && bridge:
+		l := r.Routes.Listing(channel, true)
+		l.Plan = avoiding(l.Plan, avoid)
+		return l
 	case r.watched[path]:
 		return r.Routes.ListingOf(channel, source)
 	}
@@ -37,4 +42,4 @@ func (r *Router) previewsOf(channels []string) []string {
 	})
 }
 
-func (ch *channel) isPreview() bool { return ch.shared.Preview }
+func (ch *channel) isPreview() bool { return ch.preview }

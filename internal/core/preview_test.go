@@ -27,6 +27,30 @@ func (m *mesh) encodeNews(relay, source string, cost uint32) *encoder {
 	return m.encode(relay, "news", source, cost, map[string]*encoded{"video": {declared: true}})
 }
 
+func TestABridgeComesFromAnyOtherSourceThatWorks(t *testing.T) {
+	m := pair(t)
+	main, backup := m.encodeNews("in1", "main", 0), m.encodeNews("in2", "backup", 5)
+	m.run(5 * time.Second)
+	// Nobody watches the channel itself at these relays.
+	notMain, notBackup := m.watch("edge", "news", media.Bridge("main", "video")), m.watch("in2", "news", media.Bridge("backup", "video"))
+	m.run(10 * time.Second)
+	backup.leave(false)
+	m.run(10 * time.Second)
+	m.encodeNews("in2", "backup", 5)
+	if m.run(7 * time.Second); notMain.sources() != "backup main backup" {
+		t.Errorf("just after the standby came back, the bridge had shown %q", notMain.sources())
+	}
+	main.leave(false)
+	notBackup.groups = notBackup.groups[1:] // like any track, it starts on the first whole copy
+	m.run(10 * time.Second)
+	if notMain.sources() != "backup main backup" || notBackup.sources() != "main backup" || len(notMain.signals)+len(notBackup.signals) > 0 {
+		t.Errorf("the bridges showed %q with %v, and %q with %v", notMain.sources(), notMain.signals, notBackup.sources(), notBackup.signals)
+	}
+	if edge := m.at("edge"); len(edge.switches) > 0 || len(edge.announced) != 1 {
+		t.Errorf("the relay logged %v, and announces %v", edge.switches, edge.announced)
+	}
+}
+
 func TestAPreviewShowsOneSourceAndLeavesViewersAlone(t *testing.T) {
 	m := pair(t)
 	m.encodeNews("in1", "main", 0)

@@ -39,6 +39,9 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 	if len(path) > media.MaxPath || len(track) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path may have %d bytes, and a track's name %d", media.MaxPath, media.MaxName)
 	}
+	if avoid, own, ok := media.CutBridge(track); ok {
+		path, track = bridgePath(media.ChannelOf(path), avoid), own
+	}
 	ch := s.channel(path)
 	s.reviewLater(ch)
 	var w *Watch

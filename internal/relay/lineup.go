@@ -19,6 +19,9 @@ func (e *engine) Entry(channel string) (entry lineup.Entry) {
 	return entry
 }
 
+// OwnEntry implements viewer.Lineup.
+func (e *engine) OwnEntry(channel string) lineup.Entry { return e.router.core.LatestEntry(channel) }
+
 // SeesAllOf implements port.Entrances.
 func (e *engine) SeesAllOf(channel, source string) bool {
 	relays := e.router.core.LatestEntry(channel).RelaysOf(source)

@@ -26,6 +26,7 @@ type request struct {
 	cost     uint32
 	stream   bool
 	ahead    bool
+	buffer   time.Duration
 	purpose  string
 	waited   time.Duration
 	standby  string
@@ -88,6 +89,12 @@ func parseRequest(target string) (request, error) {
 		r.stream = true
 	default:
 		return request{}, errors.New("delivery= must be whole or stream")
+	}
+	if query.Has("buffer") {
+		buffer, err := strconv.ParseUint(query.Get("buffer"), 10, 32)
+		if r.buffer, r.stream = time.Duration(buffer)*time.Millisecond, true; err != nil || buffer == 0 || r.buffer > media.MaxBudget {
+			return request{}, fmt.Errorf("buffer= must be a whole number of milliseconds, from 1 to %d", media.MaxBudget.Milliseconds())
+		}
 	}
 	return r, nil
 }

@@ -98,7 +98,7 @@ func TestExpiryClosesALiveSession(t *testing.T) {
 func TestBadInputClosesOnlyItsOwnSession(t *testing.T) {
 	r := newRig(t, nil)
 	bystander := r.dial("ws", "/", lite.V05, lite.RoleSubscriber)
-	for _, target := range []string{"/?cost=-1", "/?delivery=fast", "/?waited=long", "/?source=a%0Ab"} {
+	for _, target := range []string{"/?cost=-1", "/?delivery=fast", "/?waited=long", "/?buffer=0", "/?buffer=0.3s", "/?buffer=30001", "/?source=a%0Ab"} {
 		r.dial("ws", target, lite.V05, lite.RoleBoth).expectClose(lite.CodeProtocol)
 	}
 	for _, message := range [][]byte{{lite.StreamSubscribe, 0xbf, 0xff, 0xff, 0xff}, {lite.StreamAnnounce, 2, 9, 'a'}} {

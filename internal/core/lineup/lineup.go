@@ -51,6 +51,8 @@ type Entry struct {
 	// Manual lets a failover stand until an operator ends it, which spares viewers a source that comes back black. It is off so
 	// that a mesh recovers unattended. Turn it on where operators watch. It has no gain to measure. See journal/master-control.md.
 	Manual bool `json:"manual,omitempty"`
+	// Bridge is the tracks that any viewer may have from the standby. Each edge goes by its own line-up.
+	Bridge []string `json:"-"`
 }
 
 // Source is a source that should exist.

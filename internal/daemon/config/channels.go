@@ -48,7 +48,7 @@ func (p *parser) channels(f field) {
 func (p *parser) rule(item field) (r lineup.Rule) {
 	fields := p.fields(item)
 	var tracks []field
-	var prefer field
+	var prefer, bridge field
 	for _, f := range fields {
 		switch f.name {
 		case "match":
@@ -71,10 +71,12 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 			if prefer = f; p.scalar(f) {
 				r.Prefer = f.Value
 			}
+		case "bridge":
+			bridge = f
 		case "failback":
 			r.Manual = p.word(f, []string{"auto", "manual"}) == "manual"
 		default:
-			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback")
+			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback", "bridge")
 		}
 	}
 	if len(r.Prefer) > media.MaxName || r.Prefer != "" && len(r.Sources) > 0 && r.RelaysOf(r.Prefer) == nil {
@@ -83,11 +85,41 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 	for _, f := range tracks {
 		r.Tracks = append(r.Tracks, p.track(f, r.Period))
 	}
+	if bridge.name != "" {
+		r.Bridge = p.bridge(bridge, r.Entry)
+	}
 	if (item.Kind == yaml.MappingNode || item.Tag == "!!null") && !slices.ContainsFunc(fields, func(f field) bool { return f.name == "match" }) {
 		p.fail(item, "an entry needs match, with a channel's path or a pattern such as news/*")
 	}
 	p.weigh(item, r.Entry)
 	return r
+}
+
+// bridge reads one track's name, or a list of them.
+func (p *parser) bridge(f field, e lineup.Entry) (tracks []string) {
+	items := []field{f}
+	if f.Kind != yaml.ScalarNode {
+		items = p.items(f)
+	}
+	switch {
+	case !e.HasPartner():
+		p.fail(f, "a bridge comes from the standby, so list two sources or more under sources")
+	case len(items) == 0 || len(items) > lineup.MaxTracks:
+		p.fail(f, "list 1 to %d tracks, or leave the key out", lineup.MaxTracks)
+	}
+	for _, item := range items {
+		if !p.scalar(item) {
+			continue
+		}
+		switch _, listed := e.Track(item.Value); {
+		case item.Value == "" || item.Value == catalog.Track || strings.Contains(item.Value, "\n"):
+			p.fail(item, "%.140q is not a track of pictures or sound", item.Value)
+		case !listed && len(e.Tracks) > 0:
+			p.fail(item, "%.140q is not one of this entry's tracks", item.Value)
+		}
+		tracks = append(tracks, item.Value)
+	}
+	return tracks
 }
 
 // weigh warns of an entry that works, but probably not as was meant.

@@ -25,6 +25,7 @@ const (
 	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
+	// To a viewer who has stated its buffer, Text is the source of the latest whole group.
 	// With Frames, it says that a group which was sent ahead is whole, and that its end is held.
 	NoticeOpen
 	// NoticeAlive says that the relay lives although no group has come: Next, and of its
@@ -66,6 +67,8 @@ const (
 	NoticeTimeline
 	// NoticeTake gives a publisher its channel's take, which it puts in its URL from then on: Text, which a relay has signed.
 	NoticeTake
+	// NoticeBridge tells a viewer who has stated its buffer which tracks it may have from the standby: Text, a name a line.
+	NoticeBridge
 )
 
 // The flags of NoticePartner.

@@ -114,14 +114,13 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 }
 
 // Send takes a write of size bytes that is about to begin, of which prepaid are booked already.
-// It may be the one that opens a group, and may be of the viewer's first.
-func (m *Meter) Send(session transport.Session, size, prepaid int, opens, first bool) room.Write {
+// It may be of the viewer's first group.
+func (m *Meter) Send(session transport.Session, size, prepaid int, kind WriteKind, first bool) room.Write {
 	m.begun.Add(int64(size))
 	transport.AccountOf(session).Wrote(size)
 	w := room.Write{Bits: 8 * float64(size)}
-	if w.Work = w.Bits * weight(session.Kind()); opens {
-		w.Work = room.Work(w.Bits, weight(session.Kind()))
-	} else {
+	opens := kind == OpeningWrite
+	if w.Work = kind.work(w.Bits, weight(session.Kind())); !opens {
 		w.Bits += 8 * float64(extraHeaders(size))
 	}
 	var probe egress.Probe

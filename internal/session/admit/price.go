@@ -15,6 +15,8 @@ import (
 type tariff struct {
 	kind  transport.Kind
 	whole bool // they are sent nothing of a group until it is whole
+
+	gathering time.Duration // see Seat.PriceEarly
 }
 
 // Prices follows what a seat on one track costs.
@@ -35,6 +37,9 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	p := room.Price{Period: v.Period, Whole: v.UsuallyWhole.Sub(t.gate.started), Size: size, AtEnd: size, Weight: weight(by.kind), Unordered: by.kind.OverQUIC()}
 	if g := v.Latest(); g != nil {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
+	}
+	if g := v.Latest(); g != nil && by.gathering > 0 {
+		return earlyPrice(p, len(g.Frames), by.gathering)
 	}
 	if !by.whole {
 		p.AtEnd = min(size, t.last)

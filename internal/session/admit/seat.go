@@ -23,7 +23,7 @@ type Seat struct {
 
 // NewSeat returns a seat that has not been taken.
 func (p *Party) NewSeat(prices *Prices, d fanout.Delivery) Seat {
-	return Seat{party: p, prices: prices, tariff: tariff{p.Session.Kind(), d == fanout.Whole}, ahead: d == fanout.Ahead}
+	return Seat{party: p, prices: prices, tariff: tariff{kind: p.Session.Kind(), whole: d == fanout.Whole}, ahead: d == fanout.Ahead}
 }
 
 // Taken reports whether the subscription has been admitted.
@@ -85,7 +85,7 @@ func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.D
 			return
 		}
 		s.prices.sizeBatches(r, v) // the first viewers of a track can come before it has been priced
-		price, whole := s.prices.price(s.tariff, v), tariff{s.tariff.kind, true}
+		price, whole := s.prices.price(s.tariff, v), tariff{kind: s.tariff.kind, whole: true}
 		if inOne := s.prices.price(whole, v); s.ahead && price.AtEnd < price.Size && r.InOneWrite(inOne) {
 			s.tariff, price = whole, inOne
 		}

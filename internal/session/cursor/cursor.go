@@ -18,6 +18,8 @@ import (
 type Contract struct {
 	// Delivery says how much of an open group it takes.
 	Delivery fanout.Delivery
+	// Buffer, unless 0, is how long a viewer of early frames keeps them before it shows them.
+	Buffer time.Duration
 	// Terms has the latency budget as its MaxLatency.
 	Terms lite.Terms
 	// Notices says that it takes those. It then checks ages, orders groups and raises `unavailable` itself.

@@ -109,6 +109,7 @@ func (t *Turn) send() bool {
 	if t.State && !t.joined && (t.Mover || t.Rejoins) && (v.Condition == port.CutOff || v.Condition == port.Unavailable) {
 		return false // it may have seen a change that this relay has missed
 	}
+	t.joinOpen()
 	if g := t.pick(); g != nil {
 		t.sendWhole(g)
 		return true

@@ -17,7 +17,9 @@ const (
 	// batchGrain rounds the turns of batches that are in no hurry, so that many viewers in a row
 	// get the same one, from the core's cache. Fetching it anew was a twelfth of a send.
 	batchGrain = 400 * time.Millisecond
-	// earlyPatience puts early frames behind a burst of whole groups, but not behind two.
+	// liveLead puts the newest frames of a viewer with a stated buffer before any burst of whole groups. Its seat pays for that.
+	liveLead = moverLead
+	// earlyPatience puts other early frames behind a burst of whole groups, but not behind two.
 	earlyPatience = 800 * time.Millisecond
 	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
 	catchUpPatience = 4 * time.Second
@@ -45,6 +47,8 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		return now, -moverLead
 	case !c.joined && !c.State:
 		return now, JoinPatience
+	case c.keepsUp(v):
+		return now, -liveLead
 	case latest == nil, c.State:
 		return now, 0
 	case len(rest) > 0:

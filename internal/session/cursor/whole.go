@@ -104,6 +104,8 @@ func (t *Turn) needsConfirming() bool {
 	afterFault := !v.FailedAt.IsZero() && p.Group == v.Latest() && t.joined
 	switch {
 	case t.State:
+	// The next group's first frames would wait for the answer.
+	case t.Buffer > 0 && t.Notices && t.writing:
 	// The viewer checks ages itself, and the group is unlikely to hold up the next.
 	case t.Notices && (p.size <= fanout.SmallGroup || took > 0 && took < left/4):
 	// A second copy on a slow line needs all of the budget.

@@ -122,7 +122,7 @@ func (h *Hub) makeRoom(asker *Guesser, key Key) error {
 	h.drop(victim)
 	victim.Signal(port.Unavailable, errTooManyUnproven.Error())
 	v := victim.Look()
-	victim.Audience.Wake(Whole, &v)
+	victim.Audience.Wake(AnyChange, &v)
 	return nil
 }
 

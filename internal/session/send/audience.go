@@ -1,6 +1,7 @@
 package send
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -18,8 +19,16 @@ type audience struct {
 	waking sync.Mutex
 	woken  []*Subscription // its buffer
 
-	mu      sync.Mutex
+	mu     sync.Mutex
+	groups circle                                                 // those who take whole groups, ahead or not
+	early  [cursor.MostGathering/cursor.GatheringGrain + 1]circle // the others, by how long their frames may gather
+}
+
+// circle is subscriptions that are woken together, so that a frame costs nothing for those who don't take it.
+type circle struct {
 	members []*Subscription
+	wokenAt time.Time
+	owed    bool // frames have come since
 }
 
 func (s *Sender) newAudience(t *fanout.Track) fanout.Audience {
@@ -32,50 +41,98 @@ func audienceOf(t *fanout.Track) *audience {
 }
 
 // Wake implements fanout.Audience.
-func (a *audience) Wake(least fanout.Delivery, v *fanout.View) {
+func (a *audience) Wake(change fanout.Change, v *fanout.View) (again time.Duration) {
 	a.waking.Lock()
 	defer a.waking.Unlock()
-	a.woken = a.rouse(a.woken[:0], least, v)
-	a.sender.scheduler.enqueue(v, a.woken...)
+	if again = a.rouse(change, v); len(a.woken) > 0 {
+		a.sender.scheduler.enqueue(v, a.woken...)
+	}
 	clear(a.woken)
+	a.woken = a.woken[:0]
+	return again
 }
 
-// FrameInterval implements fanout.Audience. A write costs about 20 µs whatever its size, and this keeps that to a tenth of the cores.
-func (a *audience) FrameInterval() time.Duration {
-	return min(time.Duration(a.sender.streaming.Load())*200*time.Microsecond/time.Duration(a.sender.cores), 200*time.Millisecond)
+// gathering is how long early frames need to gather. A write costs about 20 µs whatever its size, and this keeps that to a tenth of the cores.
+func (s *Sender) gathering() time.Duration {
+	return time.Duration(s.streaming.Load()) * 200 * time.Microsecond / time.Duration(s.cores)
+}
+
+func (a *audience) circleOf(s *Subscription) *circle {
+	if s.delivery == fanout.Early {
+		return &a.early[s.cursor.Gathering()/cursor.GatheringGrain]
+	}
+	return &a.groups
 }
 
 func (a *audience) add(s *Subscription) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s.index = len(a.members)
-	a.members = append(a.members, s)
+	c := a.circleOf(s)
+	s.index = len(c.members)
+	c.members = append(c.members, s)
 	a.track.CountTakers(s.delivery, 1)
 }
 
 func (a *audience) remove(s *Subscription) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	last := len(a.members) - 1
-	a.members[s.index] = a.members[last]
-	a.members[s.index].index = s.index
-	a.members[last] = nil
-	a.members = a.members[:last]
+	c := a.circleOf(s)
+	last := len(c.members) - 1
+	c.members[s.index] = c.members[last]
+	c.members[s.index].index = s.index
+	c.members[last] = nil
+	c.members = c.members[:last]
 	a.track.CountTakers(s.delivery, -1)
 }
 
-// rouse appends to woken the subscriptions that were idle, and now need a turn. It leaves
-// out those whose delivery is less eager than least, unless they need a head start.
-func (a *audience) rouse(woken []*Subscription, least fanout.Delivery, v *fanout.View) []*Subscription {
-	now := time.Now()
-	_, resuming := v.LeftToResume(now)
+// rouse adds to a.woken the subscriptions that were idle, and now need a turn. It returns what Wake does.
+func (a *audience) rouse(change fanout.Change, v *fanout.View) (again time.Duration) {
+	now, needed := time.Now(), a.sender.gathering()
+	// due reports whether a circle is woken now.
+	due := func(c *circle, most time.Duration, atOnce bool) bool {
+		c.owed = (c.owed || change > fanout.NoChange) && len(c.members) > 0
+		switch wait := min(needed, most) - now.Sub(c.wokenAt); {
+		case !c.owed:
+			return false
+		case wait > 0 && !atOnce:
+			again = min(cmp.Or(again, wait), wait)
+			return false
+		}
+		c.owed, c.wokenAt = false, now
+		return true
+	}
+	all := change == fanout.AnyChange
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, s := range a.members {
-		concerned := least == fanout.Whole || s.delivery >= least && !s.unbatched.Load()
-		if (concerned || resuming && cursor.NeedsHeadStart(time.Duration(s.lead.Load()), v, now)) && s.rouse() {
-			woken = append(woken, s)
+	for i := range a.early {
+		if c := &a.early[i]; due(c, time.Duration(i)*cursor.GatheringGrain, all) {
+			a.rouseIf(c, func(*Subscription) bool { return true })
 		}
 	}
-	return woken
+	batch := change >= fanout.NewBatch
+	if _, resuming := v.LeftToResume(now); (batch || resuming) && due(&a.groups, cursor.MostGathering, batch) {
+		a.rouseIf(&a.groups, func(s *Subscription) bool {
+			return all || batch && s.delivery == fanout.Ahead && !s.unbatched.Load() || resuming && cursor.NeedsHeadStart(time.Duration(s.lead.Load()), v, now)
+		})
+	}
+	return again
+}
+
+func (a *audience) rouseIf(c *circle, concerned func(*Subscription) bool) {
+	for _, s := range c.members {
+		if concerned(s) && s.rouse() {
+			a.woken = append(a.woken, s)
+		}
+	}
+}
+
+// each calls f for every subscription.
+func (a *audience) each(f func(*Subscription)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, c := range append([]circle{a.groups}, a.early[:]...) {
+		for _, s := range c.members {
+			f(s)
+		}
+	}
 }

@@ -120,9 +120,14 @@ func (s *Subscription) signOfLife() {
 }
 
 // tell carries out a cursor.Announce or a cursor.Vouch, and reports false if a whole group must not go without it.
-func (s *Subscription) tell(a *cursor.Action, p *cursor.Parcel) bool {
+func (s *Subscription) tell(a *cursor.Action, t *cursor.Turn) bool {
+	p := &t.Parcel
 	if p.Group == nil {
-		s.notify(&lite.Notice{Kind: lite.NoticeOpen, Seq: p.Seq}, p.Born, a.At)
+		open := lite.Notice{Kind: lite.NoticeOpen, Seq: p.Seq}
+		if g := t.View.Latest(); g != nil && t.Buffer > 0 {
+			open.Text = g.Source // so that a joiner can ask for its bridge at once
+		}
+		s.notify(&open, p.Born, a.At)
 		return true
 	}
 	s.toldDoubt.Store(int64(p.Doubt))

@@ -93,13 +93,10 @@ func (s *Sender) beat() {
 // hastenPulses speaks again to the viewers who were told to wait, and are still waiting.
 func (s *Sender) hastenPulses() {
 	s.Tracks.Each(func(t *fanout.Track, _ int) {
-		a := audienceOf(t)
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		for _, sub := range a.members {
+		audienceOf(t).each(func(sub *Subscription) {
 			if sub.overdue.Load() {
 				sub.setPulse(0)
 			}
-		}
+		})
 	})
 }

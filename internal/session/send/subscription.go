@@ -96,16 +96,25 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 		s.delivery = fanout.Ahead
 	}
 	s.cursor = cursor.New(cursor.Contract{Delivery: s.delivery, State: held.IsState, Rejoins: v.Rejoins}, v.ResumeWait(held.Key), s.asked)
+	if !held.IsState {
+		s.cursor.Buffer = v.Buffer
+	}
 	s.cursor.Line.Revocable = v.Session.Kind().OverQUIC()
 	s.pulse.ring, s.again.ring, s.held.over.ring = s.missPulse, s.wake, s.endHold
 	s.turn.Store(busy)
 	s.seat = v.NewSeat(audienceOf(s.track).Prices, s.delivery)
+	if s.cursor.Buffer > 0 {
+		s.seat.PriceEarly(s.cursor.Gathering())
+	}
 	s.setTerms(terms)
 	return s
 }
 
 // Track returns the name of the subscription's track.
 func (s *Subscription) Track() fanout.Key { return s.track.Key }
+
+// Path returns the viewer's name for the track's channel.
+func (s *Subscription) Path() string { return s.path }
 
 // Start gets the subscription its first turn.
 func (s *Subscription) Start() {

@@ -89,7 +89,7 @@ func (s *Subscription) perform(t *cursor.Turn, actions []cursor.Action) {
 		switch actions = actions[1:]; a.Kind { //nolint:exhaustive // apply has the rest
 		case cursor.Announce, cursor.Vouch:
 			s.peer.Session.Hold() // the notice rides in the group's first write
-			if holding = true; !s.tell(a, &t.Parcel) {
+			if holding = true; !s.tell(a, t) {
 				err = errUnread
 			}
 		case cursor.Write, cursor.Pad:

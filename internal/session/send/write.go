@@ -6,6 +6,7 @@ import (
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/transport"
@@ -47,13 +48,23 @@ type part struct {
 
 func (s *Subscription) writePart(p *part) error {
 	sender := s.peer.sender
-	w := sender.Gate.Meter.Send(s.peer.Session, p.size, s.prepaid, p.head != nil, lite.Bound(s.first.Load()) == s.opened)
+	w := sender.Gate.Meter.Send(s.peer.Session, p.size, s.prepaid, s.writeKind(p), lite.Bound(s.first.Load()) == s.opened)
 	s.prepaid = 0
 	err := s.transmit(p, w.Began)
 	if sender.Gate.Meter.Done(w, err); err == nil {
 		sender.bytes.Add(uint64(p.size))
 	}
 	return err
+}
+
+func (s *Subscription) writeKind(p *part) admit.WriteKind {
+	switch {
+	case p.head != nil:
+		return admit.OpeningWrite
+	case s.cursor.Buffer > 0:
+		return admit.EarlyWrite
+	}
+	return admit.LaterWrite
 }
 
 func (s *Subscription) transmit(p *part, began time.Time) error {
@@ -123,7 +134,7 @@ func (s *Subscription) pad(size int, by time.Time) (err error) {
 		return nil
 	}
 	if meter := s.peer.sender.Gate.Meter; size > 0 {
-		w := meter.Send(s.peer.Session, size, s.prepaid, false, s.cursor.Joining())
+		w := meter.Send(s.peer.Session, size, s.prepaid, admit.LaterWrite, s.cursor.Joining())
 		s.prepaid = 0
 		defer func() { meter.Done(w, err) }()
 	}

@@ -95,6 +95,7 @@ type Hub struct {
 	Cores int
 	Files func() int
 
+	edge       port.Edge
 	sender     *send.Sender
 	directory  *Directory
 	tokenSeats tokenSeats
@@ -127,7 +128,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	})
 	return &Hub{
 		Gate: sender.Gate, Sides: notice.NewSides(), Tracks: sender.Tracks, Cores: opts.Cores, Files: opts.Files,
-		sender: sender, directory: directory, refer: opts.Refer, stop: stop, hop: 1 + rand.Uint64N(1<<52), started: time.Now(),
+		edge: edge, sender: sender, directory: directory, refer: opts.Refer, stop: stop, hop: 1 + rand.Uint64N(1<<52), started: time.Now(),
 	}
 }
 

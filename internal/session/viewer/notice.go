@@ -48,6 +48,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	v.refer()
 	v.Session.Flush()
 	for _, sub := range v.subscriptions() {
+		v.offerBridge(sub)
 		sub.VouchForPast()
 	}
 	if v.draining.Load() {

@@ -47,6 +47,8 @@ type Config struct {
 	Near    bool   // it wants to be told of the relays near this one
 	Parks   bool   // it parks a spare connection where this relay tells it to
 	Preview string // the only source that it wants of each channel, if it names one
+	// Buffer, unless 0, is how long it keeps early frames before it shows them. It needs Stream.
+	Buffer time.Duration
 	// Waited is how long it had wanted a track, without a group of it, when it dialled.
 	Waited time.Duration
 	// Fail closes the session for something that the peer sent.
@@ -89,7 +91,7 @@ func (h *Hub) NewViewer(cfg Config) *Viewer {
 	})
 	return &Viewer{
 		Config: cfg, Publisher: notice.NewPublisher(notices, h.Sides, cfg.Grant.Publishes()), hub: h, notices: notices,
-		peer: h.sender.NewPeer(party, send.Wishes{Stream: cfg.Stream, Ahead: cfg.Ahead, Rejoins: cfg.Rejoins, Waited: cfg.Waited}),
+		peer: h.sender.NewPeer(party, send.Wishes{Stream: cfg.Stream, Buffer: cfg.Buffer, Ahead: cfg.Ahead, Rejoins: cfg.Rejoins, Waited: cfg.Waited}),
 		pace: rate.NewLimiter(requestsPerSecond, requestBurst), updatePace: rate.NewLimiter(requestsPerSecond, requestBurst),
 	}
 }
@@ -126,6 +128,9 @@ func (v *Viewer) acquire(path, name string, budget time.Duration) (fanout.Hold, 
 	}
 	if v.Preview != "" && !v.Grant.CanOperate(channel) {
 		return fanout.Hold{}, lite.CodeUnauthorized, errors.New("watching one source needs a token from 'hitless token --operate'")
+	}
+	if err := v.hub.checkBridge(channel, name); err != nil {
+		return fanout.Hold{}, lite.CodeUnauthorized, err
 	}
 	if channel = media.Preview(channel, v.Preview); channel == "" || len(channel) > media.MaxPath || len(name) > media.MaxName {
 		return fanout.Hold{}, lite.CodeLimit, errors.New("the channel's path is empty, or it or the track's name is too long")
@@ -270,6 +275,7 @@ func (v *Viewer) Subscribe(s transport.Stream, m lite.Subscribe) {
 		v.end(s, lite.CodeProtocol)
 		return
 	}
+	v.offerBridge(sub)
 	sub.Start()
 	v.follow(s, sub.Update, func() { sub.Stop(lite.CodeCancel) })
 }

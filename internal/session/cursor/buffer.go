@@ -1,0 +1,46 @@
+package cursor
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+// A viewer who states its buffer shows frames as they come, and sees a still if one waits for long.
+
+const (
+	// MostGathering is the longest that early frames are gathered into one write.
+	MostGathering = 200 * time.Millisecond
+	// GatheringGrain rounds that time, so that viewers with like buffers are woken together.
+	GatheringGrain = 25 * time.Millisecond
+)
+
+// Gathering returns the longest that the viewer's early frames may gather. That
+// is a quarter of its buffer, since the rest is for the line and the sources' skew.
+func (c *Contract) Gathering() time.Duration {
+	if c.Buffer == 0 {
+		return MostGathering
+	}
+	return min(c.Buffer/4, MostGathering).Truncate(GatheringGrain)
+}
+
+// joinOpen starts such a joiner at the open group, since it would show none of the last whole one.
+// Events are left out: the last caption may still be on the screen.
+func (t *Turn) joinOpen() {
+	v, o := &t.View, &t.View.Open
+	if t.Buffer > 0 && !t.placed && (v.Steady || groupSize(v) > fanout.SmallGroup) && len(o.Frames) > 0 && t.wants(o.Seq) {
+		t.StartAt(o.Seq)
+	}
+}
+
+// keepsUp reports whether such a viewer is owed only the newest frames, and no second copy or backlog.
+func (c *Cursor) keepsUp(v *fanout.View) bool {
+	switch o := &v.Open; {
+	case c.Buffer == 0 || !c.joined:
+		return false
+	case c.writing:
+		return c.attempt == o.Attempt || c.attempt == o.LastWhole
+	default:
+		return o.CutAt.IsZero() && len(v.From(c.next)) == 0
+	}
+}
