@@ -5,17 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
-)
-
-// A drain asks for one move in each moveInterval, so that the other relays' handshakes cost them about a core in all.
-// A move that needs none takes switchInterval. Everyone is asked within maxSpread.
-const (
-	moveInterval, switchInterval = 500 * time.Microsecond, 120 * time.Microsecond
-	maxSpread                    = 10 * time.Second
-	// Each also has the port's time for leavingBits, since its small packets would crowd out a burst.
-	leavingBits = 12 * 8 * 1500
 )
 
 // Drain refuses new sessions, and asks those that it has to move: sources at
@@ -32,13 +24,9 @@ func (srv *Server) Drain(ctx context.Context) {
 	emptied := srv.emptied
 	srv.mu.Unlock()
 
-	spread := maxSpread
-	if deadline, ok := ctx.Deadline(); ok {
-		spread = min(spread, time.Until(deadline)/2)
-	}
-	for s, wait := range drainTimes(srv.list(), srv.hub.Stats().Pace, spread) {
-		defer time.AfterFunc(wait, s.askToMove).Stop()
-	}
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	go srv.askAllToMove(asking)
 	select {
 	case <-emptied:
 		return
@@ -51,45 +39,56 @@ func (srv *Server) Drain(ctx context.Context) {
 	closing.Wait()
 }
 
-// drainTimes returns when to ask each session to move, given the port's rate or 0. Other relays' viewers who are only parked here come last.
-func drainTimes(sessions []*session, port float64, spread time.Duration) map[*session]time.Duration {
-	quick := switchInterval
-	if port > 0 {
-		quick = max(quick, time.Duration(leavingBits/port*float64(time.Second)))
+// askAllToMove leaves sessions at least half of the time until ctx's deadline.
+func (srv *Server) askAllToMove(ctx context.Context) {
+	within := room.LongestDrain
+	if deadline, ok := ctx.Deadline(); ok {
+		within = min(within, time.Until(deadline)/2)
 	}
-	times, end := make(map[*session]time.Duration, len(sessions)), time.Duration(0)
-	var parked []*session
-	for _, s := range sessions {
-		switch {
-		case s.publishes():
-			times[s] = 0
-		case s.isParked():
-			parked = append(parked, s)
-		case s.isReady() && s.viewer.HasSuccessor():
-			times[s], end = end, end+quick
-		default:
-			times[s], end = end, end+max(quick, moveInterval)
+	drain := room.NewDrain(srv.list(), (*session).leaver, within, time.Now())
+	for {
+		due, more := drain.Due(srv.hub.Lag(), time.Now())
+		for _, s := range due {
+			go s.askToMove()
+		}
+		if !more {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(room.DrainEvery):
 		}
 	}
-	for _, s := range parked {
-		times[s], end = end, end+quick
+}
+
+func (s *session) leaver() room.Leaver {
+	switch {
+	case !s.isReady():
+		return room.Dialler
+	case s.publishes():
+		return room.Source
+	case s.isParked():
+		return room.Parked
+	case s.viewer.HasSuccessor():
+		return room.Switcher
 	}
-	if end > spread {
-		for s, at := range times {
-			times[s] = time.Duration(float64(at) * float64(spread) / float64(end))
-		}
-	}
-	return times
+	return room.Dialler
 }
 
 // isParked reports whether the session is another relay's viewer's, and idle.
 func (s *session) isParked() bool { return s.isReady() && s.viewer.Spare && !s.viewer.LeavesSilence() }
 
+// askToMove does so in one packet. A library viewer gets only a notice, since a GOAWAY's stream takes more packets to close.
 func (s *session) askToMove() {
 	if !s.awaitReady() {
 		return
 	}
-	s.viewer.Move()
+	s.conn.Hold()
+	defer s.conn.Flush()
+	if s.viewer.Move(); s.viewer.Near {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
 	if stream, err := s.conn.OpenBidi(ctx); err == nil {

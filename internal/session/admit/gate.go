@@ -100,6 +100,9 @@ func (g *Gate) Figures() Figures {
 // Viewers counts the sessions that have a subscription.
 func (g *Gate) Viewers() int64 { return g.viewers.Load() }
 
+// Lag is that of Sends.
+func (g *Gate) Lag() time.Duration { return g.sends.Lag() }
+
 // Crowded reports whether the relay has too many viewers for its neighbours to take them unprepared.
 func (g *Gate) Crowded() bool { return g.Viewers() >= g.crowded }
 
