@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -109,6 +110,8 @@ type Watcher struct {
 	closed  bool
 
 	keyRefusals keyRefusals
+	// unwanted are subscriptions to cancel at the end of this update. After a move their session has closed by then, which saves both ends packets.
+	unwanted []transport.Stream
 
 	timer *time.Timer
 	alarm time.Time // when it is set for, or zero
@@ -207,6 +210,10 @@ func (w *Watcher) update(change func(now time.Time)) {
 	}
 	w.reportBytes()
 	w.tell(move.Event{Kind: move.Tick})
+	for _, stream := range w.unwanted {
+		abandon(stream, lite.CodeCancel)
+	}
+	w.unwanted = nil
 	switch again = earlier(again, w.time(w.policy.Wake())); {
 	case again.IsZero():
 		w.timer.Stop()
@@ -263,7 +270,11 @@ func (w *Watcher) tell(e move.Event) {
 		case move.Subscribe:
 			s.subscribe(c, a.Seq)
 		case move.Unsubscribe:
-			find(s.requests, func(r *request) bool { return r.conn == c }).close()
+			r := find(s.requests, func(r *request) bool { return r.conn == c })
+			if r.stream != nil {
+				w.unwanted, r.stream = append(w.unwanted, r.stream), nil
+			}
+			r.close()
 		case move.Deliver:
 			s.since = time.Time{}
 			s.deliver(a.Seq)
