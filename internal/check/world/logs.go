@@ -34,12 +34,16 @@ func (l logs) save(dir string) error {
 // chart notes what each relay's machine does in each second.
 func (m *machines) chart(ctx context.Context, clock plan.Clock) {
 	out, spent := m.logs.of("machines.tsv"), make([]time.Duration, len(m.relays))
-	fmt.Fprintln(out, "second\trelay\taddress\tcores\tfiles\tout\tdropped\tin\tdropped")
+	fmt.Fprintln(out, "second\trelay\taddress\tcores\tfiles\tout\tdropped\tin\tdropped\tbacklog")
 	for t := time.Second; clock.Wait(ctx, t); t += time.Second {
 		for i, s := range m.relays {
-			fmt.Fprintf(out, "%.0f\t%s\t%v\t%.2f\t%d\t%.0f\t%.0f\t%.0f\t%.0f\n", t.Seconds()-1, m.plan.Relays[i].Name, s.Addr,
-				(s.spent - spent[i]).Seconds(), s.Host.Files(), s.Out.Passed, s.Out.Dropped, s.In.Passed, s.In.Dropped)
-			spent[i], s.Out.Traffic, s.In.Traffic = s.spent, network.Traffic{}, network.Traffic{}
+			sent, got, backlog := &s.Out.Traffic, &s.In.Traffic, time.Duration(0)
+			if t := s.Host.Tunnel; t != nil {
+				sent, got, backlog = &t.Out.Traffic, &t.In.Traffic, t.In.Waiting
+			}
+			fmt.Fprintf(out, "%.0f\t%s\t%v\t%.2f\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\n", t.Seconds()-1, m.plan.Relays[i].Name, s.Addr,
+				(s.spent - spent[i]).Seconds(), s.Host.Files(), sent.Passed, sent.Dropped, got.Passed, got.Dropped, backlog.Seconds())
+			spent[i], *sent, *got = s.spent, network.Traffic{}, network.Traffic{}
 		}
 	}
 }

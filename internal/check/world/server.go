@@ -46,6 +46,9 @@ func (m *machines) addServer() *server {
 	s.MaxFiles = s.Machine.Files
 	card := network.Line{Packets: float64(s.Packets), Burst: 2 * time.Millisecond, Queue: portQueue}
 	s.Out, s.In, s.LineTo = new(card), new(card), map[*network.Host]*network.Line{}
+	if t := s.Machine.Tunnel; t != nil {
+		s.Host.Tunnel = &network.Tunnel{Packets: float64(t.Packets), Out: network.TunnelQueue{Limit: portQueue}, In: network.TunnelQueue{Limit: max(t.Backlog, portQueue)}}
+	}
 	if port := m.plan.Mesh.Port; port > 0 {
 		s.Port = &network.Line{Bits: float64(port), Burst: max(4*time.Millisecond, port.Time(128<<10))}
 		s.Port.Queue = portQueue + s.Port.Burst // as a drill's token bucket has it
@@ -76,6 +79,10 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 		s = m.addServer()
 	}
 	s.SetPower(true)
+	var dropped func() uint64
+	if t := s.Host.Tunnel; t != nil {
+		dropped = func() uint64 { return t.Drops }
+	}
 	return startProcess(m.newThreads(), s.Host, m.logs.of(name+".log"), func(ctx context.Context, p *process) error {
 		began := s.spent
 		s.OnWork = func(what network.Work, times float64) {
@@ -85,7 +92,7 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 		}
 		return daemon.Run(ctx, &relay.Machine{
 			Cores: s.Cores, Memory: int64(s.Cores) * 4 << 30, Files: func() int { return s.MaxFiles },
-			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting,
+			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting, Dropped: dropped,
 			Bind: s.bind, Dial: s.Dial, Listen: func(_, addr string) (l net.Listener, err error) {
 				l, err = m.listenForAdmin(addr)
 				p.admin = l

@@ -1,6 +1,9 @@
 package scenario
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // Machine is what each relay runs on in a simulated world.
 type Machine struct {
@@ -13,11 +16,21 @@ type Machine struct {
 	// Packets is how many pass in a second, each way; 0 is unlimited.
 	Packets int `yaml:"packets,omitempty"`
 	MTU     int `yaml:"mtu,omitempty"`
+	// Tunnel, if set, is a further limit, on both ways together.
+	Tunnel *Tunnel `yaml:"tunnel,omitempty"`
 	// Links is what the packets and the work of links and sources count for. They don't
 	// shrink with the audience, so a scenario that is scaled down must discount them.
 	Links Share `yaml:"links,omitempty"`
 	// Egress is what the relay is told of its port.
 	Egress Rate `yaml:"egress,omitempty"`
+}
+
+// Tunnel is one thread that carries all of a virtual machine's packets.
+type Tunnel struct {
+	// Packets is how many small ones it carries in a second.
+	Packets int `yaml:"packets"`
+	// Backlog is how much of its time the packets that wait to come in may add up to. Those that can't go out are soon dropped.
+	Backlog time.Duration `yaml:"backlog,omitempty"`
 }
 
 // WithDefaults returns m with its unset keys filled in.
@@ -35,6 +48,9 @@ func (s *Scenario) CheckWorld() error {
 	c.require(m.Steal < 1, "mesh.machine.steal", "must be under 100%%")
 	between(c, "mesh.machine.files", m.Files, 100, 1<<20)
 	between(c, "mesh.machine.packets", m.Packets, 0, 1e9)
+	if m.Tunnel != nil {
+		between(c, "mesh.machine.tunnel.packets", m.Tunnel.Packets, 1, 1e9)
+	}
 	between(c, "mesh.machine.mtu", m.MTU, 1280, 65535)
 	return c.err()
 }

@@ -22,6 +22,8 @@ type Host struct {
 	Out, In, Up, Down, Port *Line
 	LineTo                  map[*Host]*Line
 	Home                    bool
+	// Tunnel, if set, carries all its packets, before Out and after In.
+	Tunnel *Tunnel
 
 	// NoUDP drops all its datagrams.
 	NoUDP bool

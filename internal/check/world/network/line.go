@@ -69,6 +69,7 @@ type packet struct {
 	tcpHeader
 
 	weight   float64
+	inRun    bool // it follows another datagram of the same write
 	admitted bool // it has passed its destination's In
 }
 
@@ -77,7 +78,15 @@ func (h *Host) send(p *packet, now time.Duration) {
 	if h.off || p.to == nil {
 		return
 	}
-	p.from, p.weight = h, max(h.Weight, p.to.Weight)
+	if p.from, p.weight = h, max(h.Weight, p.to.Weight); h.Tunnel != nil {
+		h.Tunnel.enter(&h.Tunnel.Out, p, now)
+	} else {
+		p.cross(now)
+	}
+}
+
+func (p *packet) cross(now time.Duration) {
+	h := p.from
 	way := [...]*Line{h.Out, h.LineTo[p.to], h.Up, p.to.Down}
 	if p.to.Home {
 		way[1] = h.Port
@@ -105,7 +114,15 @@ func (p *packet) fire(now time.Duration) {
 			return
 		}
 	}
-	switch {
+	if h.Tunnel != nil {
+		h.Tunnel.enter(&h.Tunnel.In, p, now)
+	} else {
+		p.arrive(now)
+	}
+}
+
+func (p *packet) arrive(now time.Duration) {
+	switch h := p.to; {
 	case p.receiver != nil:
 		p.receiver.receive(p, now)
 	case p.sender != nil:

@@ -12,6 +12,9 @@ import (
 // datagramCost is what a datagram takes of a socket's buffer, beside its bytes.
 const datagramCost = 768
 
+// fullDatagram is the least that QUIC takes a path to carry.
+const fullDatagram = 1200
+
 // socket is one of UDP.
 type socket struct {
 	host   *Host
@@ -24,9 +27,10 @@ type socket struct {
 	queue      []*packet
 	held, room float64
 
-	lastTo  netip.AddrPort
-	lastAt  time.Duration
-	greeted map[netip.AddrPort]bool // by a QUIC server's hello; nil for a client's socket
+	lastTo   netip.AddrPort
+	lastAt   time.Duration
+	lastFull bool
+	greeted  map[netip.AddrPort]bool // by a QUIC server's hello; nil for a client's socket
 }
 
 // ListenPacket opens a UDP socket. Port 0 picks a free one.
@@ -99,22 +103,24 @@ func (s *socket) WriteTo(b []byte, addr net.Addr) (int, error) {
 		s.port, s.used = h.freePort(), now
 		h.sockets[s.port] = s
 	}
-	if h.work(UDPByte, len(b), far); to != s.lastTo || now != s.lastAt {
+	inRun := to == s.lastTo && now == s.lastAt
+	if h.work(UDPByte, len(b), far); !inRun {
 		h.work(UDPWrite, 1, far)
 	}
-	s.lastTo, s.lastAt = to, now
+	inRun = inRun && s.lastFull // only the last of a run may be short
+	s.lastTo, s.lastAt, s.lastFull = to, now, len(b) >= fullDatagram && b[0]&0x80 == 0
 	if s.greeted != nil && isQUICHello(b) && !s.greeted[to] {
 		s.greeted[to] = true
 		h.work(QUICHandshake, 1, far)
 	}
 	if !h.NoUDP {
-		h.send(&packet{to: far, fromPort: s.port, toPort: to.Port(), data: bytes.Clone(b)}, now)
+		h.send(&packet{to: far, fromPort: s.port, toPort: to.Port(), data: bytes.Clone(b), inRun: inRun}, now)
 	}
 	return len(b), nil
 }
 
 // isQUICHello reports whether a datagram begins with an Initial packet, and is padded as a refusal is not.
-func isQUICHello(b []byte) bool { return len(b) >= 1200 && b[0]&0xb0 == 0x80 }
+func isQUICHello(b []byte) bool { return len(b) >= fullDatagram && b[0]&0xb0 == 0x80 }
 
 func (s *socket) Close() error {
 	s.host.n.Change(s.close)

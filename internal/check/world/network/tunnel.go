@@ -1,0 +1,84 @@
+package network
+
+import "time"
+
+// bytesPerPacket cost a Tunnel as much as a packet does.
+const bytesPerPacket = 2000
+
+// Tunnel is one thread that carries all of a host's packets, as on a virtual machine. It takes the two directions in turn,
+// so what comes in delays what goes out.
+type Tunnel struct {
+	// Packets is how many small ones it carries in a second. A run of datagrams that is written at once counts as one.
+	Packets float64
+	Out, In TunnelQueue
+	// Drops counts the packets that could not go out.
+	Drops uint64
+
+	n    *Network
+	mesh TunnelQueue   // what comes from other relays has a connection of its own, and does not wait behind the viewers'
+	free time.Duration // when it will have carried the last packet that it took
+	next alarm
+	last *TunnelQueue
+}
+
+// TunnelQueue is one direction of a Tunnel.
+type TunnelQueue struct {
+	// Limit is how much work may wait before packets are dropped.
+	Limit time.Duration
+	// Waiting is how much does.
+	Waiting time.Duration
+	Traffic
+
+	packets []*packet
+}
+
+func (t *Tunnel) timeFor(p *packet) time.Duration {
+	work := float64(len(p.data)) / bytesPerPacket
+	if !p.inRun {
+		work++
+	}
+	return time.Duration(work * p.weight / t.Packets * float64(time.Second))
+}
+
+func (t *Tunnel) enter(q *TunnelQueue, p *packet, now time.Duration) {
+	count := &q.Passed
+	if q == &t.In && !p.from.Home {
+		q, t.mesh.Limit = &t.mesh, q.Limit
+	}
+	if q.Waiting > q.Limit {
+		if count = &q.Dropped; q == &t.Out {
+			t.Drops++
+		}
+	} else {
+		q.packets, q.Waiting = append(q.packets, p), q.Waiting+t.timeFor(p)
+	}
+	if !p.inRun {
+		*count += p.weight
+	}
+	if t.next.due == 0 {
+		t.n, t.next.ring, t.free = p.from.n, t.carry, max(t.free, now)
+		t.next.set(t.n, t.free)
+	}
+}
+
+func (t *Tunnel) carry(now time.Duration) {
+	for len(t.Out.packets)+len(t.In.packets)+len(t.mesh.packets) > 0 {
+		if t.free > now {
+			t.next.set(t.n, t.free)
+			return
+		}
+		q := &t.Out
+		if len(t.mesh.packets) > 0 {
+			q = &t.mesh
+		} else if len(q.packets) == 0 || t.last == q && !q.packets[0].inRun && len(t.In.packets) > 0 {
+			q = &t.In
+		}
+		p := shift(&q.packets)
+		takes := t.timeFor(p)
+		if t.last, t.free, q.Waiting = q, t.free+takes, q.Waiting-takes; q == &t.Out {
+			p.cross(now)
+		} else {
+			p.arrive(now)
+		}
+	}
+}
