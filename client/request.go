@@ -160,7 +160,7 @@ func (r *request) notice(n lite.Notice, now time.Time) {
 	w, written := r.conn.w, r.conn.clock.latest.Add(n.Now)
 	e := move.Event{
 		Kind: kind, Seq: uint64(n.Seq), At: w.millis(written), Age: millis(n.Age), Period: millis(n.Period),
-		Held: kind == move.Opened && n.Frames > 0, Spare: n.Code == lite.CodeSpare,
+		Held: kind == move.Opened && n.Frames > 0, Spare: n.Code == lite.CodeSpare, Full: n.Code == lite.CodeOverloaded,
 	}
 	if n.Next > 0 && r.over.IsZero() {
 		e.Promise = w.millis(written.Add(n.Next))

@@ -15,11 +15,12 @@ import (
 // newSite returns the relay's view of its neighbours. It acts through r.links and r.hub, which need not exist yet.
 func (r *Relay) newSite(name string) *site.Site {
 	return site.New(site.Config{
-		Name:      name,
-		Send:      func(peer string, report []byte) { r.links.Report(peer, report) },
-		Life:      rand.Uint32(),
-		OnReturn:  func(neighbour site.Member) { go r.hub.Regain(neighbour) },
-		OnSilence: func(neighbour site.Member) { go r.hub.Expect(neighbour) },
+		Name:       name,
+		Send:       func(peer string, report []byte) { r.links.Report(peer, report) },
+		Life:       rand.Uint32(),
+		OnShortage: func(s site.Shortage) { r.hub.SetShortage(s) },
+		OnReturn:   func(neighbour site.Member) { go r.hub.Regain(neighbour) },
+		OnSilence:  func(neighbour site.Member) { go r.hub.Expect(neighbour) },
 	})
 }
 
@@ -45,6 +46,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		self := site.Member{
 			Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(parking),
 			Busy:    busy >= site.Busy,
+			Late:    r.hub.WasLate(),
 			Viewers: stats.Viewers, Open: int(1000 * r.hub.Room()), Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
 			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1, FewFiles: fewFiles,
 			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),

@@ -45,12 +45,18 @@ func (srv *Server) woke(since time.Time, pause time.Duration) {
 		if !s.conn.Kind().OverQUIC() || s.began.After(since) || s.publishes() {
 			continue
 		}
-		idle := transport.QUICIdle
-		if s.isParked() && s.viewer.Parks && s.conn.Kind() == transport.QUIC {
-			idle = transport.ParkedIdle
-		}
-		if pause >= idle || s.isReady() && s.viewer.LeavesSilence() {
-			go s.dismiss(lite.CodeTimeout, "this relay was paused for too long")
+		dismiss := func() { s.dismiss(lite.CodeTimeout, "this relay was paused for too long") }
+		switch patient := s.isReady() && s.viewer.Parks && s.conn.Kind() == transport.QUIC; {
+		case patient && s.isParked() && pause < transport.ParkedIdle:
+		case patient && pause < transport.ViewerIdle && srv.hub.Crowded(): // it waits unless it has found room elsewhere
+			answered := s.conn.Ping()
+			time.AfterFunc(transport.QUICIdle, func() {
+				if !answered() {
+					dismiss()
+				}
+			})
+		case pause >= transport.QUICIdle || s.isReady() && s.viewer.LeavesSilence():
+			go dismiss()
 		}
 	}
 }

@@ -277,9 +277,7 @@ func quicConfig(limits qmux.Limits) *quic.Config {
 func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 	conf := quicConfig(clientLimits)
 	conf.DisablePathMTUDiscovery = t.purpose.watches() // a viewer sends nothing large
-	if t.purpose == Spare {
-		conf.MaxIdleTimeout = ParkedIdle
-	}
+	conf.MaxIdleTimeout = t.purpose.idleOnQUIC()
 	if t.purpose == Unstated {
 		// Only this timeout tells such a client that its relay has died. It is never
 		// under three probe timeouts, so the client also credits each stream at once:

@@ -68,6 +68,8 @@ type Config struct {
 	// Retry, if set, is called for each client that is refused at its first packet or on TCP. It returns how long that client
 	// is told to stay away, or 0.
 	Retry func(Purpose) time.Duration
+	// Crowd, if set, returns the size of the audience.
+	Crowd func() uint64
 	// Log receives the reasons for refused handshakes, and a warning if BBR is missing. Nil discards them.
 	Log *slog.Logger
 }

@@ -20,6 +20,9 @@ const (
 	// QUICIdle is the idle timeout that a relay asks for. Until a dead relay is restarted, a stock client
 	// notices only by that. This is the shortest whose keep-alives, at half of it, are not needed between 2 s groups.
 	QUICIdle = 5 * time.Second
+	// ViewerIdle replaces it for the Go library's viewers, which judge a relay's silence themselves. A relay that has
+	// paused then wakes with their connections intact, as on TCP.
+	ViewerIdle = 30 * time.Second
 	// ParkedIdle replaces it for a spare connection. Its client speaks every 25 s, so the relay sends it no keep-alive.
 	ParkedIdle = time.Minute
 
@@ -74,13 +77,34 @@ func (u *udpServer) terms(protocols []string) server.Terms {
 	if crowded && p != Spare {
 		u.cfg.OnRefusal()
 	}
-	switch {
-	case crowded || u.cfg.TurnAway != nil && u.cfg.TurnAway(p):
+	if crowded || u.cfg.TurnAway != nil && u.cfg.TurnAway(p) {
 		return server.Terms{Refused: true, Reason: u.refusalText(p)}
-	case p == Spare:
-		return server.Terms{Idle: ParkedIdle, KeepAlive: ParkedIdle / 2}
 	}
-	return server.Terms{Idle: QUICIdle, KeepAlive: quicKeepAlive}
+	terms := server.Terms{Idle: p.idleOnQUIC(), KeepAlive: quicKeepAlive, MaxAckDelay: u.maxAckDelay(p)}
+	if p.watches() {
+		terms.KeepAlive = terms.Idle / 2
+	}
+	return terms
+}
+
+func (p Purpose) idleOnQUIC() time.Duration {
+	switch {
+	case p == Spare:
+		return ParkedIdle
+	case p.watches():
+		return ViewerIdle
+	}
+	return QUICIdle
+}
+
+// maxAckDelay makes a crowd as patient as TCP is. A nearby client would otherwise send two probes after 30 ms, and so
+// turn one packet into seven just when the relay is a quarter of a second behind.
+func (u *udpServer) maxAckDelay(p Purpose) time.Duration {
+	const each, most = 50 * time.Microsecond, 250 * time.Millisecond
+	if u.cfg.Crowd == nil || p == Publish {
+		return 0
+	}
+	return min(time.Duration(u.cfg.Crowd())*each, most)
 }
 
 func greet(conn *server.Conn) {

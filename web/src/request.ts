@@ -122,6 +122,7 @@ export class Request {
       period: Math.floor(notice.period),
       held: kind === "opened" && notice.frames > 0,
       spare: notice.code === Code.spare,
+      full: notice.code === Code.overloaded,
       ...(notice.next > 0 && { promise: at + Math.ceil(notice.next) }),
     });
     if (kind === "closing") {

@@ -71,17 +71,18 @@ type conn struct {
 	draining  bool
 	whole     bool // by its last answer, the relay reaches the whole mesh
 
-	crowd   Time // how many viewers the relay has
-	crowded bool // its last group came with the advice to keep a spare
-	name    string
-	near    []Neighbour
+	crowd    Time // how many viewers the relay has
+	crowded  bool // its last group came with the advice to keep a spare
+	siteFull Time // when it last said that its neighbours have no room, unless it has taken that back
+	name     string
+	near     []Neighbour
 }
 
 func (p *Policy) dial(a Action) *conn {
 	p.lastConn++
 	c := &conn{
 		p: p, id: p.lastConn, relay: a.Relay, borrowed: a.Borrow, dialled: p.now, heard: p.now, fed: p.now,
-		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, alarmed: longAgo, restored: longAgo, tardy: longAgo,
+		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, alarmed: longAgo, restored: longAgo, tardy: longAgo, siteFull: longAgo,
 	}
 	p.conns = append(p.conns, c)
 	a.Kind, a.Conn, a.Hurry, a.Repeat = Dial, c.id, a.Purpose == ToMove && p.gate.dials == 1, p.gate.repeat(p.now)

@@ -59,11 +59,11 @@ const (
 
 	// The rest are about one request, and set Sub and Conn. Those that are notices set Promise and Period too.
 
-	// Alive is a sign of life: Seq (the relay's newest whole group), At (when it was written), Age (how long it had had Seq).
+	// Alive is a sign of life: Seq (the relay's newest whole group), At (when it was written), Age (how long it had had Seq), Full.
 	Alive EventKind = "alive"
 	// Opened dates a group whose end is still to come: Seq, Held (the relay has it whole, and keeps the end for its slot).
 	Opened EventKind = "opened"
-	// Vouched says that the relay has all of a group and is sending it: Seq, Spare (the advice to keep one).
+	// Vouched says that the relay has all of a group and is sending it: Seq, Spare (the advice to keep one), Full.
 	Vouched EventKind = "vouched"
 	// CutOff says that another relay may do better, and Stay takes that back.
 	CutOff EventKind = "cut-off"
@@ -109,6 +109,7 @@ type Event struct {
 	Loose   bool        `json:"loose,omitempty"`  // the relay's clock is still known only roughly
 	Whole   bool        `json:"whole,omitempty"`  // the relay reaches the whole mesh
 	Spare   bool        `json:"spare,omitempty"`
+	Full    bool        `json:"full,omitempty"` // the relay's neighbours have no room for the viewer
 	State   bool        `json:"state,omitempty"`
 	Same    bool        `json:"same,omitempty"`
 }

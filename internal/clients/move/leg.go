@@ -147,6 +147,11 @@ func (l *leg) notice(e Event) {
 	if e.Period != 0 {
 		s.period, s.periodTold = e.Period, true
 	}
+	if e.Full {
+		l.conn.siteFull = now
+	} else if e.Kind == Alive || e.Kind == Vouched {
+		l.conn.siteFull = longAgo
+	}
 	switch e.Kind { //nolint:exhaustive // the rest only promise
 	case CutOff:
 		l.cutOff = min(l.cutOff, now)

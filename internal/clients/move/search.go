@@ -140,15 +140,18 @@ func (s *subscription) tryAbsent(hope Time) Time {
 		return p.now
 	}
 	// It may have answered another track's dial.
-	cutUntil, _ := s.sharesCutUntil()
+	stay, _ := s.staysUntil()
 	if c := find(p.conns, func(c *conn) bool {
-		return c.answers > 0 && c.usable() && s.legAt(c) == nil && !slices.Contains(s.triedAt, c.id) && p.now >= cutUntil
+		return c.answers > 0 && c.usable() && s.legAt(c) == nil && !slices.Contains(s.triedAt, c.id) && p.now >= stay
 	}); c != nil {
 		return unpaced(c)
 	}
 	relay, again := p.roster.takeFrom(p.gate.absent, p.now, func(relay string) Time {
 		if relay == s.lastRelay {
 			return p.dialAt(relay)
+		}
+		if p.isNear(relay) {
+			return max(p.dialAt(relay), hope, s.nearAt(), stay)
 		}
 		return max(p.dialAt(relay), hope)
 	})
@@ -270,14 +273,14 @@ func (s *subscription) untried() bool {
 // open. If there is none it returns when to ask again.
 func (s *subscription) pick() (*conn, Time) {
 	p, again := s.p, Never
-	cutUntil, farAt := s.sharesCutUntil()
+	stay, farAt := s.staysUntil()
 	for _, c := range append([]*conn{p.home}, p.conns...) {
 		if c == nil || !c.usable() || s.legAt(c) != nil {
 			continue
 		}
 		until := p.gate.askAt(c.relay)
 		if c == p.spares.conn {
-			until = max(until, cutUntil)
+			until = max(until, stay)
 		}
 		if until <= p.now {
 			return c, Never
@@ -290,7 +293,7 @@ func (s *subscription) pick() (*conn, Time) {
 		}
 		return p.gate.dialAt(relay)
 	}
-	nearAt := max(s.nearAt(), cutUntil)
+	nearAt := max(s.nearAt(), stay)
 	for _, allowed := range []func(string) Time{p.dialAt, replaceAt} {
 		turn := func(relay string) Time {
 			if p.isNear(relay) && relay != s.lastRelay {
@@ -328,7 +331,7 @@ func (s *subscription) nearAt() Time {
 	case until != longAgo && (p.isNear(p.gate.invited) || p.gate.invited == s.lastRelay):
 		return until
 	case heard > 1, (heard == 1 || tried > 1) && p.gate.full(p.now), tried >= enough:
-		return s.lastTry + s.jittered(p.gate.crowd) - p.gate.crowd/2
+		return s.lastTry + s.jittered(p.gate.crowd/2)
 	}
 	return longAgo
 }

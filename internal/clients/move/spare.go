@@ -7,6 +7,8 @@ const (
 	spareKeepAlive Time = 25_000
 	// Viewers wait a millisecond for each stayingPerMilli of them before they ask a successor that may be cut off too.
 	stayingPerMilli Time = 12
+	// fullFor is about how long a relay's word holds that its neighbours have no room.
+	fullFor Time = 8000
 	// A viewer that picks its own successor waits up to spareSpread, or a millisecond for each of its crowd.
 	spareSpread Time = 10_000
 
@@ -159,12 +161,20 @@ func (s *subscription) successorPatience(l *leg) Time {
 	}
 }
 
-// sharesCutUntil returns until when a crowd takes its relay's cut to be the whole site's, and so goes nowhere near.
-// Had the relay alone lost its links, the successor would raise the alarm.
-func (s *subscription) sharesCutUntil() (near, far Time) {
+// staysUntil returns until when a crowd takes its relay's trouble to be the whole site's, and so asks no neighbour; and until
+// when it asks no other site either. Had the relay alone failed, the successor would raise the alarm.
+func (s *subscription) staysUntil() (near, far Time) {
 	p := s.p
 	l := s.legAt(p.home)
-	if l == nil || l.doubt() != NoPath || l.overdue || !l.conn.witnessed() || p.now-p.spares.conn.alarmed < resumeWithin {
+	if l == nil || l.conn.draining || l.conn.witnessed() && p.now-p.spares.conn.alarmed < resumeWithin {
+		return longAgo, longAgo
+	}
+	switch near = l.conn.siteFull + s.jittered(fullFor); {
+	case near > p.now && l.doubt() == Overdue:
+		return near, min(near, s.lastChance())
+	case near > p.now:
+		return near, longAgo
+	case l.doubt() != NoPath || l.overdue || !l.conn.witnessed():
 		return longAgo, longAgo
 	}
 	if near = l.cutOff + l.conn.crowd/stayingPerMilli; l.playing() {

@@ -347,7 +347,7 @@ func (s *subscription) giveUp() {
 		s.signal(Unavailable)
 		for _, l := range s.legs {
 			l.verdict, l.proven = Unavailable, false
-			if l.bounded && s.start() == 0 {
+			if l.bounded && s.start() == 0 && (!l.conn.silent || !s.p.gate.inCrowd()) { // or it would give up its seat
 				l.unsubscribe()
 			}
 		}

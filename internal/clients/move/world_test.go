@@ -58,6 +58,7 @@ type relay struct {
 	whole    bool // it says that it reaches the whole mesh
 	draining bool
 	crowded  bool
+	siteFull bool // it says so in each notice
 	viewers  int
 	lag      move.Time // of its signs of life, after their promises
 	holds    move.Time // it sits on each whole group for this long
@@ -226,7 +227,7 @@ func (w *world) newest() uint64 { return uint64(w.now/period) - 1 }
 func (w *world) speak(c *conn, q *request) bool {
 	r, due := c.relay, (w.now/period+1)*period+40
 	say := func(e move.Event, promise move.Time) {
-		e.Sub, e.Promise, q.promise = q.sub, promise, promise
+		e.Sub, e.Promise, q.promise, e.Full = q.sub, promise, promise, r.siteFull
 		w.notice(c, e)
 	}
 	switch {

@@ -31,12 +31,12 @@ func (r *Room) Expect(movers int, now time.Time) (fit int) {
 
 // Alarm books the telling of one, with its request if it fits, and returns how long that must wait.
 func (r *Room) Alarm(fits bool, now time.Time) (wait time.Duration) {
-	cost := errand{2, 100 * time.Microsecond}
+	cost := r.SignSpacing()
 	if fits {
-		cost = errand{6, 200 * time.Microsecond}
+		cost = r.timeFor(errand{6, 200 * time.Microsecond})
 	}
 	wait = max(r.free.Sub(now), 0)
-	if r.free = now.Add(wait + r.timeFor(cost)); wait < egress.TimerGrain {
+	if r.free = now.Add(wait + cost); wait < egress.TimerGrain {
 		return 0
 	}
 	return wait

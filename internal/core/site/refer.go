@@ -129,6 +129,9 @@ func (v *view) usualLinks() int {
 // many a second a relay takes from the whole site.
 func (v *view) paced(rate func(*Member) float64) iter.Seq[lite.Referral] {
 	return func(yield func(lite.Referral) bool) {
+		if v.shortage == OfAll {
+			return
+		}
 		left := make(map[*Member]int, len(v.members))
 		for i := range v.members {
 			m := &v.members[i]

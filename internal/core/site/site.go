@@ -45,6 +45,8 @@ type Member struct {
 
 	Busy bool `json:"busy,omitempty"` // its cores are, so it should be sent no viewers
 
+	Late bool `json:"late,omitempty"` // its groups have lately been, so a viewer would gain nothing there
+
 	Newcomers  bool `json:"newcomers,omitempty"`  // it has room for them,
 	Movers     bool `json:"movers,omitempty"`     // for a dead relay's viewers,
 	Spares     bool `json:"spares,omitempty"`     // and for spare connections;
@@ -78,6 +80,8 @@ type Config struct {
 	OnSilence func(Member)
 	// OnReturn is called when one is heard again that has not restarted, and so may still have its connections.
 	OnReturn func(Member)
+	// OnShortage, if set, is called when the Shortage changes, and before any OnSilence that has changed it.
+	OnShortage func(Shortage)
 }
 
 // Site is safe for concurrent use. It keeps no time of its own.
@@ -97,8 +101,9 @@ type Site struct {
 
 // view is the site at one moment. It is never changed.
 type view struct {
-	self    Member
-	members []Member // those that somebody hears, by name
+	self     Member
+	members  []Member // those that somebody hears, by name
+	shortage Shortage
 }
 
 type peer struct {
@@ -204,7 +209,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y)/50 }
 	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Open, b.Open) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Life != b.Life ||
+		far(a.Open, b.Open) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 
@@ -279,9 +284,14 @@ func (s *Site) review() {
 	})
 	self := s.self
 	self.Viewers = slices.Min(s.counts[:]) // or relays that fill together would each seem the fullest
-	for _, before := range s.heard.Swap(&view{self, members}).members {
-		_, still := heard[before.Name]
-		if m, gone := silent[before.Name]; gone && !still {
+	maps.DeleteFunc(silent, func(name string, _ Member) bool { return heard[name].Name != "" || name == self.Name })
+	now := &view{self, members, shortage(self, members, len(silent))}
+	last := s.heard.Swap(now)
+	if now.shortage != last.shortage && s.cfg.OnShortage != nil {
+		s.cfg.OnShortage(now.shortage)
+	}
+	for _, before := range last.members {
+		if m, gone := silent[before.Name]; gone {
 			// Its viewers spread over the whole site, and a track that brings none here would be fetched in vain.
 			m.Tracks = slices.DeleteFunc(slices.Clone(m.Tracks), func(t Track) bool { return t.Viewers <= len(members) })
 			s.cfg.OnSilence(m)

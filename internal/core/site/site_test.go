@@ -22,11 +22,13 @@ type mesh struct {
 	sent   int
 	paused string
 	alarms []string
+	short  map[string]site.Shortage
 }
 
 func newMesh(t *testing.T, edges string) *mesh {
 	t.Helper()
 	m := &mesh{t: t, now: time.Now(), sites: map[string]*site.Site{}, states: map[string]*site.Member{}, links: map[string]map[string]time.Duration{}}
+	m.short = map[string]site.Shortage{}
 	for name := range strings.SplitSeq("ghz"+edges, "") {
 		m.links[name] = map[string]time.Duration{}
 		m.states[name] = &site.Member{Address: name + ":1", Newcomers: true, Movers: true, MoverFiles: true}
@@ -40,7 +42,8 @@ func newMesh(t *testing.T, edges string) *mesh {
 					}
 				})
 			},
-			OnReturn: func(back site.Member) { m.alarms = append(m.alarms, name+" regains "+back.Name) },
+			OnShortage: func(s site.Shortage) { m.short[name] = s },
+			OnReturn:   func(back site.Member) { m.alarms = append(m.alarms, name+" regains "+back.Name) },
 			OnSilence: func(gone site.Member) {
 				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", gone.Name, gone.Tracks))
 			},

@@ -14,17 +14,22 @@ import (
 // whom there is plainly no room are told when to ask instead, which takes a third of the packets of a refusal.
 func (g *Gate) WarnSpares(neighbour string) {
 	waiting := g.spares.of(neighbour)
-	var fit int
-	g.Meter.Locked(func(r *room.Room, now time.Time) { fit = r.Expect(len(waiting), now) })
+	began, waits, fit := time.Now(), make([]time.Duration, len(waiting)), 0
+	g.Meter.Locked(func(r *room.Room, now time.Time) {
+		fit = r.Expect(len(waiting), now)
+		for i := range waits {
+			waits[i] = r.Alarm(i < fit, now)
+		}
+	})
 	go func() {
 		for i, p := range waiting {
-			alarm, wait := lite.Notice{Kind: lite.NoticeSilent, Text: neighbour}, time.Duration(0)
-			g.Meter.Locked(func(r *room.Room, now time.Time) {
-				if wait = r.Alarm(i < fit, now); i >= fit {
-					alarm.Code, alarm.Next = lite.CodeOverloaded, r.Retry(true, true, now)
-				}
-			})
-			time.Sleep(wait)
+			time.Sleep(waits[i].Truncate(time.Millisecond) - time.Since(began))
+			alarm := lite.Notice{Kind: lite.NoticeSilent, Text: neighbour}
+			if i >= fit {
+				g.Meter.Locked(func(r *room.Room, now time.Time) {
+					alarm.Code, alarm.Next = lite.CodeOverloaded, g.forSite(r.Retry(true, true, now), true)
+				})
+			}
 			go p.Notices.Tell(&alarm)
 		}
 	}()

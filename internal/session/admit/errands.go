@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
@@ -31,6 +32,18 @@ func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
 func (g *Gate) Retry(mover bool) (wait time.Duration) {
 	full := g.Busy(mover)
 	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = r.Retry(mover, full, now) })
+	if full {
+		return g.forSite(wait, mover)
+	}
+	return wait
+}
+
+// forSite lengthens a refusal's wait if the neighbours are full too. Libraries take a long one to hold for the whole site.
+func (g *Gate) forSite(wait time.Duration, mover bool) time.Duration {
+	const least = 3500 * time.Millisecond
+	if g.siteFull(mover) {
+		return max(wait, least+rand.N(least))
+	}
 	return wait
 }
 

@@ -52,15 +52,18 @@ type Sends interface {
 type Gate struct {
 	Meter *Meter
 
-	sends   Sends
-	memory  memory
-	spares  spares
-	intake  intake
-	cores   int
-	crowded int64
-	started time.Time
-	viewers atomic.Int64 // sessions with a subscription
-	refused atomic.Uint64
+	sends    Sends
+	memory   memory
+	spares   spares
+	intake   intake
+	cores    int
+	egress   float64
+	shortage atomic.Int32 // a site.Shortage
+	lateAt   time.Time    // see WasLate
+	crowded  int64
+	started  time.Time
+	viewers  atomic.Int64 // sessions with a subscription
+	refused  atomic.Uint64
 }
 
 // NewGate returns a Gate that measures until ctx ends.
@@ -70,7 +73,7 @@ func NewGate(ctx context.Context, cfg Config, sends Sends) *Gate {
 		sends:  sends,
 		intake: intake{cpu: cfg.CPU},
 		memory: memory{limit: float64(cfg.Memory), held: cfg.Held, collect: cfg.Collect, arrived: cfg.Arrived},
-		cores:  cfg.Cores, crowded: int64(cmp.Or(cfg.Crowded, defaultCrowded)), started: time.Now(),
+		cores:  cfg.Cores, egress: cfg.Egress, crowded: int64(cmp.Or(cfg.Crowded, defaultCrowded)), started: time.Now(),
 	}
 	if cfg.CPU != nil {
 		go g.Meter.read(ctx, cfg.CPU(), cfg)

@@ -134,8 +134,8 @@ func (s *spares) take(forFiles bool) *Party {
 
 // SpareAdvice is the code in a group's notice. A crowded relay's viewers should park even if it can name them no successor.
 func (p *Party) SpareAdvice() lite.Code {
-	if p.gate.Crowded() {
-		return lite.CodeSpare
+	if stay := p.StayAdvice(); stay != 0 || !p.gate.Crowded() {
+		return stay
 	}
-	return 0
+	return lite.CodeSpare
 }

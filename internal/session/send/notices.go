@@ -112,7 +112,7 @@ func (s *Subscription) signOfLife() {
 	if s.track.IsState {
 		return
 	}
-	v, alive := s.track.Look(), lite.Notice{Kind: lite.NoticeAlive}
+	v, alive := s.track.Look(), lite.Notice{Kind: lite.NoticeAlive, Code: s.peer.StayAdvice()}
 	if g := v.Latest(); g != nil {
 		alive.Seq = g.Seq
 	}

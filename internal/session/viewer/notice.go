@@ -26,7 +26,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	out := notice.NewOutbox(v.Session, group)
 	out.Put(0, func(b []byte) []byte {
-		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: uint64(v.hub.Viewers()), Text: lite.TakesTiming, Track: lite.TakesCover}
+		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: v.hub.Crowd(), Text: lite.TakesTiming, Track: lite.TakesCover}
 		clock.Seq, _ = m.Start.Seq()
 		if v.Spare {
 			clock.Code = lite.CodeSpare
@@ -72,7 +72,7 @@ func (v *Viewer) answer(terms lite.Terms) {
 	defer v.answering.Unlock()
 	v.setParked(lite.Standing(terms.Priority) == lite.Ready)
 	seq, _ := terms.Start.Seq()
-	answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: uint64(v.hub.Viewers())}
+	answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: v.hub.Crowd()}
 	v.Publisher.Advise(&answer, lite.Standing(terms.Priority))
 	v.notices.Tell(&answer)
 	v.refer()

@@ -60,6 +60,8 @@ export class Conn {
   crowd = 0;
   /** Its last group came with the advice to keep a spare. */
   crowded = false;
+  /** When it last said that its neighbours have no room, unless it has taken that back. */
+  siteFull: Time = longAgo;
   name = "";
   near: Neighbour[] = [];
 

@@ -58,6 +58,7 @@ export interface Event {
   loose?: boolean;
   whole?: boolean;
   spare?: boolean;
+  full?: boolean;
   state?: boolean;
   same?: boolean;
 }

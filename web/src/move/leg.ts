@@ -197,6 +197,8 @@ export class Leg {
     const [{ sub, conn, request }, { now }, { seq = 0 }] = [this, this.sub.p, event];
     const promised = request.promise;
     conn.spoke(promised);
+    if (event.full) conn.siteFull = now;
+    else if (event.kind === "alive" || event.kind === "vouched") conn.siteFull = longAgo;
     [this.answered, request.spoken, request.promise] = [Math.min(this.answered, now), true, event.promise ?? never];
     if (event.period) [sub.period, sub.periodTold] = [event.period, true];
     if (event.kind === "cut-off") this.cutOff = Math.min(this.cutOff, now);

@@ -5,7 +5,7 @@ import { Leg } from "./leg.ts";
 import { candidates, isNear, known, tried } from "./near.ts";
 import { settle } from "./plan.ts";
 import { doubled, share, without } from "./roster.ts";
-import { sharesCutUntil, successorPatience } from "./spare.ts";
+import { staysUntil, successorPatience } from "./spare.ts";
 import { type Subscription, unavailableAfter } from "./subscription.ts";
 
 export const [urgentPatience, calmPatience] = [200, 700];
@@ -103,9 +103,12 @@ function tryAbsent(sub: Subscription, hope: Time): Time {
     [search.tries, search.lastTry] = [tries, lastTry];
     return p.now;
   };
-  const answered = p.conns.find((conn) => conn.answers > 0 && conn.usable && !sub.legAt(conn) && !search.triedAt.has(conn) && p.now >= sharesCutUntil(sub)[0]);
+  const answered = p.conns.find((conn) => conn.answers > 0 && conn.usable && !sub.legAt(conn) && !search.triedAt.has(conn) && p.now >= staysUntil(sub)[0]);
   if (answered) return unpaced(answered);
-  const [relay, again] = p.roster.take([...p.gate.absent], p.now, (relay) => Math.max(p.dialAt(relay), relay === sub.lastRelay ? longAgo : hope));
+  const [relay, again] = p.roster.take([...p.gate.absent], p.now, (relay) => {
+    if (relay === sub.lastRelay) return p.dialAt(relay);
+    return Math.max(p.dialAt(relay), hope, ...(isNear(p, relay) ? [nearAt(sub), staysUntil(sub)[0]] : []));
+  });
   return relay === undefined ? again : unpaced(dial(sub, relay));
 }
 
@@ -183,15 +186,15 @@ function untried({ p, legs }: Subscription): boolean {
 function pick(sub: Subscription): Conn | Time {
   const { p, search } = sub;
   let again = never;
-  const [cutUntil, farAt] = sharesCutUntil(sub);
+  const [stay, farAt] = staysUntil(sub);
   for (const conn of [p.home, ...p.conns]) {
     if (!conn?.usable || sub.legAt(conn)) continue;
-    const until = Math.max(p.gate.askAt(conn.relay), conn === p.spares.conn ? cutUntil : longAgo);
+    const until = Math.max(p.gate.askAt(conn.relay), conn === p.spares.conn ? stay : longAgo);
     if (until <= p.now) return conn;
     again = Math.min(again, until);
   }
   const replaceAt = (relay: string): Time => (p.connTo(relay)?.expired ? p.gate.dialAt(relay) : never);
-  const held = Math.max(nearAt(sub), cutUntil);
+  const held = Math.max(nearAt(sub), stay);
   for (const allowed of [(relay: string) => p.dialAt(relay), replaceAt]) {
     const turn = (relay: string): Time => Math.max(allowed(relay), isNear(p, relay) && relay !== sub.lastRelay ? held : farAt);
     for (const relays of candidates(p, search.sweep || (search.urgent && search.tries % 2 === 1))) {
@@ -211,7 +214,7 @@ function nearAt(sub: Subscription): Time {
   if (!gate.inCrowd || gate.newcomer) return longAgo;
   if (gate.siteFullUntil !== longAgo && (isNear(p, gate.invited) || gate.invited === sub.lastRelay)) return gate.siteFullUntil;
   const late = heard > 1 || ((heard === 1 || tried.length > 1) && gate.full(p.now)) || tried.length >= 3;
-  return late ? sub.search.lastTry + sub.jittered(gate.crowd) - share(gate.crowd, 1, 2) : longAgo;
+  return late ? sub.search.lastTry + sub.jittered(share(gate.crowd, 1, 2)) : longAgo;
 }
 
 /** Opens a connection for the search, in place of any that has expired. */

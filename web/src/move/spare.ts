@@ -12,6 +12,7 @@ import type { Subscription } from "./subscription.ts";
 
 export const spareKeepAlive = 25_000;
 const stayingPerMilli = 12;
+const fullFor = 8000;
 const spareSpread = 10_000;
 const [maxSpareFailures, absentFailures] = [5, 1];
 
@@ -119,11 +120,14 @@ export function successorPatience({ sub, conn, answered, opened, request }: Leg)
   return Math.max(Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p)), opened + urgentPatience);
 }
 
-/** Until when a crowd takes its relay's cut to be the whole site's and goes nowhere near; and until when it goes nowhere at all. */
-export function sharesCutUntil(sub: Subscription): [Time, Time] {
+/** Until when a crowd takes its relay's trouble to be the whole site's, and asks no neighbour; and until when it asks no other site either. */
+export function staysUntil(sub: Subscription): [Time, Time] {
   const { p } = sub;
   const leg = p.home && sub.legAt(p.home);
-  if (leg?.doubt !== "cut-off" || leg.overdue || !witnessed(p, leg.conn) || p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin) return [longAgo, longAgo];
+  if (!leg || leg.conn.draining || (witnessed(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
+  const full = leg.conn.siteFull + sub.jittered(fullFor);
+  if (full > p.now) return [full, leg.doubt === "overdue" ? Math.min(full, lastChance(sub)) : longAgo];
+  if (leg.doubt !== "cut-off" || leg.overdue || !witnessed(p, leg.conn)) return [longAgo, longAgo];
   const near = Math.min(leg.cutOff + share(leg.conn.crowd, 1, stayingPerMilli), playing(leg) ? lastChance(sub) : never);
   return [near, Math.min(near, leg.cutOff + urgentPatience)];
 }

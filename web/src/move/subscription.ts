@@ -255,7 +255,7 @@ export class Subscription {
       this.#signal("unavailable");
       for (const leg of this.legs) {
         [leg.verdict, leg.proven] = ["unavailable", false];
-        if (leg.request.bounded && this.start === 0) leg.unsubscribe();
+        if (leg.request.bounded && this.start === 0 && (!leg.conn.silent || !this.p.gate.inCrowd)) leg.unsubscribe();
       }
     }
   }

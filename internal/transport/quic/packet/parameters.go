@@ -45,7 +45,7 @@ type ClientParameters struct {
 
 // DefaultParameters are what holds of a client that has stated none.
 func DefaultParameters() ClientParameters {
-	return ClientParameters{MaxAckDelay: 25 * time.Millisecond, AckExponent: 3, MaxSize: 65527, IDLimit: 2}
+	return ClientParameters{MaxAckDelay: usualAckDelay, AckExponent: 3, MaxSize: 65527, IDLimit: 2}
 }
 
 // ParseParameters reads and checks a client's transport parameters.
@@ -100,12 +100,15 @@ func ParseParameters(b []byte) (p ClientParameters, ok bool) {
 	return p, !r.bad && seen&(1<<sourceIDParameter) != 0
 }
 
+// usualAckDelay is the default of max_ack_delay.
+const usualAckDelay = 25 * time.Millisecond
+
 // ServerParameters are the transport parameters of a server. It also takes datagrams and RESET_STREAM_AT, as WebTransport requires.
 type ServerParameters struct {
 	// RetryID is empty unless a Retry was sent.
 	OriginalID, SourceID, RetryID ID
 	ResetToken                    ResetToken
-	Idle                          time.Duration
+	Idle, MaxAckDelay             time.Duration
 	MaxSize, IDLimit              int64
 	MaxData, StreamData           int64
 	BidiStreams, UniStreams       int64
@@ -126,6 +129,7 @@ func (p *ServerParameters) Append(b []byte) []byte {
 		{idleParameter, p.Idle.Milliseconds()}, {maxSizeParameter, p.MaxSize}, {datagramParameter, p.MaxSize}, {idLimitParameter, p.IDLimit},
 		{maxDataParameter, p.MaxData}, {bidiLocalParameter, p.StreamData}, {bidiRemoteParameter, p.StreamData}, {uniDataParameter, p.StreamData},
 		{bidiStreamsParameter, p.BidiStreams}, {uniStreamsParameter, p.UniStreams},
+		{maxAckDelayParameter, max(p.MaxAckDelay, usualAckDelay).Milliseconds()},
 	} {
 		b = Append(b, n[0], int64(quicvarint.Len(uint64(n[1]))), n[1])
 	}

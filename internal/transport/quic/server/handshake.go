@@ -50,7 +50,7 @@ func (c *Conn) advanceHandshake(now time.Duration) {
 			c.state.Abandon(now, "the client is to prove its address")
 			return
 		}
-		h.tls, parameters = tls.QUICServer(&tls.QUICConfig{TLSConfig: s.cfg.TLS}), c.state.Parameters(terms.Idle, terms.KeepAlive)
+		h.tls, parameters = tls.QUICServer(&tls.QUICConfig{TLSConfig: s.cfg.TLS}), c.state.Parameters(terms.Idle, terms.KeepAlive, terms.MaxAckDelay)
 		s.cfg.Unheard.Add(1)
 	}
 	h.busy = true

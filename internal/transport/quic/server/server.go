@@ -48,6 +48,8 @@ type Terms struct {
 	Reason  string
 	// The client is asked for a sign of life after a silence of KeepAlive, and given up after one of Idle.
 	Idle, KeepAlive time.Duration
+	// MaxAckDelay, if over the usual 25 ms, makes the client wait so much longer before it repeats a packet. The server answers no later for it.
+	MaxAckDelay time.Duration
 }
 
 // Server serves one port.

@@ -116,7 +116,7 @@ func arrive(t testing.TB) *client {
 func (c *client) greet(certificate int64) {
 	c.sendAt(Initial, cryptoFrame(0, message))
 	c.conn.ForTLS()
-	c.conn.Parameters(30*time.Second, 10*time.Second)
+	c.conn.Parameters(30*time.Second, 10*time.Second, 0)
 	const id, data, streamData, streams = "\x0f\x02me\x0e\x01\x04\x1d\x00", "\x04\x04\x84\x00\x00\x00", "\x05\x02\x50\x00\x06\x02\x50\x00\x07\x04\x82\x00\x00\x00", "\x08\x01\x20\x09\x02\x50\x00"
 	c.conn.SetPeerParameters(c.now, []byte(id+data+streamData+streams))
 	c.conn.FromTLS(Initial, pattern(0, 100))

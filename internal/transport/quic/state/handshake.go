@@ -107,12 +107,12 @@ func (c *Conn) SetOpenKeys(level Level, k *packet.Keys) {
 func (c *Conn) SetSealKeys(level Level, k *packet.Keys) { c.space(level).seal = k }
 
 // Parameters returns the server's transport parameters. The client is sent a packet whenever it has been silent for keepAlive.
-func (c *Conn) Parameters(idle, keepAlive time.Duration) []byte {
+func (c *Conn) Parameters(idle, keepAlive, maxAckDelay time.Duration) []byte {
 	c.idle, c.keepAlive = idle, keepAlive
 	id := c.ids.own[0].id
 	p := packet.ServerParameters{
 		OriginalID: c.shake.Destination, SourceID: packet.IDOf(id[:]), ResetToken: c.host.ResetToken(id),
-		Idle: idle, MaxSize: MaxSize, IDLimit: maxPeerIDs,
+		Idle: idle, MaxAckDelay: maxAckDelay, MaxSize: MaxSize, IDLimit: maxPeerIDs,
 		MaxData: c.window.size, StreamData: c.streamWindow, BidiStreams: c.theirs[bidi].size, UniStreams: c.theirs[uni].size,
 	}
 	if c.shake.BeforeRetry != (packet.ID{}) {

@@ -1,0 +1,39 @@
+package move_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hitless/hitless/internal/clients/move"
+)
+
+func TestACrowdAsksNothingOfNeighboursThatItsRelayCallsFull(t *testing.T) {
+	for name, strike := range map[string]func(*world){
+		"late":   func(w *world) { w.relay("a").holds = 1500 },
+		"silent": func(w *world) { w.pause("a", 1990) }, // too short for an alarm
+	} {
+		w := parked(t, 25_000)
+		w.relay("z").refuses = move.Gone
+		w.until(7000)
+		w.relay("a").siteFull = true
+		w.until(9500)
+		w.requests = 0
+		strike(w)
+		if w.until(20_000); w.requests > 0 {
+			t.Errorf("%s: %d requests", name, w.requests)
+		}
+		w.expectPlaying("a", 1500)
+		w.share(fmt.Sprint("stays-", name))
+	}
+}
+
+func TestAnAlarmOutweighsTheWordThatTheSiteIsFull(t *testing.T) {
+	w := parked(t, 25_000)
+	w.until(7000)
+	w.relay("a").siteFull = true
+	w.until(9000)
+	w.pause("a", forever)
+	w.until(13_000)
+	w.expectPlaying("b", 100)
+	w.share("stays-until-alarm")
+}

@@ -1,0 +1,40 @@
+package site
+
+// Shortage says whom most of a relay's neighbours have no room for. A crowd that tried them one by one
+// would make them all late, so the relay speaks for them.
+type Shortage int32
+
+// The shortages.
+const (
+	None Shortage = iota
+	OfNewcomers
+	// OfAll means that they are full, late or have just fallen silent. Viewers should stay where they are.
+	OfAll
+)
+
+// shortage counts the members that are heard, and so many more that have just fallen silent.
+func shortage(self Member, heard []Member, silent int) Shortage {
+	// Relays that are less than half full can take half a site's viewers.
+	const halfFull = 500
+	if self.Load < halfFull {
+		silent = 0
+	}
+	var movers, newcomers int
+	for _, m := range heard {
+		if m.Movers && !m.Late {
+			movers++
+		}
+		if m.Newcomers {
+			newcomers++
+		}
+	}
+	switch all := len(heard) + silent; {
+	case all < 2:
+		return None
+	case 2*movers < all:
+		return OfAll
+	case 2*newcomers < all:
+		return OfNewcomers
+	}
+	return None
+}

@@ -1,0 +1,44 @@
+package site_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/site"
+)
+
+func TestARelayKnowsWhenMostOfItsSiteHasNoRoom(t *testing.T) {
+	silence := func(m *mesh, name string) {
+		m.sites["g"].Quiet(name, true)
+		m.sites["h"].Quiet(name, true)
+	}
+	for about, c := range map[string]struct {
+		load   int
+		relays string
+		strike func(m *mesh, name string)
+		want   site.Shortage
+	}{
+		"two are silent":                 {700, "bc", silence, site.None},
+		"half are silent":                {700, "bcd", silence, site.OfAll},
+		"half of an idle site is silent": {100, "bcd", silence, site.None},
+		"most are late":                  {700, "bcd", func(m *mesh, name string) { m.states[name].Late = true }, site.OfAll},
+		"most refuse newcomers":          {700, "bcd", func(m *mesh, name string) { m.states[name].Newcomers = false }, site.OfNewcomers},
+	} {
+		m := newMesh(t, "abcd")
+		for _, state := range m.states {
+			state.Load, state.Spares, state.Parking = c.load, true, 1000
+		}
+		for name := range strings.SplitSeq(c.relays, "") {
+			c.strike(m, name)
+		}
+		m.run(time.Second)
+		parks := false
+		for range m.sites["a"].Successors {
+			parks = true
+		}
+		if m.short["a"] != c.want || parks == (c.want == site.OfAll) {
+			t.Errorf("%s: the shortage is %d, and parking is %v", about, m.short["a"], parks)
+		}
+	}
+}
