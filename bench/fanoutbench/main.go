@@ -55,7 +55,7 @@ func run() error {
 		}
 	}
 	o := new(options)
-	names := pflag.StringSlice("subjects", usual, "what to measure; there are also mixed (half TLS, half QUIC) and transit")
+	names := pflag.StringSlice("subjects", usual, "what to measure; there are also mixed (half TLS, half QUIC), transit, tls-ahead, and with a 300 ms buffer tls-low, webtransport-low and tls-few-low (one viewer in ten)")
 	quick := pflag.Bool("quick", false, "one round of limit and tls")
 	cores := pflag.Int("cores", 0, "cores for the server (default 2, or 1 on a small machine); the load has the rest")
 	bitrate := pflag.Int("bitrate", 3_000_000, "bit/s of each channel")

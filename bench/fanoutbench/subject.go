@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -37,6 +38,7 @@ var subjects = []subject{
 	{name: "tls-stream", start: startHitless, urls: []string{"tls://%s/?delivery=stream"}, notices: true, perCore: 1200},
 	{name: "tls-ahead", start: startHitless, urls: []string{"tls://%s/?ahead=1"}, notices: true, perCore: 600},
 	{name: "tls-low", start: startHitless, urls: []string{"tls://%s/?buffer=300"}, notices: true, perCore: 500},
+	{name: "tls-few-low", start: startHitless, urls: append(slices.Repeat([]string{"tls://%s/?ahead=1"}, 9), "tls://%s/?delivery=stream&buffer=300"), notices: true, perCore: 600},
 	{name: "webtransport-low", start: startHitless, urls: []string{"https://%s/?buffer=300"}, notices: true, perCore: 130},
 	{name: "wss", start: startHitless, urls: []string{"wss://%s/"}, perCore: 400},
 	{name: "quic", start: startHitless, urls: []string{"moqt://%s/"}, perCore: 130},
