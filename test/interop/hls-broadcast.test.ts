@@ -56,3 +56,27 @@ test("hls.js has a break once through a failover, and the sound that it can play
   await until("the break to end", async () => (await ranges())?.includes("SCTE35-IN") === true);
   assert.equal(await ranges(), "SCTE35-OUT SCTE35-IN 20 19");
 });
+
+test("hls.js and Shaka play a feed's MP2 when its other sound is AC-3", async (t) => {
+  const players = ["hls", "shaka"];
+  const open = await startBrowser(t, players.map((name) => `test/interop/pages/${name}.ts`));
+  const relay = await startRelay(t, "relay", []);
+  const encoder = start(t, "ffmpeg", "ffmpeg", [
+    ["-v", "error", ...["color=red:s=160x90:r=30", "sine=r=48000"].flatMap((source) => ["-re", "-f", "lavfi", "-i", source])],
+    ["-map", "0", "-map", "1", "-map", "1", "-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", "30", "-sc_threshold", "0"],
+    ["-c:a:0", "ac3", "-c:a:1", "mp2", "-ac", "2", "-metadata:s:a:0", "language=eng", "-metadata:s:a:1", "language=deu"],
+    ["-muxdelay", "0", "-pes_payload_size", "0", "-flush_packets", "1", "-f", "mpegts", "-"],
+  ].flat());
+  const publisher = start(t, "publish", hitless, ["publish", "--relay", `ws://${relay.listen}`, "--group", "1s", channel]);
+  encoder.stdout.on("data", (chunk) => publisher.stdin.write(chunk));
+  const folder = `http://${relay.listen}/hls/${channel}`;
+  await until("a full playlist", async () => (await (await fetch(`${folder}/audio-deu.list.m3u8`)).text()).split("#EXTINF").length > 6);
+  for (const name of players) {
+    const page = await open(name, `test/interop/pages/${name}.html?url=${folder}/index.m3u8`);
+    await until(`a picture in ${name}`, async () => (await sourceOnScreen(page)) === "a");
+    const read = await recordVideo(page);
+    await until(`${name} to play on`, async () => (await read()).frames > 150);
+    const sound = await page.locator("video").evaluate((video) => Reflect.get(video, "webkitAudioDecodedByteCount") as number);
+    assert.ok(sound > 100_000, `${name} has decoded ${sound} bytes of sound`);
+  }
+});

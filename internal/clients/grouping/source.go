@@ -131,7 +131,7 @@ func (s *Source) Describe(name string, in *fmp4.Track) error {
 	s.Log.Info("publishing a track", "track", name, "format", r.Format(), "codec", r.Codec, "language", r.Language, "role", r.Role)
 	if !in.PlaysInBrowsers() {
 		s.Log.Warn("most browsers cannot play this track", "track", name, "format", r.Format(),
-			"advice", "with no other sound, hls.js shows no picture either; have the encoder send AAC, or see 'Through ffmpeg' in docs/publishing.md")
+			"advice", "hls.js shows no picture unless it can play some sound; have the encoder send AAC, or see 'Through ffmpeg' in docs/publishing.md")
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (p permit) cacheControl(f file) string {
 		return "no-store"
 	}
 	audience, lifetime := "public", f.lifetime
-	if p.bearer || p.folders != "" || p.token != "" && f.contentType != mp4Type {
+	if p.bearer || p.folders != "" || p.token != "" && f.etag == "" {
 		audience = "private"
 	}
 	if !p.expires.IsZero() {

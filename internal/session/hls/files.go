@@ -30,7 +30,10 @@ const (
 	catchUpWait = time.Second
 )
 
-var errNoHeader = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
+var (
+	errNoHeader  = refusal{http.StatusNotFound, "this relay has no such initialization segment"}
+	errNoSegment = refusal{http.StatusNotFound, "this relay has no such segment"}
+)
 
 func (h *Handler) open(ctx context.Context, n name, l links, a attempt) (file, error) {
 	e, err := h.table.channel(ctx, n, a)
@@ -197,7 +200,7 @@ func (t *track) rendition() rendition {
 	if t.video {
 		r.videoRange = h.videoRange()
 	} else {
-		r.timescale = h.mp4.Timescale
+		r.timescale, r.packed, r.common = h.mp4.Timescale, h.mpegAudio() != nil, h.mp4.PlaysInBrowsers()
 	}
 	// It is coarse, so that players share a URL, and far enough back for any relay that has the same count.
 	passed := t.reached - min(t.reached, media.Seq(2*budget/max(t.period, minPeriod)))
@@ -329,7 +332,7 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 		case t.empty():
 			err = t.why()
 		default:
-			err = refusal{http.StatusNotFound, "this relay has no such segment"}
+			err = errNoSegment
 		}
 	})
 	switch { // hashing and converting are done outside the lock
@@ -337,6 +340,12 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 	case n.subtitles != "":
 		text := found.webVTT(n.subtitles)
 		f.contentType, f.parts, f.etag = "text/vtt; charset=utf-8", [][]byte{text}, etag(text)
+	case n.packed && found.header.mpegAudio() == nil:
+		err = errNoSegment
+	case n.packed:
+		var frames []byte
+		frames, err = found.packed()
+		f.contentType, f.parts, f.etag = packedType, [][]byte{frames}, found.etag()
 	case n.timescale == 0 || t.video:
 		f.etag = found.etag()
 	default:

@@ -63,7 +63,7 @@ type file struct {
 	contentType string
 	parts       [][]byte
 	gzipped     func() []byte // of a playlist
-	etag        string
+	etag        string        // of media
 	lifetime    time.Duration // in caches
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }

@@ -18,6 +18,8 @@ type rendition struct {
 	track         string
 	floor         media.Seq // as in a variant
 	timescale     uint32    // of sound
+	packed        bool      // it is MPEG audio
+	common        bool      // it is sound that every browser plays
 	videoRange    string    // of pictures: SDR, PQ or HLG
 	peak, average int64     // bits a second
 }
@@ -26,6 +28,7 @@ type rendition struct {
 type soundGroup struct {
 	id      string
 	members []member
+	unnamed bool // its variants name no codecs
 }
 
 // member is a rendition in a group. Those that differ only by their codec have one name.
@@ -76,11 +79,9 @@ var characteristics = map[string]string{
 	catalog.HearingImpaired: "public.accessibility.enhances-speech-intelligibility",
 }
 
-// appendMedia writes the group's tags. main names the sound that a player starts with, if the group has it.
+// appendMedia writes the group's tags. main names the sound that a player starts with. A group
+// without it has no default, so that a player which could use either group prefers the other.
 func (g soundGroup) appendMedia(b []byte, main string, l links) []byte {
-	if !g.has(main) {
-		main = g.members[max(0, slices.IndexFunc(g.members, func(m member) bool { return m.Role == "" }))].name
-	}
 	yes := map[bool]string{true: "YES", false: "NO"}
 	for _, m := range g.members {
 		tag, _ := language.Parse(m.Language) // the shortest code, such as de for MP4's deu, or else und
@@ -107,7 +108,10 @@ func (g soundGroup) appendVariant(b []byte, v rendition, more string, l links) [
 			codecs = append(codecs, codec)
 		}
 	}
-	b = fmt.Appendf(b, `#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS="%s"`, v.peak+peak, v.average+average, strings.Join(codecs, ","))
+	b = fmt.Appendf(b, `#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d`, v.peak+peak, v.average+average)
+	if !g.unnamed && !v.packed {
+		b = fmt.Appendf(b, `,CODECS="%s"`, strings.Join(codecs, ","))
+	}
 	if v.Width > 0 && v.Height > 0 {
 		b = fmt.Appendf(b, ",RESOLUTION=%dx%d", v.Width, v.Height)
 	}
@@ -145,6 +149,8 @@ func indexPlaylist(video, audio []rendition, l links) []byte {
 func (p pathway) appendRenditions(b []byte, video, audio []rendition, more string) []byte {
 	groups := groupSound(audio)
 	for i := range groups {
+		// hls.js in Chromium drops a rendition that is said to be MPEG audio, by any name, and plays it if nothing is said.
+		groups[i].unnamed = groups[i].members[0].packed && !slices.ContainsFunc(audio, func(a rendition) bool { return a.common })
 		if p.id != "" {
 			groups[i].id += "-" + p.id
 		}

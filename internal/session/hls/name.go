@@ -84,6 +84,7 @@ type name struct {
 	header    string // the id of an initialization segment
 	number    media.Seq
 	subtitles string // those within the track are wanted, and not its own media
+	packed    bool
 	variant
 }
 
@@ -113,6 +114,9 @@ func parseName(path string) (name, bool) {
 		return n, true
 	}
 	file, n.subtitles = cutSubtitles(file)
+	if file, n.packed = strings.CutSuffix(file, packedSuffix); n.packed {
+		file += segmentSuffix
+	}
 	for _, n.kind = range []string{listSuffix, initSuffix, segmentSuffix} {
 		if n.track, ok = strings.CutSuffix(file, n.kind); ok {
 			break
@@ -178,6 +182,10 @@ func (l links) init(track string, h *header) string {
 
 func (l links) segment(track string, s *segment) string {
 	label := "." + strconv.FormatUint(uint64(s.number), 10)
+	suffix := l.suffix(segmentSuffix)
+	if l.packs(s.header) {
+		suffix = packedSuffix
+	}
 	if l.floor, l.copied = 0, s.copied; !s.copied {
 		l.run = 0
 	}
@@ -187,5 +195,5 @@ func (l links) segment(track string, s *segment) string {
 	if l.variant != (variant{}) {
 		label += "_" + l.String()
 	}
-	return l.to(track, label+l.suffix(segmentSuffix))
+	return l.to(track, label+suffix)
 }

@@ -19,7 +19,7 @@ func mediaPlaylist(w *window, cs cues, track string, ended bool, l links) []byte
 	b := fmt.Appendf(append(make([]byte, 0, 1024), preamble...), "#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:0\n",
 		w.target/time.Second, listed[0].number)
 	for i, s := range listed {
-		if s.header.id != header && l.subtitles == "" {
+		if s.header.id != header && l.subtitles == "" && !l.packs(s.header) {
 			header = s.header.id
 			b = fmt.Appendf(b, "#EXT-X-MAP:URI=\"%s\"\n", l.init(track, s.header))
 		}

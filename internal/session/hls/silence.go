@@ -1,16 +1,17 @@
 package hls
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // silence returns a segment like s of silent frames, from one time to about another.
-// It returns nil if no frame fits, or the codec is neither AAC nor Opus.
+// It returns nil if no frame fits, or the codec has no silent frame.
 func (s *segment) silence(from, to time.Duration) *segment {
 	track := s.header.mp4
-	frame, length := track.SilentFrame()
+	frame, length := s.header.silentFrame()
 	if length == 0 || from < 0 {
 		return nil
 	}
@@ -26,4 +27,18 @@ func (s *segment) silence(from, to time.Duration) *segment {
 		return nil
 	}
 	return quiet
+}
+
+// silentFrame is fmp4.Track.SilentFrame, and for MPEG audio a frame of layer II at 128 kbit/s in which no band has any bits.
+func (h *header) silentFrame() (frame []byte, length int64) {
+	const samples, mono = 1152, 0xc0
+	c, rates := h.mpegAudio(), []int{44_100, 48_000, 32_000}
+	if c == nil || !slices.Contains(rates, c.SampleRate) {
+		return h.mp4.SilentFrame()
+	}
+	frame = make([]byte, samples*128_000/8/c.SampleRate)
+	if copy(frame, []byte{0xff, 0xfd, 0x80 | byte(slices.Index(rates, c.SampleRate))<<2}); c.ChannelCount == 1 {
+		frame[3] = mono
+	}
+	return frame, samples * int64(h.mp4.Timescale) / int64(c.SampleRate)
 }

@@ -73,7 +73,7 @@ func vttText(text string) string {
 // webVTT returns one stream's subtitles for the time of a segment.
 func (s *segment) webVTT(name string) []byte {
 	const maxBytes = 64 << 10
-	b := fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:%d,LOCAL:00:00:00.000\n", (&fmp4.Track{Timescale: catalog.VideoTimescale}).Ticks(s.shown())&(1<<33-1))
+	b := fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:%d,LOCAL:00:00:00.000\n", s.mpegTime())
 	var showing fmp4.Subtitle
 	change := func(next fmp4.Subtitle) {
 		next.At = min(max(next.At-s.shown(), showing.At), s.duration)

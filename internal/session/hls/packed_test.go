@@ -1,0 +1,57 @@
+package hls
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+func mpegHeader(rate, channels int) *header {
+	return must(describe(must(fmp4.Init(&fmp4.Track{ID: 1, Timescale: uint32(rate), Codec: &codecs.MPEG1Audio{SampleRate: rate, ChannelCount: channels}}))))
+}
+
+func TestMPEGAudioIsPackedButForFFmpeg(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay()
+		r.catalog.Audio.Renditions["audio"] = mpegHeader(48000, 2).Rendition
+		play(50_000, 50_002, "ab", r) // past the wrap of 33 bits
+		list := r.get(r.join(t, "audio")).Body.String()
+		equal(t, strings.HasSuffix(list, "audio.50002.mp3\n") && !strings.Contains(list, "EXT-X-MAP"), true)
+		w := r.get("audio.50002.mp3")
+		expect(t, w, http.StatusOK, "Content-Type", "audio/mpeg")
+		_, rest, _ := bytes.Cut(w.Body.Bytes(), []byte("transportStreamTimestamp\x00"))
+		equal(t, binary.BigEndian.Uint64(rest), 100_004*90_000-1<<33)
+		equal(t, string(rest[8:]), "abababab")
+
+		list = r.get(r.join(t, "audio", "User-Agent", "Lavf/59.27.100")).Body.String()
+		equal(t, strings.HasSuffix(list, "audio.50002.m4s\n") && strings.Contains(list, "EXT-X-MAP"), true)
+		expect(t, r.get("video.50002.mp3"), http.StatusNotFound)
+	})
+}
+
+func TestMPEGAudioGoesUnnamedOnlyIfBrowsersHaveNoOtherSound(t *testing.T) {
+	video := []rendition{{Rendition: catalog.Rendition{Codec: "avc1"}, track: "video"}}
+	german := rendition{Rendition: catalog.Rendition{Codec: "mp4a.6B", Language: "deu"}, track: "de", packed: true}
+	for codec, named := range map[string]int{"ac-3": 1, aacLC: 2} {
+		english := rendition{Rendition: catalog.Rendition{Codec: codec, Language: "eng"}, track: "en", common: codec == aacLC}
+		index := string(indexPlaylist(video, []rendition{english, german}, links{}))
+		if strings.Count(index, "CODECS=") != named || !strings.Contains(index, `NAME="de",DEFAULT=NO`) {
+			t.Errorf("beside %s:\n%s", codec, index)
+		}
+	}
+}
+
+func TestSilenceInMPEGAudioDecodes(t *testing.T) {
+	for h, frames := range map[*header]int{mpegHeader(48000, 2): 83, mpegHeader(44100, 1): 77, mpegHeader(32000, 2): 56} {
+		equal(t, ffmpegtest.Decode(t, must((&segment{header: h}).silence(period, 2*period).packed()))[0], frames)
+	}
+}
