@@ -36,6 +36,32 @@ One case remains. A relay that already carries the track for viewers with a 4 s 
 A second splicer for HLS would cover it, at the price of two verdicts on one track. A player that changes relay needs the next segment, not the old ones,
 so I left it.
 
+## A channel that nobody watches
+
+Its ingress kept 4 s, so the first player waited for a third segment, and got half of the six that Apple asks for. An ingress now keeps 14 s of CMAF tracks.
+With ten unwatched feeds of 3.6 Mbit/s at one ingress, and four of them asked for at another relay:
+
+| The ingress keeps | The index comes after | Segments | Its anonymous memory |
+|---|---|---|---|
+| 4 s | 2.5 to 3.5 s | 3 | 52 MB |
+| 14 s | 0.37 s | 6 | 130 MB |
+
+A mesh with no HLS players pays that too. The oldest groups go first when memory is short.
+
+## MP2
+
+A broadcast feed with only AC-3 and MP2 showed nothing in hls.js. I took it that Chromium had neither codec, but it decodes MP2 from `audio/mpeg`, and only refuses it in MP4.
+
+| The segments, and the variant's `CODECS` | hls.js in Chromium |
+|---|---|
+| MP4, `mp4a.6B` | No variant is playable |
+| Packed audio, `mp4a.40.34` | A picture without sound: it accepts that name for a variant, and drops a rendition that has it |
+| Packed audio, no `CODECS` | Both play, and do in Shaka |
+
+`CODECS` is left out only where no sound is AAC or Opus. A group without the main language has no default, so that a player with AC-3 should prefer the other; no such player was at hand.
+The feed then played for 125 s through the death of each sender, an ingest and an ingress, with every cue, and no wait after its first half second. Its English is AC-3, so everybody heard German.
+For AC-3 alone, a variant with no sound would give a picture. It was not built, since a television could step down to it.
+
 ## An outage
 
 A playlist that stops changing tells a player nothing, so it grows by `EXT-X-GAP` at the channel's pace. A gap is never taken back, even if its group

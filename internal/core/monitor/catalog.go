@@ -42,6 +42,7 @@ func (t *Table) read(now time.Time, s *source) bool {
 		}
 		if c, err := catalog.Parse(payload); err == nil {
 			s.formats, s.spoken, s.videos = c.Formats(), relabel(now, c, s.spoken), c.Video.Names()
+			s.cmaf = inCMAF(c)
 			if err := s.check(c); err != nil {
 				t.cfg.Refuse(s.channel, s.name, err)
 			}
@@ -51,6 +52,14 @@ func (t *Table) read(now time.Time, s *source) bool {
 		t.cfg.Checked(s.channel, s.name)
 	}
 	return true
+}
+
+// inCMAF returns the tracks that can be served as HLS.
+func inCMAF(c *catalog.Catalog) []string {
+	return slices.DeleteFunc(append(c.Video.Names(), c.Audio.Names()...), func(name string) bool {
+		r, _ := c.Rendition(name)
+		return r.Container.Kind != catalog.CMAF
+	})
 }
 
 // spoken is a sound track's language and role as the catalog spells them, and since when.

@@ -301,3 +301,15 @@ func TestAListedTrackIsNotOwedByASourceThatHasItUnderAnotherName(t *testing.T) {
 		t.Errorf("told %s", b.records[len(b.records)-1])
 	}
 }
+
+func TestAPlaylistsWorthIsKeptOfTracksThatHLSCanServe(t *testing.T) {
+	b := newBench(t)
+	b.describe(strings.Replace(twoKinds, `"codec"`, `"container":{"kind":"cmaf"},"codec"`, 1))
+	b.play(20, 0, "video", "audio")
+	b.wait(period * 9 / 10)
+	for _, k := range b.table.sources[sourceKey{"c", "main"}].tracks {
+		if got, want := len(k.hold.Copies()), map[string]int{"video": 6, "audio": 1}[k.name]; got < want || got > want+1 {
+			t.Errorf("%d groups of %s are kept, want %d", got, k.name, want)
+		}
+	}
+}

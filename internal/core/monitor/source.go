@@ -16,6 +16,8 @@ import (
 const (
 	// longestRest is the most time between requests to a source that has refused its catalog.
 	longestRest = 5 * time.Minute
+	// playlistSpan is six groups of 2 s and the one under way, so that a channel's first HLS player gets a full playlist at once.
+	playlistSpan = 14 * time.Second
 )
 
 // source is one source, and the listener of its catalog's feed.
@@ -36,7 +38,8 @@ type source struct {
 	frames  int               // and how many frames that had
 	formats map[string]string // by track, from the last catalog that could be read,
 	spoken  map[string]spoken // the labels of its sound,
-	videos  []string          // and which of those tracks are video
+	videos  []string          // which of those tracks are video,
+	cmaf    []string          // and which are CMAF
 
 	tracks []*track      // sorted by name
 	record health.Record // the last that the mesh was told,
@@ -93,6 +96,11 @@ func (s *source) review(now time.Time) {
 		}
 		if t.Guessed, t.Contradiction = s.table.cfg.Timing(s.channel, s.name, k.name); !t.Stalled {
 			t.Count, t.Starting = k.count(now, s.toldOf(k.name).Count, now.Sub(s.told)), !k.begun && !listed.Rests
+		}
+		if !t.Guessed && slices.Contains(s.cmaf, k.name) { // a guess would take the longer time for a budget, and pass doubtful groups
+			k.keepFor(now, playlistSpan)
+		} else {
+			k.keepFor(now, media.DefaultBudget)
 		}
 		if (t.Video || len(s.videos) == 0 && t.Format != "") && !t.Guessed && k.hold.Report().Basis != media.Stamped {
 			t.Mark = k.mark
@@ -172,7 +180,7 @@ func (s *source) holdTracks(now time.Time, declared []string) {
 	})
 	for i, name := range names {
 		if i == len(s.tracks) || s.tracks[i].name != name {
-			k := &track{source: s, name: name, born: now, asked: now}
+			k := &track{source: s, name: name, born: now, asked: now, keep: media.DefaultBudget}
 			k.hold = s.hold(now, name, media.DefaultBudget, k)
 			s.tracks = slices.Insert(s.tracks, i, k)
 		}

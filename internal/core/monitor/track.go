@@ -30,8 +30,9 @@ type track struct {
 	source *source
 	name   string
 	hold   feed.Hold
-	born   time.Time // of the latest group that was whole in time, or when the track was first asked for
-	came   time.Time // when that group was whole; zero if there was none
+	keep   time.Duration // that it asks for
+	born   time.Time     // of the latest group that was whole in time, or when the track was first asked for
+	came   time.Time     // when that group was whole; zero if there was none
 	asked  time.Time
 	begun  bool       // it has had a whole group
 	mark   media.Mark // the latest
@@ -113,4 +114,11 @@ func (k *track) count(now time.Time, told health.Count, age time.Duration) healt
 // foretells reports whether a count that was told some time ago is within its slack of the present one.
 func foretells(told health.Count, age time.Duration, present health.Count) bool {
 	return told.Period > 0 && told.After(age).Apart(present) <= told.Slack.Seconds()
+}
+
+func (k *track) keepFor(now time.Time, keep time.Duration) {
+	if keep != k.keep {
+		k.keep = keep
+		k.hold.Want(now, wire.Want{Keep: keep}, 0)
+	}
 }
