@@ -85,7 +85,17 @@ func (t *template) tail(length int) []byte {
 	_, _ = w.Write(one[:cut])
 	_ = w.Flush()
 	out.Reset()
-	_, _ = w.Write(one[cut:])
+	// Each part of a token is flushed to be a match of its own. The last few bytes of a longer one would be written out.
+	const longestMatch = 258
+	token, parts := one[cut-length:cut], (length+longestMatch-1)/longestMatch
+	_, _ = w.Write(t.pieces[1])
+	for _, piece := range t.pieces[2:] {
+		for i := range parts {
+			_ = w.Flush()
+			_, _ = w.Write(token[length*i/parts : length*(i+1)/parts])
+		}
+		_, _ = w.Write(piece)
+	}
 	_ = w.Close()
 	t.tails[length] = out.Bytes()
 	if got, err := io.ReadAll(flate.NewReaderDict(&out, other[:cut])); err != nil || !bytes.Equal(got, other[cut:]) {

@@ -34,6 +34,15 @@ func TestEachPlayerGetsItsOwnTokenFromASharedPlaylist(t *testing.T) {
 	})
 }
 
+func TestAPlaylistIsCompressedOnceForTokensOfAnyUsualLength(t *testing.T) {
+	text := []byte(preamble + strings.Repeat("#EXTINF:2.00000,\nvideo.100.m4s?jwt="+tokenMark+"\n", 6))
+	for length := 100; length < 800; length++ {
+		if tail := newTemplate(text, 0).tail(length); tail == nil || len(tail) > len(text) {
+			t.Errorf("with tokens of %d bytes, %d bytes are shared", length, len(tail))
+		}
+	}
+}
+
 func TestOnlyAnOperatorPreviewsASourceAndIsNoViewer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, mesh := newRelay(), auth.Mesh(t.TempDir())
