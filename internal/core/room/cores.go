@@ -36,6 +36,7 @@ type cores struct {
 	covered float64 // the work a second that they did for that
 
 	stolen, lastStolen float64 // the lower of the last two readings, and the last
+	worstStolen        float64 // the highest mean of two, as far as that is remembered
 
 	sprint sprint
 	packed time.Time // when slow cores would have packed what Pack has let through
@@ -52,6 +53,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 		return
 	}
 	weight := min(span/(2*ReadEvery).Seconds(), 1)
+	c.worstStolen = max((c.lastStolen+m.Stolen)/2, c.worstStolen-stealRecovery*span)
 	const usuallyStolen = 0.2 // the limits leave room for this
 	c.stolen, c.lastStolen = max(min(c.lastStolen, m.Stolen)-usuallyStolen, 0), m.Stolen
 	c.busy += weight * (max(m.CPU.Seconds(), 0)*(1+c.stolen)/span/c.count - c.busy)
@@ -63,6 +65,9 @@ func (r *Room) Read(m Reading, now time.Time) {
 	r.egress.Relax(now)
 	r.stalled, r.sent = r.Stormed(now) && c.busy > newcomerLimits.cores && r.sent/span < max(r.mean.bits, r.calm.bits)/3, 0
 	_, r.usualWait = r.waits.read(now)
+	if now.Sub(r.brake.overflowedAt) >= cycle {
+		r.carried = r.mean.bits
+	}
 	r.stale = true
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load

@@ -13,9 +13,10 @@ type Glance struct {
 
 // brake holds the pace below the port's rate for a moment.
 type brake struct {
-	glancedAt time.Time
-	dropping  float64 // the share of the pace that is given up for drops
-	stretch   float64 // the further time for which each bit holds the port, as a share of its own
+	glancedAt    time.Time
+	overflowedAt time.Time // when drops last outlasted half of the brake
+	dropping     float64   // the share of the pace that is given up for drops
+	stretch      float64   // the further time for which each bit holds the port, as a share of its own
 }
 
 // Glance takes one.
@@ -28,7 +29,9 @@ func (r *Room) Glance(g Glance, now time.Time) {
 		return
 	}
 	if g.Dropped {
-		b.dropping = min(b.dropping+step, most)
+		if b.dropping = min(b.dropping+step, most); b.dropping > most/2 {
+			b.overflowedAt = now
+		}
 	} else {
 		b.dropping = max(b.dropping-most*span/recovery.Seconds(), 0)
 	}

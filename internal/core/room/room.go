@@ -140,6 +140,7 @@ type Room struct {
 	mean                  demand  // a second
 	unordered             float64 // the part of its work that is so
 	filled                float64 // its bits when the last newcomer was let in
+	carried               float64 // and at the last reading that followed no overflow
 	resuming              float64 // bits in the groups on which a promise to resume rests
 	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
 	bursts                bursts
@@ -254,6 +255,9 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	}
 	if had := max(r.calm.bits, kept*r.filled); mover && had > 0 && r.Stormed(now.Add(-2*recentInterval)) {
 		used = min(used, r.mean.bits/had) // it had room for so many before the storm
+	}
+	if r.overflows(now) {
+		used = max(used, r.mean.bits/(kept*max(r.filled, r.carried, 1)))
 	}
 	return 1 - used
 }

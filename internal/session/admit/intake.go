@@ -3,6 +3,8 @@ package admit
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/room"
 )
 
 // Parking and evening out can wait, so a relay invites their handshakes only as far as they leave it
@@ -58,4 +60,10 @@ func (in *intake) read(cores, runnable int) {
 	in.use += weight * ((in.spent-spentBefore).Seconds()/took/float64(cores) - in.use)
 	in.queued += weight * (float64(min(runnable/(2*cores), 1)) - in.queued)
 	in.rate += weight * (float64(in.arrivals.Swap(0))/took - in.rate)
+}
+
+// Open is Room as the relay's neighbours should see it, which is negative if they should take some of its viewers.
+func (g *Gate) Open() (open float64) {
+	g.Meter.Locked(func(r *room.Room, now time.Time) { open = 1 - r.Strain(now) })
+	return min(open, max(g.memory.left(false), 0))
 }
