@@ -20,6 +20,7 @@ func (r *Relay) newSite(name string) *site.Site {
 		Life:       rand.Uint32(),
 		OnShortage: func(s site.Shortage) { r.hub.SetShortage(s) },
 		OnReturn:   func(neighbour site.Member) { go r.hub.Regain(neighbour) },
+		OnSlow:     func(neighbour site.Member) { go r.hub.Shun(neighbour) },
 		OnSilence:  func(neighbour site.Member) { go r.hub.Expect(neighbour) },
 	})
 }
@@ -43,11 +44,12 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		stats, open := r.hub.Stats(), r.Ready()
 		moverFiles, spareFiles, fewFiles := r.sessions.FileUse()
 		intake, parking, busy := r.hub.Intake(stats.Pace)
+		room, slowing := r.hub.Open()
 		self := site.Member{
 			Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(parking),
 			Busy:    busy >= site.Busy,
 			Late:    r.hub.WasLate(),
-			Viewers: stats.Viewers, Open: int(1000 * r.hub.Room()), Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
+			Viewers: stats.Viewers, Open: int(1000 * room), Slow: int(1000 * slowing), Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
 			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1, FewFiles: fewFiles,
 			Newcomers: open && !r.hub.Busy(false), Movers: open && !r.hub.Busy(true), Spares: open && r.sessions.WantsSpares(),
 		}
@@ -60,7 +62,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		s.Tick(time.Now(), self, links, r.hub.Popular)
 		r.hub.Park(s.Successors)
 		r.sessions.Shed(s.Shed())
-		if busy >= site.Saturated && r.hub.Crowded() {
+		if r.hub.Crowded() {
 			r.hub.HandOver(s.Relief())
 		}
 	}

@@ -3,22 +3,28 @@ package room
 import "time"
 
 // A host that withholds a machine's cores slows its network too, since packets are carried by those cores. Sends show that
-// only when they are already late, so it is taken from the stolen time, in proportion (journal/leaving.md).
+// only when they are already late, so it is taken from the stolen time. journal/leaving.md has the readings behind these figures.
 const (
-	// harmlessSteal is how long cores may wait for their host, for each second that they run, before bursts slow down.
-	harmlessSteal = 0.5
-	// stealRecovery is how much of a past reading of that is forgotten each second.
+	// Cores may wait harmlessSteal for their host for each second that they run. Each further second takes slowingPerSteal
+	// of the port's rate, up to mostSlowing. A relay with no viewers waits as much, so there has to be a limit.
+	harmlessSteal, slowingPerSteal, mostSlowing = 0.5, 0.55, 0.6
+	// stealRecovery is how much of a past reading is forgotten each second.
 	stealRecovery = 0.03
 )
+
+// Slowing is the share of its speed that the machine's host may take at any moment.
+func (r *Room) Slowing() float64 {
+	return min(max(r.cores.worstStolen-harmlessSteal, 0)*slowingPerSteal, mostSlowing)
+}
 
 // Strain is the share that is taken of the room which the relay can count on. Above 1 it should hand viewers to neighbours.
 // It is more wary than Left, since a viewer who is handed over loses nothing, and one who is refused does.
 func (r *Room) Strain(now time.Time) float64 {
-	slowed := r.port().Load.Ceiling * (1 + harmlessSteal) / (1 + r.cores.worstStolen)
-	if slowed == 0 {
-		return 1 - r.Left(false, now)
+	strain := 1 - r.Left(false, now)
+	if set := r.port().Load.Ceiling; set > 0 {
+		strain = max(strain, r.leastPort(newcomerLimits, r.cores.forwarded)/set/(1-r.Slowing()))
 	}
-	return max(1-r.Left(false, now), r.leastPort(newcomerLimits, r.cores.forwarded)/slowed)
+	return strain
 }
 
 // overflows reports whether a busy port has lately kept dropping packets. The sums count bits, and one that is short of

@@ -44,12 +44,12 @@ func TestWithheldCoresStrainARelayAtOnceAndAreForgottenSlowly(t *testing.T) {
 	for _, step := range []struct {
 		lasts               time.Duration
 		stolen, least, most float64
-	}{{time.Minute, 0.4, 0.75, 0.85}, {4 * time.Second, 1.5, 1.25, 1.4}, {10 * time.Second, 0, 1.1, 1.25}, {30 * time.Second, 0, 0.75, 0.85}} {
+	}{{time.Minute, 0.4, 0.75, 0.85}, {4 * time.Second, 1.5, 1.7, 1.85}, {10 * time.Second, 0, 1.25, 1.35}, {30 * time.Second, 0, 0.75, 0.85}} {
 		if strain := e.strainAfter(step.lasts, step.stolen); strain < step.least || strain > step.most || e.Full(false, e.now) {
 			t.Errorf("after %+v the strain is %.2f, and %.2f of the room is left", step, strain, e.Left(false, e.now))
 		}
 	}
-	if strain := newEdge(100).strainAfter(time.Minute, 1.5); strain > 1 {
+	if strain := newEdge(100).strainAfter(time.Minute, 3); strain > 1 {
 		t.Errorf("with half of the viewers it is still %.2f", strain)
 	}
 }

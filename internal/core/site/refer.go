@@ -23,8 +23,10 @@ const (
 	gatewayLinks = 4
 	// Busy is the share of a relay's cores from which it is sent no viewers.
 	Busy = 0.6
-	// Saturated is that from which it sends away reliefShare of its own each second.
-	Saturated, reliefShare = 0.85, 0.05
+	// A relay that is over full hands over its excess within relieving, but no more than mostRelief of its viewers a second.
+	relieving, mostRelief = 4 * time.Second, 0.08
+	// One with under scantRoom thousandths open is not evened up to a neighbour that has more.
+	scantRoom = 100
 	// A relay keeps the last lastRoom thousandths of its room for newcomers who can go nowhere else, while a neighbour has leastLead more.
 	lastRoom, leastLead = 50, 20
 	// A site closes two thirds of a gap in the time evening, but sends one relay no more than maxIntake
@@ -78,23 +80,34 @@ func (s *Site) Shed() (referrals []lite.Referral) {
 	return referrals
 }
 
-// Relief yields a referral for each viewer that a saturated relay should hand to its successor in this tick. Otherwise all would be late, and leave at once.
+// Relief yields a referral for each viewer that a relay which is over full should hand to its successor in this tick.
+// Otherwise all would be late, and leave at once.
 func (s *Site) Relief() iter.Seq[lite.Referral] {
-	v := s.heard.Load()
+	v, takers := s.heard.Load(), 0
+	for i := range v.members {
+		if v.members[i].relieves() {
+			takers++
+		}
+	}
+	excess := max(1-1000/float64(1000-min(v.self.Open, 0)), 0)
+	rate := float64(v.self.Viewers) * min(excess/relieving.Seconds(), mostRelief)
 	return v.paced(func(m *Member) float64 {
-		if !m.takesViewers() {
+		if !m.relieves() {
 			return 0
 		}
-		return reliefShare * float64(v.self.Viewers)
+		const atOnce = 3 // relays that may be doing this
+		return float64(len(v.members)) * min(rate/float64(takers), m.intake()/atOnce)
 	})
 }
+
+func (m *Member) relieves() bool { return m.takesViewers() && m.Open >= lastRoom }
 
 // Successors yields a referral for each viewer that may be told where to park in this tick.
 func (s *Site) Successors(yield func(lite.Referral) bool) {
 	v := s.heard.Load()
 	gateway := gatewayLinks * v.usualLinks()
 	for referral := range v.paced(func(m *Member) float64 {
-		if !m.takesSpares() || m.Links > gateway {
+		if !m.takesSpares() || m.Links > gateway || slices.Contains(v.shunned, m.Name) {
 			return 0
 		}
 		return float64(m.Parking)
@@ -185,7 +198,7 @@ func (v *view) referral(near []*Member, target int) lite.Referral {
 // sheds reports whether this relay is so much fuller than other that some viewers should move there. Both
 // counts must agree: the load is measured, and so wobbles, and the number of viewers ignores the relays' sizes.
 func (v *view) sheds(other *Member) bool {
-	return other.takesViewers() && v.self.Viewers-other.Viewers >= leastExcess &&
+	return other.takesViewers() && v.self.Viewers-other.Viewers >= leastExcess && other.Open >= min(v.self.Open, scantRoom) &&
 		float64(other.Viewers) < (1-leastGap)*float64(v.self.Viewers) && float64(other.Load) < (1-leastGap)*float64(v.self.Load)
 }
 

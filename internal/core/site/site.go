@@ -41,7 +41,8 @@ type Member struct {
 	Links   int    `json:"links,omitempty"`
 	Viewers int    `json:"viewers,omitempty"`
 	Load    int    `json:"load,omitempty"` // thousandths of its room that are in use
-	Open    int    `json:"open,omitempty"` // and of its room for newcomers that are not
+	Open    int    `json:"open,omitempty"` // and of its room for newcomers that are not; negative if it is over full
+	Slow    int    `json:"slow,omitempty"` // thousandths of its speed that its host may take
 
 	Busy bool `json:"busy,omitempty"` // its cores are, so it should be sent no viewers
 
@@ -78,8 +79,10 @@ type Config struct {
 	// OnSilence is called when every witness has stopped hearing a relay, with those of its
 	// tracks that are likely to be asked for here.
 	OnSilence func(Member)
-	// OnReturn is called when one is heard again that has not restarted, and so may still have its connections.
+	// OnReturn is called when one is heard again that has not restarted, and so may still have its connections. It also undoes OnSlow.
 	OnReturn func(Member)
+	// OnSlow is called when one should no longer be anybody's successor.
+	OnSlow func(Member)
 	// OnShortage, if set, is called when the Shortage changes, and before any OnSilence that has changed it.
 	OnShortage func(Shortage)
 }
@@ -103,6 +106,7 @@ type Site struct {
 type view struct {
 	self     Member
 	members  []Member // those that somebody hears, by name
+	shunned  []string // the names of some of those
 	shortage Shortage
 }
 
@@ -207,9 +211,9 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 
 // differs reports whether a change is worth telling. Counts wobble, and a steady site should be quiet.
 func differs(a, b Member) bool {
-	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y)/50 }
+	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y, -x, -y)/50 }
 	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Open, b.Open) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Life != b.Life ||
+		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 
@@ -285,7 +289,8 @@ func (s *Site) review() {
 	self := s.self
 	self.Viewers = slices.Min(s.counts[:]) // or relays that fill together would each seem the fullest
 	maps.DeleteFunc(silent, func(name string, _ Member) bool { return heard[name].Name != "" || name == self.Name })
-	now := &view{self, members, shortage(self, members, len(silent))}
+	now := &view{self: self, members: members, shortage: shortage(self, members, len(silent))}
+	s.shun(now, s.heard.Load())
 	last := s.heard.Swap(now)
 	if now.shortage != last.shortage && s.cfg.OnShortage != nil {
 		s.cfg.OnShortage(now.shortage)

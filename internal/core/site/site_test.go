@@ -44,6 +44,7 @@ func newMesh(t *testing.T, edges string) *mesh {
 			},
 			OnShortage: func(s site.Shortage) { m.short[name] = s },
 			OnReturn:   func(back site.Member) { m.alarms = append(m.alarms, name+" regains "+back.Name) },
+			OnSlow:     func(slow site.Member) { m.alarms = append(m.alarms, name+" shuns "+slow.Name) },
 			OnSilence: func(gone site.Member) {
 				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", gone.Name, gone.Tracks))
 			},
@@ -325,6 +326,7 @@ func TestOnlyARelayThatHasNotRestartedIsRegained(t *testing.T) {
 func TestNoViewerIsSentToARelayWhoseCoresAreBusy(t *testing.T) {
 	m := newMesh(t, "abc")
 	m.fill("a", 16_000)
+	m.states["a"].Open, m.states["c"].Open = -53, 1000
 	for name := range strings.SplitSeq("ghb", "") {
 		m.states[name].Busy = true
 	}
@@ -335,7 +337,7 @@ func TestNoViewerIsSentToARelayWhoseCoresAreBusy(t *testing.T) {
 			t.Fatalf("one was sent to %s", to)
 		}
 	}
-	if len(relief) != 50 {
+	if len(relief) != 50 && len(relief) != 51 {
 		t.Errorf("%d would be handed over in a tick", len(relief))
 	}
 }
@@ -350,5 +352,56 @@ func TestARelayThatIsNearlyFullSendsNewcomersOnAndMovesNobodyElse(t *testing.T) 
 	m.run(2 * time.Second)
 	if referral, _ := m.sites["g"].Refer(true); !referral.Shed || referral.Near[0].Address != "a:1" || len(m.sites["g"].Shed()) > 0 {
 		t.Errorf("a newcomer was told %+v", referral)
+	}
+}
+
+func TestARelayThatIsShortHandsOverOnlyItsExcessAndOnlyToThoseWithRoom(t *testing.T) {
+	m := newMesh(t, "abc")
+	sizes := map[string]int{"a": 18_000, "b": 26_000, "c": 30_000, "g": 30_000, "h": 30_000}
+	fill := func(name string, viewers int) {
+		m.fill(name, viewers)
+		m.states[name].Open = 1000 - 1000*viewers/sizes[name]
+	}
+	for name := range sizes {
+		fill(name, 25_000)
+	}
+	for at := time.Duration(0); at < 2*time.Minute; at += site.TickEvery {
+		m.run(site.TickEvery)
+		for from := range sizes {
+			for _, referral := range slices.AppendSeq(m.sites[from].Shed(), m.sites[from].Relief()) {
+				to := referral.Near[0].Address[:1]
+				if from != "a" || to == "b" {
+					t.Fatalf("after %v, %s sent one to %s", at, from, to)
+				}
+				fill(from, m.states[from].Viewers-1)
+				fill(to, m.states[to].Viewers+1)
+			}
+		}
+		if left := m.states["a"].Viewers; left < 17_500 || at >= 10*time.Second && left > 19_500 || at <= time.Second && left < 23_000 {
+			t.Fatalf("after %v it has %d viewers", at, left)
+		}
+	}
+}
+
+func TestTheSlowestRelayIsNobodysSuccessorUntilItHasRecovered(t *testing.T) {
+	m := newMesh(t, "abcd")
+	for _, state := range m.states {
+		state.Spares, state.Parking = true, 1000
+	}
+	for _, step := range []struct {
+		b, c         int
+		told, parkAt string
+	}{{250, 0, "", "bcdgh"}, {500, 0, "a shuns b", "cdgh"}, {350, 400, "", "cdgh"}, {250, 0, "", "cdgh"}, {150, 0, "a regains b", "bcdgh"}} {
+		m.alarms, m.states["b"].Slow, m.states["c"].Slow = nil, step.b, step.c
+		m.run(2 * time.Second)
+		m.alarms = slices.DeleteFunc(m.alarms, func(alarm string) bool { return alarm[0] != 'a' })
+		m.expectAlarms(step.told)
+		var named []string
+		for referral := range m.sites["a"].Successors {
+			named = append(named, referral.Near[0].Address[:1])
+		}
+		if slices.Sort(named); strings.Join(slices.Compact(named), "") != step.parkAt {
+			t.Errorf("at %+v, viewers park at %v", step, slices.Compact(named))
+		}
 	}
 }

@@ -170,7 +170,10 @@ func (s *successors) lose(gone site.Member) {
 	}
 }
 
-// Regain keeps the viewers of a successor that was only paused, as far as they have not been given another.
+// Shun finds new successors for the viewers of one that is too slow.
+func (h *Hub) Shun(slow site.Member) { h.successors.lose(slow) }
+
+// Regain keeps the viewers of a successor that was only paused or slow, as far as they have not been given another.
 func (h *Hub) Regain(back site.Member) {
 	s := &h.successors
 	s.mu.Lock()
