@@ -62,9 +62,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		s.Tick(time.Now(), self, links, r.hub.Popular)
 		r.hub.Park(s.Successors)
 		r.sessions.Shed(s.Shed())
-		if r.hub.Crowded() {
-			r.hub.HandOver(s.Relief())
-		}
+		r.hub.HandOver(s.Relief())
 	}
 }
 

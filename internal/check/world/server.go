@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -37,8 +38,9 @@ const (
 type server struct {
 	*network.Host
 	scenario.Machine
-	spent  time.Duration
-	stolen float64 // share of the cores
+	spent     time.Duration
+	stolen    float64        // share of the cores
+	readSteal func() float64 // for relay.Machine.Stolen
 }
 
 func (m *machines) addServer() *server {
@@ -53,7 +55,13 @@ func (m *machines) addServer() *server {
 		s.Port = &network.Line{Bits: float64(port), Burst: max(4*time.Millisecond, port.Time(128<<10))}
 		s.Port.Queue = portQueue + s.Port.Burst // as a drill's token bucket has it
 	}
-	go s.shareHost(rand.New(rand.NewPCG(m.plan.Seed, uint64(len(m.relays)))))
+	random := rand.New(rand.NewPCG(m.plan.Seed, uint64(len(m.relays))))
+	if s.Slow != nil && slices.ContainsFunc(s.Slow.Relays, func(name string) bool { return m.plan.RelayIndex(name) == len(m.relays) }) {
+		s.readSteal = func() float64 { return s.stolen / (1 - s.stolen) }
+		go s.slowDown(random, time.Now().Add(leadTime))
+	} else {
+		go s.shareHost(random)
+	}
 	return s
 }
 
@@ -62,6 +70,17 @@ func (s *server) shareHost(random *rand.Rand) {
 	for s.Steal > 0 {
 		s.stolen = float64(s.Steal) * math.Pow(random.Float64(), 2)
 		time.Sleep(scenario.Span{Min: time.Second / 2, Max: 4 * time.Second}.Draw(random))
+	}
+}
+
+// slowDown follows Slow, in a scenario that begins at start.
+func (s *server) slowDown(random *rand.Rand, start time.Time) {
+	for onset := s.Slow.Onset; ; time.Sleep(time.Second) {
+		risen := min(max((time.Since(start)-onset.Min).Seconds()/max(onset.Max-onset.Min, 1).Seconds(), 0), 1)
+		s.stolen = risen * float64(s.Slow.Steal) * (1 - random.Float64()/5)
+		if t := s.Host.Tunnel; t != nil {
+			t.Packets = float64(s.Machine.Tunnel.Packets) * (1 - s.stolen)
+		}
 	}
 }
 
@@ -92,7 +111,7 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 		}
 		return daemon.Run(ctx, &relay.Machine{
 			Cores: s.Cores, Memory: int64(s.Cores) * 4 << 30, Files: func() int { return s.MaxFiles },
-			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting, Dropped: dropped,
+			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting, Stolen: s.readSteal, Dropped: dropped,
 			Bind: s.bind, Dial: s.Dial, Listen: func(_, addr string) (l net.Listener, err error) {
 				l, err = m.listenForAdmin(addr)
 				p.admin = l

@@ -92,7 +92,7 @@ func (s *Site) Relief() iter.Seq[lite.Referral] {
 	excess := max(1-1000/float64(1000-min(v.self.Open, 0)), 0)
 	rate := float64(v.self.Viewers) * min(excess/relieving.Seconds(), mostRelief)
 	return v.paced(func(m *Member) float64 {
-		if !m.relieves() {
+		if !m.relieves() || v.self.Viewers < leastExcess {
 			return 0
 		}
 		const atOnce = 3 // relays that may be doing this

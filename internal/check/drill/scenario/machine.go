@@ -12,7 +12,9 @@ type Machine struct {
 	Speed Share `yaml:"speed,omitempty"`
 	// Steal is the most of its cores that a machine goes without. Each draws its share afresh every few seconds.
 	Steal Share `yaml:"steal,omitempty"`
-	Files int   `yaml:"files,omitempty"`
+	// Slow, if set, puts some relays on hosts that withhold more.
+	Slow  *SlowHosts `yaml:"slow,omitempty"`
+	Files int        `yaml:"files,omitempty"`
 	// Packets is how many pass in a second, each way; 0 is unlimited.
 	Packets int `yaml:"packets,omitempty"`
 	MTU     int `yaml:"mtu,omitempty"`
@@ -23,6 +25,14 @@ type Machine struct {
 	Links Share `yaml:"links,omitempty"`
 	// Egress is what the relay is told of its port.
 	Egress Rate `yaml:"egress,omitempty"`
+}
+
+// SlowHosts withhold from four fifths of Steal to all of it, of a machine's cores and of its Tunnel. Their relays can read that.
+type SlowHosts struct {
+	Relays []string `yaml:"relays"`
+	Steal  Share    `yaml:"steal"`
+	// Onset is the time over which it rises from nothing.
+	Onset Span `yaml:"onset"`
 }
 
 // Tunnel is one thread that carries all of a virtual machine's packets.
@@ -46,6 +56,7 @@ func (s *Scenario) CheckWorld() error {
 	c.require(!s.Flat, "flat", "only hitless drill can do this; see docs/drills.md")
 	between(c, "mesh.machine.cores", m.Cores, 1, 256)
 	c.require(m.Steal < 1, "mesh.machine.steal", "must be under 100%%")
+	c.require(m.Slow == nil || m.Slow.Steal < 1, "mesh.machine.slow.steal", "must be under 100%%")
 	between(c, "mesh.machine.files", m.Files, 100, 1<<20)
 	between(c, "mesh.machine.packets", m.Packets, 0, 1e9)
 	if m.Tunnel != nil {
