@@ -36,7 +36,7 @@ type cores struct {
 	covered float64 // the work a second that they did for that
 
 	stolen, lastStolen float64 // the lower of the last two readings, and the last
-	worstStolen        float64 // the highest mean of two, as far as that is remembered
+	worstStolen        float64 // the highest, as far as that is remembered
 
 	sprint sprint
 	packed time.Time // when slow cores would have packed what Pack has let through
@@ -53,7 +53,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 		return
 	}
 	weight := min(span/(2*ReadEvery).Seconds(), 1)
-	c.worstStolen = max((c.lastStolen+m.Stolen)/2, c.worstStolen-stealRecovery*span)
+	c.worstStolen = max(m.Stolen, c.worstStolen-stealRecovery*span)
 	const usuallyStolen = 0.2 // the limits leave room for this
 	c.stolen, c.lastStolen = max(min(c.lastStolen, m.Stolen)-usuallyStolen, 0), m.Stolen
 	c.busy += weight * (max(m.CPU.Seconds(), 0)*(1+c.stolen)/span/c.count - c.busy)

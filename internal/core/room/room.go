@@ -257,7 +257,7 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 		used = min(used, r.mean.bits/had) // it had room for so many before the storm
 	}
 	if r.overflows(now) {
-		used = max(used, r.mean.bits/(kept*max(r.filled, r.carried, 1)))
+		used = max(used, r.mean.bits/(overflowGain*max(r.filled, r.carried, 1)))
 	}
 	return 1 - used
 }

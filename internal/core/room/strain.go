@@ -10,6 +10,8 @@ const (
 	harmlessSteal, slowingPerSteal, mostSlowing = 0.5, 0.55, 0.6
 	// stealRecovery is how much of a past reading is forgotten each second.
 	stealRecovery = 0.03
+	// A port that has overflowed is sent no viewers for afterOverflow, since their handshakes would keep it so.
+	afterOverflow = 3 * cycle
 )
 
 // Slowing is the share of its speed that the machine's host may take at any moment.
@@ -24,11 +26,17 @@ func (r *Room) Strain(now time.Time) float64 {
 	if set := r.port().Load.Ceiling; set > 0 {
 		strain = max(strain, r.leastPort(newcomerLimits, r.cores.forwarded)/set/(1-r.Slowing()))
 	}
+	if now.Sub(r.brake.overflowedAt) < afterOverflow {
+		strain = max(strain, 1)
+	}
 	return strain
 }
 
+// overflowGain allows for a dead neighbour whose viewers had few successors.
+const overflowGain = 1.25
+
 // overflows reports whether a busy port has lately kept dropping packets. The sums count bits, and one that is short of
-// packets fills before they say so. It then takes no more than the room that was kept for movers.
+// packets fills before they say so. Its load may then rise only to overflowGain times what it carried.
 func (r *Room) overflows(now time.Time) bool {
 	const busy = 0.5
 	return now.Sub(r.brake.overflowedAt) < cycle && r.portUsed(newcomerLimits, false) > busy

@@ -55,7 +55,7 @@ func TestWithheldCoresStrainARelayAtOnceAndAreForgottenSlowly(t *testing.T) {
 }
 
 func TestAPortThatOverflowsTakesOnlyADeadNeighboursShare(t *testing.T) {
-	for drops, want := range map[int]int{1: 70, 10: 25} {
+	for drops, want := range map[int]int{1: 70, 10: 50} {
 		e := newEdge(200)
 		e.strainAfter(10*time.Second, 0)
 		for range drops {

@@ -24,7 +24,7 @@ const (
 	// Busy is the share of a relay's cores from which it is sent no viewers.
 	Busy = 0.6
 	// A relay that is over full hands over its excess within relieving, but no more than mostRelief of its viewers a second.
-	relieving, mostRelief = 4 * time.Second, 0.08
+	relieving, mostRelief = 2 * time.Second, 0.08
 	// One with under scantRoom thousandths open is not evened up to a neighbour that has more.
 	scantRoom = 100
 	// A relay keeps the last lastRoom thousandths of its room for newcomers who can go nowhere else, while a neighbour has leastLead more.
@@ -119,7 +119,7 @@ func (s *Site) Successors(yield func(lite.Referral) bool) {
 }
 
 func (m *Member) takesViewers() bool {
-	return m.Address != "" && m.Newcomers && m.MoverFiles && !m.Busy
+	return m.Address != "" && m.Newcomers && m.MoverFiles && !m.Busy && m.Slow < shunUntil
 }
 
 func (m *Member) takesSpares() bool { return m.Spares && m.Address != "" }

@@ -326,7 +326,7 @@ func TestOnlyARelayThatHasNotRestartedIsRegained(t *testing.T) {
 func TestNoViewerIsSentToARelayWhoseCoresAreBusy(t *testing.T) {
 	m := newMesh(t, "abc")
 	m.fill("a", 16_000)
-	m.states["a"].Open, m.states["c"].Open = -53, 1000
+	m.states["a"].Open, m.states["c"].Open = -26, 1000
 	for name := range strings.SplitSeq("ghb", "") {
 		m.states[name].Busy = true
 	}

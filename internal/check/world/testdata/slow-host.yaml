@@ -1,13 +1,13 @@
 about: >
   In a site like that of region.yaml, one host comes to withhold most of its machine. Another relay then crashes.
-duration: 80s
+duration: 74s
 sample: 15s
 metrics: [hitless_spare, hitless_viewers]
 mesh:
   machine:
     {cores: 1, speed: 35%, files: 560, tunnel: {packets: 5000, backlog: 15s}, mtu: 60000, links: 2.5%, egress: 25Mbit,
-     slow: {relays: [r0-3], steal: 68%, onset: 30s..42s}}
-  regions: {count: 1, relays: 9, inside: {rtt: 2ms}}
+     slow: {relays: [r0-3], steal: 60%, onset: 30s..42s}}
+  regions: {count: 1, relays: 12, inside: {rtt: 2ms}}
   public: true
   egress: 20Mbit
   relays: [a, b]
@@ -16,6 +16,6 @@ channels:
   - {name: aligned, count: 3, frames: 20, sources: &sources [{at: [a]}, {at: [b], cost: 100, skew: -200ms..200ms}]}
   - {name: staggered, count: 17, frames: 20, stagger: true, sources: *sources}
 viewers:
-  - {count: 5200, at: [r0], fallback: [r0], zipf: 0.8, hot: 40%, stock: 2%, quic: 36%, join: 1s..26s}
+  - {count: 6800, at: [r0], fallback: [r0], zipf: 0.8, hot: 40%, stock: 2%, quic: 36%, join: 1s..26s}
 faults:
-  - {name: edge crashes, do: kill, relays: [r0-5], at: 70s, position: 95%}
+  - {name: edge crashes, do: kill, relays: [r0-5], at: 64s, position: 95%}
