@@ -30,6 +30,7 @@ type TunnelQueue struct {
 	Traffic
 
 	packets []*packet
+	full    bool // when the last write came, which passes or is dropped whole
 }
 
 func (t *Tunnel) timeFor(p *packet) time.Duration {
@@ -45,7 +46,10 @@ func (t *Tunnel) enter(q *TunnelQueue, p *packet, now time.Duration) {
 	if q == &t.In && !p.from.Home {
 		q, t.mesh.Limit = &t.mesh, q.Limit
 	}
-	if q.Waiting > q.Limit {
+	if !p.inRun {
+		q.full = q.Waiting > q.Limit
+	}
+	if q.full {
 		if count = &q.Dropped; q == &t.Out {
 			t.Drops++
 		}
