@@ -11,6 +11,8 @@ type alarms struct {
 	free       time.Time // when the next may be told
 	expected   int       // seats, once those have come
 	expectedAt time.Time
+	siteFull   bool
+	kept       int // those of the seats that were kept for movers, and are still to be offered
 }
 
 // Expect takes so many movers who are about to be told, and returns how many of them may fit. Their
@@ -18,7 +20,7 @@ type alarms struct {
 func (r *Room) Expect(movers int, now time.Time) (fit int) {
 	const telling, few = 0.5, 100
 	if now.Sub(r.expectedAt) > cycle {
-		r.expected = r.viewers
+		r.expected, r.kept = r.viewers, int((kept-1)*float64(r.viewers))
 	}
 	fit = movers
 	if used := max(r.portUsed(keptLimits, true), r.coresUsed(keptLimits)); used > telling {
@@ -27,6 +29,22 @@ func (r *Room) Expect(movers int, now time.Time) (fit int) {
 	}
 	r.expected, r.expectedAt = r.expected+fit, now
 	return fit
+}
+
+// Invite reports whether one who fits should ask now. When much of the site has failed, or the port overflows, those
+// beyond the kept seats must come slowly: their first groups and the refusals of the rest would cost the present viewers theirs.
+func (r *Room) Invite(now time.Time) bool {
+	r.kept--
+	return r.kept >= 0 || !r.siteFull && !r.overflows(now)
+}
+
+// SetSiteFull says whether most neighbours are full, late or silent. More movers are then on their way than will fit,
+// and the relay needs some of its room for refusing them.
+func (r *Room) SetSiteFull(full bool) { r.siteFull = full }
+
+// Struggles reports whether groups may be late though their turns are not: the port drops packets, or is busy with a crowd that doesn't fit.
+func (r *Room) Struggles(now time.Time) bool {
+	return r.overflows(now) || r.Stormed(now) && r.Full(false, now)
 }
 
 // Alarm books the telling of one, with its request if it fits, and returns how long that must wait.

@@ -29,3 +29,18 @@ func TestAlarmsLeaveThePortTimeForTheRequestsThatFollow(t *testing.T) {
 		t.Errorf("1,000 took %v", took)
 	}
 }
+
+func TestAFullSiteInvitesOnlyTheKeptSeats(t *testing.T) {
+	now := time.Unix(0, 0)
+	r := room.New(room.Config{Cores: 32, Egress: 20e9}, now)
+	viewers := len(fill(r, now, 0, 500*ms, time.Second, 1500*ms))
+	r.Expect(viewers, now)
+	r.SetSiteFull(true)
+	invited := 0
+	for invited < viewers && r.Invite(now) {
+		invited++
+	}
+	if r.SetSiteFull(false); invited != viewers/8 || !r.Invite(now) {
+		t.Errorf("a relay of %d viewers invited %d, or no more once the site had room", viewers, invited)
+	}
+}

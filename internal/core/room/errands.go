@@ -77,7 +77,7 @@ type errands struct {
 // portTime is how long the port needs for so many packets, or 0 if it has no known limit.
 func (r *Room) portTime(packets float64) time.Duration {
 	if rate := r.port().Pace(); rate > 0 {
-		return time.Duration(packets / max(rate/packetBits, leastPackets) * float64(time.Second))
+		return time.Duration(packets / max(rate/packetBits, leastPackets) * (1 + r.brake.stretch) * float64(time.Second))
 	}
 	return 0
 }

@@ -238,9 +238,13 @@ func (r *Room) coresUsed(l limits) float64 {
 // or else for a newcomer. It is negative on a relay that has too many viewers already.
 func (r *Room) Left(mover bool, now time.Time) float64 {
 	l := limitsFor(mover)
-	if mover && r.mean.bits <= kept*r.filled {
+	switch {
+	case !mover:
+	case r.mean.bits <= kept*r.filled:
 		l = keptLimits
-	} else if mover {
+	case r.siteFull:
+		l = newcomerLimits
+	default:
 		l.mean = surplusMean
 	}
 	used := max(r.portUsed(l, mover), r.coresUsed(l))

@@ -28,6 +28,8 @@ const (
 	maxMembers = 64
 	// mourning is how long a peer whose link is down is still reported, as silent.
 	mourning = 5 * time.Second
+	// awaited is how much longer its viewers are taken to be looking for room.
+	awaited = 15 * time.Second
 	// tracksEvery spaces the lists of tracks, which are most of a report's bytes.
 	tracksEvery = 10 * time.Second
 )
@@ -99,7 +101,9 @@ type Site struct {
 	counts   [reportLag]int // of its viewers at the last ticks, the latest first
 	sentOn   map[string]int // newcomers in this tick, by the relay that they were sent to
 	missed   []Member       // those that have fallen silent, the latest last
-	changed  bool           // since the last report
+	tickedAt time.Time
+	silentAt map[string]time.Time // when each was last reported so
+	changed  bool                 // since the last report
 }
 
 // view is the site at one moment. It is never changed.
@@ -120,7 +124,7 @@ type peer struct {
 
 // New returns a Site that knows nobody.
 func New(cfg Config) *Site {
-	s := &Site{cfg: cfg, self: Member{Name: cfg.Name, Life: cfg.Life}, peers: map[string]*peer{}, sentOn: map[string]int{}}
+	s := &Site{cfg: cfg, self: Member{Name: cfg.Name, Life: cfg.Life}, peers: map[string]*peer{}, sentOn: map[string]int{}, silentAt: map[string]time.Time{}}
 	s.heard.Store(&view{self: s.self})
 	return s
 }
@@ -198,6 +202,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 		}
 	}
 	clear(s.sentOn)
+	s.tickedAt = now
 	copy(s.counts[1:], s.counts[:])
 	s.counts[0] = self.Viewers
 	if self.Name, self.Life, self.Links = s.cfg.Name, s.cfg.Life, len(links); differs(s.self, self) {
@@ -289,7 +294,11 @@ func (s *Site) review() {
 	self := s.self
 	self.Viewers = slices.Min(s.counts[:]) // or relays that fill together would each seem the fullest
 	maps.DeleteFunc(silent, func(name string, _ Member) bool { return heard[name].Name != "" || name == self.Name })
-	now := &view{self: self, members: members, shortage: shortage(self, members, len(silent))}
+	for name := range silent {
+		s.silentAt[name] = s.tickedAt
+	}
+	maps.DeleteFunc(s.silentAt, func(name string, at time.Time) bool { return heard[name].Name != "" || s.tickedAt.Sub(at) > awaited })
+	now := &view{self: self, members: members, shortage: shortage(self, members, len(s.silentAt))}
 	s.shun(now, s.heard.Load())
 	last := s.heard.Swap(now)
 	if now.shortage != last.shortage && s.cfg.OnShortage != nil {

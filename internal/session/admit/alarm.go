@@ -25,11 +25,11 @@ func (g *Gate) WarnSpares(neighbour string) {
 		for i, p := range waiting {
 			time.Sleep(waits[i].Truncate(time.Millisecond) - time.Since(began))
 			alarm := lite.Notice{Kind: lite.NoticeSilent, Text: neighbour}
-			if i >= fit {
-				g.Meter.Locked(func(r *room.Room, now time.Time) {
+			g.Meter.Locked(func(r *room.Room, now time.Time) {
+				if i >= fit || !r.Invite(now) {
 					alarm.Code, alarm.Next = lite.CodeOverloaded, g.forSite(r.Retry(true, true, now), true)
-				})
-			}
+				}
+			})
 			go p.Notices.Tell(&alarm)
 		}
 	}()

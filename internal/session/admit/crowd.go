@@ -24,7 +24,7 @@ func (g *Gate) WasLate() bool {
 	const period = 2 * time.Second
 	lag := g.sends.Lag()
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
-		if r.Late(lag) {
+		if r.Late(lag) || r.Struggles(now) {
 			g.lateAt = now
 		}
 	})
@@ -40,7 +40,10 @@ func (p *Party) StayAdvice() lite.Code {
 }
 
 // SetShortage says whom the relay's neighbours have no room for.
-func (g *Gate) SetShortage(s site.Shortage) { g.shortage.Store(int32(s)) }
+func (g *Gate) SetShortage(s site.Shortage) {
+	g.shortage.Store(int32(s))
+	g.Meter.ForSend(func(r *room.Room, _ time.Time) { r.SetSiteFull(g.siteFull(true)) })
+}
 
 // siteFull reports whether a crowd would try this relay's neighbours in vain.
 func (g *Gate) siteFull(mover bool) bool {

@@ -32,19 +32,17 @@ func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
 func (g *Gate) Retry(mover bool) (wait time.Duration) {
 	full := g.Busy(mover)
 	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = r.Retry(mover, full, now) })
-	if full {
-		return g.forSite(wait, mover)
-	}
-	return wait
+	return g.forSite(wait, mover)
 }
 
 // forSite lengthens a refusal's wait if the neighbours are full too. Libraries take a long one to hold for the whole site.
 func (g *Gate) forSite(wait time.Duration, mover bool) time.Duration {
 	const least = 3500 * time.Millisecond
-	if g.siteFull(mover) {
-		return max(wait, least+rand.N(least))
+	if !g.siteFull(mover) {
+		return wait
 	}
-	return wait
+	half := max(wait/2, least)
+	return half + rand.N(half) // or those refused together would return together
 }
 
 // Refusal books one, and returns its reason, which says when to come back.

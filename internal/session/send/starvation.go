@@ -56,6 +56,9 @@ func (p *pauses) since(t time.Time) bool {
 	return woke != nil && woke.After(t)
 }
 
+// JustWoke reports whether the process was paused until a moment ago.
+func (s *Sender) JustWoke() bool { return s.pauses.since(time.Now().Add(-time.Second)) }
+
 func (s *Sender) watchPauses(ctx context.Context) {
 	for {
 		select {

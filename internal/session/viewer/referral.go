@@ -77,9 +77,10 @@ func (h *Hub) Popular() []site.Track {
 // Expect prepares for the viewers of a neighbour that has fallen silent: it warns those
 // that keep a spare here, and starts fetching their tracks.
 func (h *Hub) Expect(neighbour site.Member) {
-	h.WarnSpares(neighbour.Name)
-	h.successors.lose(neighbour)
-	if h.Busy(true) {
+	if h.successors.lose(neighbour); h.sender.JustWoke() { // its own links have timed out
+		return
+	}
+	if h.WarnSpares(neighbour.Name); h.Busy(true) {
 		return
 	}
 	for _, t := range neighbour.Tracks {

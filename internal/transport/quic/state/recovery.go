@@ -103,6 +103,7 @@ func (c *Conn) recover(now time.Duration) {
 		c.leastWait = waited + now - c.recoveryAt() + patientProbe + time.Duration(c.host.Uint64()%uint64(patientProbe))
 		return
 	}
+	c.leastWait = min(2*c.leastWait, longestDenial)
 	if c.timeouts++; c.timeouts > 1 {
 		c.ecn.onSilence()
 	}
