@@ -2,7 +2,7 @@ import js from "@eslint/js";
 import { defineConfig } from "eslint/config";
 import ts from "typescript-eslint";
 
-export default defineConfig({ ignores: ["web/dist", "test/interop/out"] }, js.configs.recommended, {
+export default defineConfig({ ignores: ["web/dist", "test/interop/out", "internal/daemon/admin/player/player.js"] }, js.configs.recommended, {
   files: ["**/*.ts", "internal/**/page/*.js"],
   extends: [ts.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },

@@ -66,6 +66,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | Entry | The decision |
 |---|---|
 | [client-library](client-library.md), [browser-library](browser-library.md) | How each library finds another relay |
+| [player](player.md) | The web player's clock, sound, ladder and bridge |
 | [move-policy](move-policy.md) | One pure policy in two languages, held to the same traces |
 | [moves](moves.md) | What a move costs, in round trips and CPU |
 | [retry-gate](retry-gate.md) | Every retry of a viewer passes one gate, and a refusal says when to come back |

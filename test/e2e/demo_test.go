@@ -37,7 +37,7 @@ func TestDemoServesVideoAndCleansUpOnInterrupt(t *testing.T) {
 		t.Errorf("the video's playlist: %s, %v", playlist, err)
 	}
 	player := regexp.MustCompile(`Player: +(\S+)`).FindStringSubmatch(demo.Log())[1]
-	for path, want := range map[string]string{"": "<video", "main.js": "EventSource", "groups": `"codec":"avc1.`} {
+	for path, want := range map[string]string{"": "<hitless-player", "player.js": "web/embedded", "main.js": "EventSource", "groups": `"codec":"avc1.`} {
 		request, _ := http.NewRequestWithContext(meshtest.Context(t), http.MethodGet, player+path, nil)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {

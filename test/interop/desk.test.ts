@@ -34,9 +34,9 @@ test("an operator sees both sources on the live page, and takes one", async (t) 
   page.on("pageerror", (error) => errors.push(error.message));
   await page.goto(`http://${admin}/#${encodeURIComponent(channel)}`);
   const sees = (selector: string, text: string): Promise<void> => page.locator(selector, { hasText: text }).first().waitFor();
-  const colourOf = (source: string): Promise<string> => page.locator("figure", { hasText: source }).locator("video").evaluate((video: HTMLVideoElement) => {
+  const colourOf = (source: string): Promise<string> => page.locator("figure", { hasText: source }).locator("canvas").evaluate((canvas: HTMLCanvasElement) => {
     const context = new OffscreenCanvas(1, 1).getContext("2d");
-    if (video.currentTime > 1) context?.drawImage(video, 5, 5, 1, 1, 0, 0, 1, 1);
+    context?.drawImage(canvas, 5, 5, 1, 1, 0, 0, 1, 1);
     const [r = 0, , b = 0] = context?.getImageData(0, 0, 1, 1).data ?? [];
     return r > 200 ? "red" : b > 200 ? "blue" : "";
   });

@@ -1,14 +1,15 @@
 // The example page of web/, whose own relay fails.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import { isPlaying, startBrowser, transports } from "./harness/browser.ts";
+import { startBrowser, transports } from "./harness/browser.ts";
 import { startRelay } from "./harness/mesh.ts";
-import { followVideo } from "./harness/playback.ts";
+import { followPlayer, observe } from "./harness/player.ts";
 import { hitless, start, until, within } from "./harness/process.ts";
 import { channel, groupSeconds, startEncoder, startStudio } from "./harness/studio.ts";
 
-/** The promises assume a player with this margin. The example's own can be half a second more. */
+/** The promises assume a player with this margin. */
 const marginMs = 1000;
 
 /** Starts noting when the page lists each group of video, and returns a function that reads their spread against the channel's clock. */
@@ -38,7 +39,7 @@ for (const [fault, signal] of [["killed", "SIGKILL"], ["paused", "SIGSTOP"], ["d
     const path = `web/example/?channel=${channel}&relays=${relays.map(({ listen }) => `http://${listen}`).join("+")}`;
     const players = await Promise.all(transports.map(async (name) => {
       const page = await open(name, path, name);
-      return { name, page, playOn: await followVideo(t, name, page), spread: await timeGroups(page) };
+      return { name, page, playOn: await followPlayer(t, name, page), spread: await timeGroups(page) };
     }));
     await midGroup();
     // A page that had to wait for the channel has asked several relays, and kept the quickest.
@@ -71,14 +72,13 @@ test("the example starts a channel that begins at time 0, and outlasts a long pa
   const relay = await startRelay(t, "relay", []);
   const page = await open("page", `web/example/?channel=${channel}&relays=ws://${relay.listen}`, "websocket");
   startEncoder(t, "a", "red", 0).stdout.pipe(start(t, "publish", hitless, ["publish", "--relay", `ws://${relay.listen}`, channel]).stdin);
-  await until("the picture", () => isPlaying(page));
-  const video = page.locator("video");
-  await video.evaluate((video: HTMLVideoElement) => video.pause());
-  await until("the place where it paused to be forgotten", () => video.evaluate(({ buffered, currentTime }: HTMLVideoElement) => buffered.length > 0 && buffered.start(0) > currentTime));
-  const kept = await video.evaluate((video: HTMLVideoElement) => {
-    if (!video.paused) throw new Error("it has started by itself");
-    void video.play();
-    return video.buffered.start(0);
-  });
-  await until("it to play on", () => video.evaluate(({ currentTime }: HTMLVideoElement, from) => currentTime > from + 1, kept));
+  const seen = await observe(page);
+  await until("the picture", async () => (await seen()).pictures.length > 30);
+  await page.getByRole("button", { name: "Pause" }).click();
+  const before = (await seen()).pictures.length;
+  await sleep(10 * groupSeconds * 1000);
+  assert.equal((await seen()).pictures.length, before, "it has not started by itself");
+  await page.getByRole("button", { name: "Play" }).click();
+  await until("it to play on", async () => (await seen()).pictures.length > before + 30);
+  assert.ok(((await seen()).delay ?? Infinity) <= 4000, "it is live again");
 });

@@ -1,9 +1,9 @@
 // The example page of web/, when the only source left is unlike the one before.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Page } from "playwright-core";
-import { inPage, isPlaying, sourceOnScreen, startBrowser } from "./harness/browser.ts";
+import { sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { type Relay, startMesh, untilBothWork } from "./harness/mesh.ts";
+import { observe } from "./harness/player.ts";
 import { until } from "./harness/process.ts";
 import { type Source, startSources } from "./harness/sources.ts";
 import { channel, groupSeconds } from "./harness/studio.ts";
@@ -14,11 +14,6 @@ const av1 = "-c:v libaom-av1 -usage realtime -cpu-used 8 -lag-in-frames 0 -keyin
 function source(name: "a" | "b", relay: Relay, offset: number, codecs: string): Source {
   return { name, relay, frameRate: 15, rate: 48_000, offset, encoding: (input) => `-map ${input} -threads 1 -g 30 ${codecs}`.split(" ") };
 }
-
-const progress = (page: Page) => inPage(page, () => {
-  const video = document.querySelector<HTMLVideoElement & { webkitAudioDecodedByteCount: number }>("video");
-  return { seconds: video?.currentTime ?? 0, sound: video?.webkitAudioDecodedByteCount ?? 0, error: video?.error?.message };
-});
 
 for (const [what, codecs, restarted] of [
   ["a standby in 44.1 kHz stereo", `${x264} -c:a aac -ar 44100 -ac 2`, false],
@@ -34,15 +29,16 @@ for (const [what, codecs, restarted] of [
     const main = startSources(t, source("a", mesh.ingressA, offset, `${x264} -c:a aac -ac 6`), standby);
     if (standby) await untilBothWork(mesh.edge, channel);
     const page = await open("page", `web/example/?channel=${channel}&relays=http://${mesh.edge.listen}`, "websocket");
-    await until("the main source to play", async () => (await isPlaying(page)) && (await sourceOnScreen(page)) === "a");
+    const seen = await observe(page);
+    await until("the main source to play", async () => (await seen()).pictures.length > 15 && (await sourceOnScreen(page)) === "a");
 
     main.kill("SIGKILL");
     if (restarted) startSources(t, source("b", mesh.ingressB, 1000, codecs));
     await until("the other source to be shown", async () => (await sourceOnScreen(page)) === "b");
-    const before = await progress(page);
-    await until("it to play on", async () => (await progress(page)).seconds > before.seconds + 2 * groupSeconds);
-    const after = await progress(page);
-    assert.equal(after.error, undefined);
-    assert.equal(after.sound > before.sound, !codecs.endsWith("-an"), "its sound is decoded, if it has any");
+    const before = await seen();
+    await until("it to play on", async () => (await seen()).pictures.length > before.pictures.length + 2 * groupSeconds * 15);
+    const after = await seen();
+    assert.deepEqual(after.events.filter(({ type }) => type === "error"), []);
+    assert.equal(after.sound > before.sound + 1000, !codecs.endsWith("-an"), "its sound is played, if it has any");
   });
 }

@@ -18,7 +18,7 @@ const players = (relay: Relay): Record<string, string> => {
   return {
     "moq-watch, whole": stock(""),
     "moq-watch, stream": stock("?delivery=stream"),
-    "our library's example": `web/example/?channel=${channel}&relays=http://${relay.listen}`,
+    "hitless-player": `web/example/?channel=${channel}&relays=http://${relay.listen}`,
     "hls.js": `test/interop/pages/hls.html?url=http://${relay.listen}/hls/${channel}/index.m3u8`,
   };
 };
@@ -45,7 +45,7 @@ function startCamera(t: TestContext, relay: Relay, group: number): void {
 /** The age in ms of the picture on a page, or undefined while it has none. */
 function age(page: Page): Promise<number | undefined> {
   return within("the page to answer", page.evaluate((bars) => {
-    const picture = document.querySelector<HTMLVideoElement | HTMLCanvasElement>("video, canvas");
+    const picture = (document.querySelector("hitless-player")?.shadowRoot ?? document).querySelector<HTMLVideoElement | HTMLCanvasElement>("video, canvas");
     const context = new OffscreenCanvas(8 * bars, 8).getContext("2d");
     if (!picture || !context) return undefined;
     const now = Date.now();

@@ -1,9 +1,8 @@
-// Plays ?channel=PATH from ?relays=URL+URL, and lists what arrives.
-import { type Event, Viewer } from "../src/index.ts";
-import { play } from "./player.ts";
+// Gives the player the attributes in the page's query, and lists what it reports.
+import "../src/player/index.ts";
 
 const query = new URLSearchParams(location.search);
-const video = document.querySelector("video");
+const player = document.querySelector("hitless-player");
 const events = document.querySelector("ol");
 
 function log(line: string): void {
@@ -13,18 +12,16 @@ function log(line: string): void {
   events?.children[100]?.remove();
 }
 
-function report(track: string, event: Event): void {
-  if (event.type !== "group") log(`${track}: ${event.type} (${event.detail})`);
-  else log(`${track}: group ${event.sequence} from ${event.source} via ${event.relay}, ${Math.round(event.age)} ms old`);
-}
+player?.addEventListener("group", ({ detail }) => log(`${detail.track}: group ${detail.sequence} from ${detail.source} via ${detail.relay}, ${Math.round(detail.age)} ms old`));
+player?.addEventListener("sourcechange", ({ detail }) => log(`source ${detail.source} is playing`));
+player?.addEventListener("unavailable", ({ detail }) => log(`unavailable: ${detail.reason}`));
+player?.addEventListener("ended", () => log("ended"));
 
-for (const input of document.querySelectorAll("input")) input.value = query.get(input.name) ?? "";
-const [relays, channel] = [query.get("relays"), query.get("channel")];
-if (video && relays && channel) {
-  try {
-    // In order, so that you know which relay to kill. A real player lets the library spread its viewers.
-    await play(new Viewer({ relays: relays.trim().split(/\s+/), inOrder: true }), channel, video, report);
-  } catch (error) {
-    log(String(error));
-  }
+for (const input of document.querySelectorAll("input")) {
+  if (input.type === "checkbox") input.checked = query.has(input.name);
+  else input.value = query.get(input.name) ?? "";
+}
+for (const name of ["relays", "channel", "latency", "buffer", "budget", "language", "rendition"]) {
+  const value = query.get(name);
+  if (value) player?.setAttribute(name, value);
 }

@@ -15,6 +15,7 @@ export interface Settings {
   relays: string[];
   inOrder: boolean;
   listedOnly: boolean;
+  buffer?: number;
   dial: (url: URL, signal: AbortSignal, onRefusal: OnRefusal) => Promise<Moq.Connection.Established>;
   now: Clock;
   /** Whether the device is known to have no network. */
@@ -47,7 +48,7 @@ export class Driver {
   }
 
   watch(channel: string, name: string, options: WatchOptions): Watch {
-    const [sub, { relays, inOrder, now }] = [++this.#lastTrack, this.#settings];
+    const [sub, { relays, inOrder, buffer, now }] = [++this.#lastTrack, this.#settings];
     const track = new Track(channel, name, options, now, () => this.#unwatch(sub), () => this.tell({ kind: "dropped", sub }));
     this.#tracks.set(sub, track);
     this.#idleSince = Infinity;
@@ -55,7 +56,7 @@ export class Driver {
       this.#policy = new Policy({ relays, inOrder, seed: Math.floor(Math.random() * 2 ** 32) });
       this.#events.push([{ kind: "connect" }, undefined]);
     }
-    this.tell({ kind: "watch", sub, channel, budget: track.budget, sparse: track.kind === "sparse" });
+    this.tell({ kind: "watch", sub, channel, budget: track.budget, seq: options.from ?? 0, early: buffer !== undefined, sparse: track.kind === "sparse" });
     return track;
   }
 
@@ -149,9 +150,11 @@ export class Driver {
   }
 
   #dial({ conn, relay, purpose, name }: Action & { kind: "dial" }): void {
-    const { dial, now, offline, relays, listedOnly } = this.#settings;
+    const { dial, now, offline, relays, listedOnly, buffer } = this.#settings;
     const url = new URL(relay);
-    url.searchParams.set("ahead", "1");
+    // A relay that knows nothing of buffers still streams.
+    const delivery: Record<string, string> = buffer === undefined ? { ahead: "1" } : { delivery: "stream", buffer: String(buffer) };
+    for (const [key, value] of Object.entries(delivery)) url.searchParams.set(key, value);
     url.searchParams.set("near", "1");
     url.searchParams.set("park", "1");
     // Without it, a released relay would keep room for handshakes.

@@ -30,3 +30,17 @@ export interface Signal {
 }
 
 export type Event = Group | Signal;
+
+/**
+ * One source's copy of a group, as far as it has come. The same number can come again as another copy, from its
+ * first frame: when the source fails, and from the next relay. Only a `group` event proves that a copy is whole.
+ */
+export interface Early {
+  sequence: number;
+  /** It grows, and tells one copy from another. The `group` event has the same array. */
+  frames: readonly Frame[];
+  /** Milliseconds since its first frame, erring towards older. Infinity until the relay has dated the group. */
+  age: number;
+  /** No more of this copy will come. */
+  withdrawn: boolean;
+}

@@ -1,3 +1,3 @@
-export type { Event, Frame, Group, Signal } from "./event.ts";
+export type { Early, Event, Frame, Group, Signal } from "./event.ts";
 export { Viewer, type ViewerOptions } from "./viewer.ts";
 export type { Watch, WatchOptions } from "./watch.ts";

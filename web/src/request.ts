@@ -4,7 +4,7 @@ import { isStale } from "./inbox.ts";
 import type { Event, Failure, NoticeKind, Verdict } from "./move/event.ts";
 import { Code, Kind, type Notice, retryIn } from "./notice.ts";
 import type { Session } from "./session.ts";
-import { subscribe } from "./subscribe.ts";
+import { Overtaken, subscribe } from "./subscribe.ts";
 import { after, sleep } from "./timer.ts";
 import { lowered } from "./timestamps.ts";
 import type { Track } from "./watch.ts";
@@ -78,6 +78,8 @@ export class Request {
   /** A group whose source failed, until the next stream comes. */
   #cut: number | undefined;
   #askedAgain: number | undefined;
+  /** When the groups under way began, on the relay's clock. */
+  readonly #births = new Map<number, number>();
   #fedAt = 0;
   /** The groups below have been handed on, or given up. */
   #floor = 0;
@@ -111,7 +113,9 @@ export class Request {
   /** Takes a notice about this track. */
   notice(notice: Notice): void {
     const [kind, { clock }] = [noticeEvents.get(notice.kind), this.#session];
+    if (notice.kind === Kind.bridge) this.track.options.onBridge?.(notice.text.split("\n").filter(Boolean));
     if (!kind) return;
+    if (kind === "opened" || kind === "vouched") this.#date(notice);
     if (!Number.isSafeInteger(notice.sequence)) this.track.unreadable = "its source numbers groups from 2^53, which @moq/net cannot read";
     const at = Math.floor(clock.latest(notice.now));
     this.#tell({
@@ -155,6 +159,19 @@ export class Request {
     if (!this.closed) this.#listener(event, group);
   }
 
+  #date({ sequence, now, age }: Notice): void {
+    for (const [older, born] of this.#births) if (now - born > this.track.budget) this.#births.delete(older);
+    if (this.#births.has(sequence)) return;
+    this.#births.set(sequence, now - age);
+    for (const arrival of this.#arrivals) if (arrival.sequence === sequence) this.#show(arrival);
+  }
+
+  #show({ sequence, frames }: Arrival, withdrawn = false): void {
+    if (this.closed || frames.length === 0) return;
+    const { now, clock } = this.#session;
+    this.track.options.onEarly?.({ sequence, frames, withdrawn, age: now() - clock.earliest(this.#births.get(sequence) ?? -Infinity) });
+  }
+
   /** Waits for the notice that says why it ends, which is on another stream. A dead session doesn't wait. */
   async #explanation(): Promise<void> {
     const cancel = after(explanationWait, () => this.#explained.resolve(undefined));
@@ -174,8 +191,8 @@ export class Request {
   }
 
   /**
-   * Reads one subscription to its end, or returns the group from which to make another. @moq/net throws
-   * a group's second copy away unseen if that overtakes the reset of the first, as it can on WebTransport.
+   * Reads one subscription to its end, or returns the group from which to make another. A group's second
+   * copy is lost if its stream begins before the first copy's does, as it can on WebTransport.
    */
   async #follow(connection: Moq.Connection.Established, start: number): Promise<number | undefined> {
     const { channel, name, budget } = this.track;
@@ -209,6 +226,7 @@ export class Request {
         arrival.bytes += frame.payload.length;
         [arrival.pause, arrival.at] = [Math.max(arrival.pause, now() - arrival.at), now()];
         this.#fedAt = arrival.at;
+        this.#show(arrival);
       }
       arrival.finished = true;
     } catch (error) {
@@ -216,7 +234,8 @@ export class Request {
       // The relay reset it, so it is skipped whole, unless it comes again from another source.
       this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
       if (error instanceof Moq.RemoteError && error.code === Code.cut) this.#cut = arrival.sequence;
-      else this.#vouched.delete(arrival.sequence);
+      else if (!(error instanceof Overtaken)) this.#vouched.delete(arrival.sequence);
+      this.#show(arrival, true);
       this.#tell({ kind: "reset" });
     }
     this.release();

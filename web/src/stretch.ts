@@ -34,7 +34,7 @@ export function repeats(next: Stretch | undefined, last: Stretch | undefined): b
   return sameFeed && after > -longestRepeat && after < Math.max((last.reach * 3) / 4, 1);
 }
 
-function millis({ timestamp }: Frame): number {
+export function millis({ timestamp }: Frame): number {
   return (timestamp.value / timestamp.scale) * 1000;
 }
 

@@ -2,6 +2,9 @@
 // both until they close, which for a watch and for its one group of notices is never: 450 bytes a frame.
 import * as Moq from "@moq/net";
 
+/** Ends a copy of a group when the next copy has begun. */
+export class Overtaken extends Error {}
+
 const mended = new WeakSet<Moq.Track.Producer>();
 
 /** Subscribes to a track, and keeps no memory for the frames that have been read. */
@@ -26,7 +29,12 @@ function mend(track: Moq.Track.Producer): void {
   if (mended.has(track)) return;
   mended.add(track);
   const write = track.writeGroup.bind(track);
+  let open: Moq.Group.Producer[] = [];
   track.writeGroup = (group) => {
+    // On WebTransport a second copy can overtake the reset of the first, and @moq/net would throw it away.
+    open = open.filter(({ closed }) => closed.peek() === undefined);
+    open.find(({ sequence }) => sequence === group.sequence)?.close(new Overtaken());
+    open.push(group);
     write(group);
     for (const { closed } of [track, group]) if (!Object.hasOwn(closed, "then")) keepOneWaiter(closed);
   };

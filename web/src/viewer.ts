@@ -3,7 +3,7 @@ import { WebSocketStream } from "@moq/web-socket-stream";
 import { wakefulClock } from "./clock.ts";
 import { dial, type DialOptions } from "./dial.ts";
 import { Driver, type Settings } from "./driver.ts";
-import type { Watch, WatchOptions } from "./watch.ts";
+import { checkMilliseconds, type Watch, type WatchOptions } from "./watch.ts";
 
 export interface ViewerOptions {
   /**
@@ -24,6 +24,11 @@ export interface ViewerOptions {
   listedOnly?: boolean;
   /** As for `Connection.connect` of @moq/net, to pin a certificate, for example. */
   connect?: DialOptions;
+  /**
+   * For a player that shows frames as they come: the milliseconds that it buffers, which relays send frames in time for.
+   * It is off because such a viewer costs a relay more. journal/player.md has the delay that it saves.
+   */
+  buffer?: number;
 }
 
 /** Watches tracks through whichever of a list of relays works. Tracks at one relay share a connection. */
@@ -39,14 +44,16 @@ export class Viewer {
     }
     // Chromium 156's own can crash the tab when its connection breaks. @moq/net takes whichever is global.
     if ("WebSocketStream" in globalThis) Object.assign(globalThis, { WebSocketStream });
-    const { inOrder = false, listedOnly = false, connect = {} } = options;
+    const { inOrder = false, listedOnly = false, connect = {}, buffer } = options;
+    if (buffer !== undefined) checkMilliseconds("buffer", buffer);
     const order = [...new Set((inOrder ? relays : shuffled(relays)).map(({ href }) => href))];
-    this.#settings = { relays: order, inOrder, listedOnly, dial: (...args) => dial(...args, connect), now: wakefulClock(), offline };
+    this.#settings = { relays: order, inOrder, listedOnly, buffer, dial: (...args) => dial(...args, connect), now: wakefulClock(), offline };
   }
 
-  /** Starts watching a track, from its newest whole group. */
+  /** Starts watching a track. */
   watch(channel: string, track: string, options: WatchOptions = {}): Watch {
     const path = Moq.Path.from(channel);
+    if (options.standbyOf !== undefined) track = `.bridge/${encodeURIComponent(options.standbyOf)}/${track}`;
     // Notices name a track and not a subscription, so a second watch of one track needs connections of its own.
     let driver = this.#drivers.find((candidate) => !candidate.watches(path, track));
     if (!driver) this.#drivers.push((driver = new Driver(this.#settings)));

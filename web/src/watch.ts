@@ -1,5 +1,5 @@
 import type { Clock } from "./clock.ts";
-import type { Event, Frame } from "./event.ts";
+import type { Early, Event, Frame } from "./event.ts";
 import { Inbox } from "./inbox.ts";
 import type { Signal } from "./move/event.ts";
 import type { Request, Whole } from "./request.ts";
@@ -14,6 +14,14 @@ export interface WatchOptions {
    * - `state`, the default for `catalog.json`: the latest group is always served, and is never stale.
    */
   kind?: "media" | "sparse" | "state";
+  /** The lowest group number that is wanted. By default a watch starts at the newest whole group, or with a `buffer` at the open one. */
+  from?: number;
+  /** Is called whenever a copy of a group grows or is withdrawn. Only a viewer with a `buffer` is sent frames as they are made. */
+  onEarly?: (copy: Early) => void;
+  /** Tells a viewer with a `buffer` which of the channel's tracks the line-up marks as its bridge. */
+  onBridge?: (tracks: string[]) => void;
+  /** Takes such a track from another source than this one, while another works. */
+  standbyOf?: string;
 }
 
 /** The events of one track, for one `for await` loop. Leaving the loop closes it. */
@@ -23,6 +31,12 @@ export interface Watch extends AsyncIterable<Event> {
 
 const defaultBudget = 4000;
 export const maxBudget = 30_000;
+
+export function checkMilliseconds(option: string, value: number): void {
+  if (!Number.isInteger(value) || value <= 0 || value > maxBudget) {
+    throw new RangeError(`${option} must be a whole number of milliseconds from 1 to ${maxBudget}, not ${value}`);
+  }
+}
 
 const usualDetails: Partial<Record<Signal, string>> = {
   unavailable: "no group has come within its budget for 8 s",
@@ -35,6 +49,7 @@ export class Track implements Watch {
   readonly name: string;
   readonly budget: number;
   readonly kind: NonNullable<WatchOptions["kind"]>;
+  readonly options: WatchOptions;
   /** By the policy's number for the connection. */
   readonly requests = new Map<number, Request>();
   /** The latest words for each signal. */
@@ -52,11 +67,9 @@ export class Track implements Watch {
 
   constructor(channel: string, name: string, options: WatchOptions, now: Clock, onClose: () => void, onDrop: () => void) {
     const { budget = defaultBudget, kind = name === "catalog.json" ? "state" : "media" } = options;
-    if (!Number.isInteger(budget) || budget <= 0 || budget > maxBudget) {
-      throw new RangeError(`budget must be a whole number of milliseconds from 1 to ${maxBudget}, not ${budget}`);
-    }
+    checkMilliseconds("budget", budget);
     [this.channel, this.name, this.budget, this.kind, this.#onClose] = [channel, name, budget, kind, onClose];
-    this.since = now();
+    [this.options, this.since] = [options, now()];
     this.#inbox = new Inbox(now, kind === "state" ? undefined : budget, onDrop);
   }
 

@@ -340,3 +340,17 @@ test("a refused viewer asks again when its relay says", async (t) => {
   await sleep(10);
   assert.equal(relay("x").subscribes.length, 2);
 });
+
+test("early frames are dated by the relay, and a second copy that overtakes the first one's reset withdraws it", async (t) => {
+  const told: string[] = [];
+  const onEarly: WatchOptions["onEarly"] = ({ frames, age, withdrawn }) => told.push(withdrawn ? "withdrawn" : `${frames.length}@${age}`);
+  const { story, say, begin, subscribes } = await scene(t, "x", { onEarly, from: 7 });
+  begin(7, 1);
+  await settle();
+  await say({ kind: Kind.open, sequence: 7, age: 50 });
+  begin(7, 2).close();
+  await settle();
+  await say({ kind: Kind.group, sequence: 7, frames: 2, age: 50 });
+  assert.deepEqual(told.toSorted(), ["1@50", "1@50", "1@Infinity", "2@50", "withdrawn"]);
+  assert.deepEqual([story(), subscribes], ["7@x", [7]]);
+});

@@ -11,14 +11,15 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/daemon/admin/player"
 	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 //go:embed page/index.html page/main.js
 var page embed.FS
 
-// servePlayer serves a page that plays the video. The browser library would need a
-// bundler, so the demo watches for the page and passes the groups on.
+// servePlayer serves a page that plays the video. The binary has the player without the browser
+// library, which needs npm packages, so the demo watches for the page and passes the groups on.
 func servePlayer(relay *localmesh.Relay) (url string, stop func(), err error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -27,6 +28,7 @@ func servePlayer(relay *localmesh.Relay) (url string, stop func(), err error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") })
 	mux.HandleFunc("GET /main.js", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/main.js") })
+	mux.Handle("GET /player.js", player.Handler())
 	mux.HandleFunc("GET /groups", func(w http.ResponseWriter, r *http.Request) {
 		_ = sendGroups(w, r, relay) // the page reconnects by itself
 	})
@@ -35,15 +37,14 @@ func servePlayer(relay *localmesh.Relay) (url string, stop func(), err error) {
 	return "http://" + listener.Addr().String() + "/", func() { _ = server.Close() }, nil
 }
 
-// pageGroup is a group as page/main.js reads it. Times are in seconds.
+// pageGroup is a group as page/main.js reads it.
 type pageGroup struct {
-	Seq    uint64  `json:"seq"`
-	Source string  `json:"source"`
-	Start  float64 `json:"start"`
-	Age    float64 `json:"age"`
-	Codec  string  `json:"codec"`
-	Init   []byte  `json:"init"`
-	Media  []byte  `json:"media"`
+	Seq    uint64 `json:"seq"`
+	Source string `json:"source"`
+	Age    int64  `json:"age"` // in ms
+	Codec  string `json:"codec"`
+	Init   []byte `json:"init"`
+	Media  []byte `json:"media"`
 }
 
 // sendGroups sends the video's groups as server-sent events, until the browser leaves.
@@ -69,7 +70,7 @@ func sendGroups(w http.ResponseWriter, r *http.Request, relay *localmesh.Relay) 
 		}
 		rendition, _ := catalog.OfGroup(g.Frames[0].Payload) // hitless publish always says
 		text, err := json.Marshal(pageGroup{
-			Seq: g.Seq, Source: g.Source, Start: float64(g.Frames[0].Timestamp) / float64(g.Timescale), Age: g.Age.Seconds(),
+			Seq: g.Seq, Source: g.Source, Age: g.Age.Milliseconds(),
 			Codec: rendition.Codec, Init: rendition.Container.Init, Media: bytes.Join(payloads(g), nil),
 		})
 		if err != nil {

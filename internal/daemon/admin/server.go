@@ -21,6 +21,7 @@ import (
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/daemon/admin/player"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/session/link"
@@ -81,6 +82,7 @@ func Handler(relay Relay, process func() Process, switches *Switches, controls C
 	page, _ := fs.Sub(pageFiles, "page") // fails only for a malformed name
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(page))
+	mux.Handle("GET /player.js", player.Handler())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.serveReady)
 	mux.HandleFunc("GET /routes", s.serveRoutes)
@@ -107,7 +109,7 @@ func guard(next http.Handler) http.Handler {
 			http.Error(w, "another site may only link to the admin port, and not to its profiles", http.StatusForbidden)
 			return
 		}
-		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; media-src blob:; frame-ancestors 'none'")
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; worker-src blob:; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)

@@ -16,12 +16,12 @@ const root = join(import.meta.dirname, "../../..");
 export type Open = (name: string, path: string, transport?: Transport) => Promise<Page>;
 
 /** Starts a browser that can load the given scripts, each from the path of its source with `.js` for `.ts`. */
-export async function startBrowser(t: TestContext, scripts: string[], options: BrowserContextOptions = {}): Promise<Open> {
+export async function startBrowser(t: TestContext, scripts: string[], options: BrowserContextOptions = {}, autoplay = true): Promise<Open> {
   const bundler = await esbuild.context({
     absWorkingDir: root, entryPoints: scripts, bundle: true, format: "esm", outbase: ".", outdir: ".", write: false, logLevel: "error",
   });
   // Hooks run in order, and the browser must let go of the server first.
-  const browser = await launch(t);
+  const browser = await launch(t, autoplay);
   t.after(() => within("the bundler to stop", bundler.dispose()));
   const { port } = await within("the bundler to serve", bundler.serve({ host: "127.0.0.1", port: 0, servedir: root }));
 
@@ -39,11 +39,11 @@ export async function startBrowser(t: TestContext, scripts: string[], options: B
   };
 }
 
-/** Starts a browser that ends with the test. */
-export async function launch(t: TestContext): Promise<Browser> {
+/** Starts a browser that ends with the test. Without `autoplay` it allows no sound before a click, as users' browsers do. */
+export async function launch(t: TestContext, autoplay = true): Promise<Browser> {
   const browser = await chromium.launch({
     executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
-    args: ["--autoplay-policy=no-user-gesture-required", "--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"],
+    args: [`--autoplay-policy=${autoplay ? "no-user-gesture" : "document-user-activation"}-required`, "--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"],
   });
   t.after(() => within("the browser to close", browser.close()));
   return browser;
@@ -57,7 +57,7 @@ export function inPage<T>(page: Page, run: () => T): Promise<T> {
 /** Which source the page's picture is from, by the colour of its corner. Undefined while there is no picture. */
 export function sourceOnScreen(page: Page): Promise<"a" | "b" | undefined> {
   return inPage(page, () => {
-    const picture = document.querySelector<HTMLVideoElement | HTMLCanvasElement>("video, canvas");
+    const picture = (document.querySelector("hitless-player")?.shadowRoot ?? document).querySelector<HTMLVideoElement | HTMLCanvasElement>("video, canvas");
     const context = new OffscreenCanvas(8, 8).getContext("2d");
     if (!picture || !context) return undefined;
     context.drawImage(picture, 0, 0);

@@ -2,10 +2,11 @@
 import { randomInt } from "node:crypto";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import { writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { hitless, type Process, start, until, within } from "./process.ts";
+import { artifact, hitless, type Process, start, until, within } from "./process.ts";
 
 export interface Relay {
   process: Process;
@@ -37,6 +38,14 @@ export type Mesh = Record<keyof typeof topology, Relay>;
 
 /** Settings by which a relay refuses a track with no clock, as one in a secured mesh does. */
 export const declaredTiming = ["--timing", "declared"];
+
+/** Settings for such a mesh whose line-up marks tracks of its sources a and b as a bridge. */
+export function withBridge(t: TestContext, tracks: string[]): string[] {
+  const relays = Object.fromEntries(Object.keys(topology).map((name) => [name, {}]));
+  const channels = [{ match: "news/*", sources: { a: ["ingressA"], b: ["ingressB"] }, bridge: tracks }];
+  writeFileSync(artifact(t, "mesh.yaml"), `${JSON.stringify({ relays, channels })}\n...\n`);
+  return ["--config", artifact(t, "mesh.yaml")];
+}
 
 /** Starts six relays, and waits until all are ready. */
 export async function startMesh(t: TestContext, settings: string[] = []): Promise<Mesh> {

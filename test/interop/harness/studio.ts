@@ -42,8 +42,8 @@ export function startEncoders(t: TestContext): { encoder: Process; red: Readable
 }
 
 /** The standby runs `skewMs` behind the active source, or ahead of it if that is negative. */
-export async function startStudio(t: TestContext, skewMs = 0): Promise<Studio> {
-  const mesh = await startMesh(t);
+export async function startStudio(t: TestContext, skewMs = 0, settings: string[] = []): Promise<Studio> {
+  const mesh = await startMesh(t, settings);
   const { encoder, red, blue } = startEncoders(t);
   const source = (name: string, output: Readable, relay: Relay, cost: number, delayMs: number): Source => {
     const args = ["publish", "--relay", `ws://${relay.listen}`, "--source", name, "--cost", String(cost), channel];

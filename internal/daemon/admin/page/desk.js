@@ -1,5 +1,6 @@
 // The operator's desk: a picture of each source of the chosen channel, and the buttons that take one.
 
+/** @import { EmbeddedPlayer } from "../../../../web/embedded/index.ts" */
 /** @import { Channel, Route, TakeResult } from "./report.js" */
 import { badge, html, name, show } from "./dom.js";
 import { shownState } from "./map.js";
@@ -8,6 +9,7 @@ import { play, sleep } from "./picture.js";
 const desk = /** @type {HTMLElement} */ (document.getElementById("desk"));
 const token = /** @type {HTMLInputElement} */ (document.getElementById("token"));
 const automatic = /** @type {HTMLButtonElement} */ (document.getElementById("automatic"));
+const Player = /** @type {typeof EmbeddedPlayer} */ (customElements.get("hitless-player"));
 
 // A real channel has two or three sources, and one with thousands must not open as many previews.
 const mostMonitors = 8;
@@ -42,32 +44,37 @@ async function take(source) {
   }
 }
 
-/** @type {(source: string, video: HTMLVideoElement, note: Element, signal: AbortSignal) => Promise<void>} */
-async function preview(source, video, note, signal) {
+/** @type {(source: string, player: EmbeddedPlayer, note: Element, signal: AbortSignal) => Promise<void>} */
+async function preview(source, player, note, signal) {
   const index = new URL(`hls/${channel.split("/").map(encodeURIComponent).join("/")}/index.m3u8?source=${encodeURIComponent(source)}`, location.href);
-  video.addEventListener("playing", () => note.replaceChildren());
+  /** @type {Parameters<typeof play>[0]} */
+  const feed = (segment) => {
+    note.replaceChildren();
+    player.channel = channel;
+    player.feed({ ...segment, source });
+  };
   for (; !signal.aborted; await sleep(1000)) {
     if (document.hidden) continue;
     try {
-      await play(video, index, (url) => (document.hidden ? Promise.reject(new Error("")) : ask(url, { signal: AbortSignal.any([signal, AbortSignal.timeout(15_000)]) })));
+      await play(feed, index, (url) => (document.hidden ? Promise.reject(new Error("")) : ask(url, { signal: AbortSignal.any([signal, AbortSignal.timeout(15_000)]) })));
     } catch (error) {
-      note.replaceChildren(error instanceof DOMException && video.error ? "This browser can't play the picture." : explain(error));
-      video.removeAttribute("src");
-      video.load();
+      note.replaceChildren(explain(error));
+      player.channel = "";
     }
   }
 }
 
 /** @type {(source: string) => void} */
 function addMonitor(source) {
-  const video = Object.assign(document.createElement("video"), { muted: true, autoplay: true, playsInline: true });
+  const player = new Player();
+  player.setAttribute("budget", "30000"); // for groups of any length
   const [note, state, over] = [html("p", {}, "…"), html("span", {}), new AbortController()];
   const button = html("button", { type: "button", "aria-label": `Take ${source}` }, "Take");
   button.addEventListener("click", () => void take(source));
-  const figure = html("figure", {}, html("div", {}, video, note), html("figcaption", {}, name(source, "b"), state, button));
+  const figure = html("figure", {}, html("div", {}, player, note), html("figcaption", {}, name(source, "b"), state, button));
   document.getElementById("monitors")?.append(figure);
   monitors.set(source, { figure, state, over });
-  void preview(source, video, note, over.signal);
+  void preview(source, player, note, over.signal);
 }
 
 /** @type {(routes: Route[]) => Element[]} those of one source */

@@ -1,15 +1,12 @@
 // Plays one source of a channel. It reads the relay's HLS, and takes each newest segment of the smallest picture.
 
+/** @import { Segment } from "../../../../web/embedded/index.ts" */
 /** @typedef {(url: URL) => Promise<Response>} Get */
 
 const pollEvery = 400; // ms
-const keptSeconds = 20;
 
 /** @type {(ms: number) => Promise<unknown>} */
 export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
-
-/** @type {(target: EventTarget, type: string) => Promise<unknown>} */
-const next = (target, type) => new Promise((done) => target.addEventListener(type, done, { once: true }));
 
 /** @type {(index: string) => {uri: string, codec: string} | undefined} */
 function smallestPicture(index) {
@@ -33,35 +30,21 @@ function newestSegment(playlist) {
 
 /**
  * Plays until get fails, or no new segment comes. A picture that stands still must never pass for a live one.
- * @type {(video: HTMLVideoElement, index: URL, get: Get) => Promise<never>}
+ * @type {(feed: (segment: Omit<Segment, "source">) => void, index: URL, get: Get) => Promise<never>}
  */
-export async function play(video, index, get) {
+export async function play(feed, index, get) {
   const variant = smallestPicture(await (await get(index)).text());
   if (!variant) throw new Error("This source has no picture.");
-  const [playlist, type] = [new URL(variant.uri, index), `video/mp4; codecs="${variant.codec}"`];
-  if (!("MediaSource" in window) || !MediaSource.isTypeSupported(type)) throw new Error(`This browser can't play ${variant.codec}.`);
-  const media = new MediaSource();
-  video.src = URL.createObjectURL(media);
-  await next(media, "sourceopen");
-  URL.revokeObjectURL(video.src);
-  const buffer = media.addSourceBuffer(type);
-  buffer.mode = "sequence";
-  for (let last = { header: "", uri: "", seconds: 4 }, came = performance.now(); ; await sleep(pollEvery)) {
+  const playlist = new URL(variant.uri, index);
+  const bytes = async (/** @type {string} */ uri) => new Uint8Array(await (await get(new URL(uri, playlist))).arrayBuffer());
+  for (let last = { header: "", uri: "", seconds: 4 }, init = "", came = performance.now(); ; await sleep(pollEvery)) {
     const segment = newestSegment(await (await get(playlist)).text());
     if (!segment || segment.uri === last.uri) {
       if (performance.now() - came > 1000 * (2 * last.seconds + 1)) throw new Error("No picture is coming.");
       continue;
     }
-    for (const uri of segment.header === last.header ? [segment.uri] : [segment.header, segment.uri]) {
-      buffer.appendBuffer(await (await get(new URL(uri, playlist))).arrayBuffer());
-      await next(buffer, "updateend");
-    }
+    if (segment.header !== last.header) init = btoa(String.fromCharCode(...(await bytes(segment.header))));
+    feed({ age: 1000 * segment.seconds, codec: variant.codec, init, media: await bytes(segment.uri) });
     [last, came] = [segment, performance.now()];
-    const end = buffer.buffered.length ? buffer.buffered.end(buffer.buffered.length - 1) : 0;
-    if (end - video.currentTime > 2 * segment.seconds) video.currentTime = end - segment.seconds;
-    if (end > keptSeconds) {
-      buffer.remove(0, end - keptSeconds);
-      await next(buffer, "updateend");
-    }
   }
 }

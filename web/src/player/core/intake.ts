@@ -1,0 +1,142 @@
+import type { Early, Frame, Group, Signal } from "../../event.ts";
+import { millis } from "../../stretch.ts";
+import type { Watch, WatchOptions } from "../../watch.ts";
+import type { Rendition } from "../media/catalog.ts";
+import { type Reader, readerOf } from "../media/container.ts";
+import type { Playback } from "./playback.ts";
+import type { Pace } from "./playhead.ts";
+import { Copy } from "./reel.ts";
+
+/** Where groups come from: the library's `Viewer`. */
+export interface Mesh {
+  watch: (channel: string, track: string, options: WatchOptions) => Watch;
+  close: () => void;
+}
+
+/** What the intakes of one playback share. */
+export interface Context {
+  channel: string;
+  pace: Pace;
+  playback: Playback;
+  now: () => number;
+}
+
+export interface IntakeListener {
+  /** With the frame's own timestamp. */
+  frame?: (intake: Intake, at: number) => void;
+  /** With the group's length. It is called before the group is played. */
+  group: (intake: Intake, group: Group, length: number) => void;
+  signal?: (intake: Intake, signal: Signal) => void;
+}
+
+interface Reading {
+  copy: Copy;
+  reader: Reader;
+  /** How many frames have been read. */
+  read: number;
+  shift: number;
+}
+
+/** Watches one rendition, and gives its groups to the playback. */
+export class Intake {
+  /** The catalog's latest entry for the track. */
+  rendition: Rendition;
+  /** While it is on trial, its groups are timed but not played. */
+  onTrial = false;
+  /** Why the last group could not be read. */
+  failure: string | undefined;
+  /** The group from which another rendition would carry on, if they are numbered alike. */
+  next: number | undefined;
+  closed = false;
+
+  readonly #context: Context;
+  readonly #listener: IntakeListener;
+  readonly #watch: Watch;
+  readonly #bridge: boolean;
+  /** The open copies, by their frames. */
+  readonly #readings = new Map<readonly Frame[], Reading>();
+  readonly #unreadable = new WeakSet<readonly Frame[]>();
+  #joining: boolean;
+
+  constructor(mesh: Mesh, context: Context, rendition: Rendition, options: Pick<WatchOptions, "from" | "standbyOf">, listener: IntakeListener) {
+    [this.#context, this.rendition, this.#listener] = [context, rendition, listener];
+    [this.#bridge, this.#joining] = [options.standbyOf !== undefined, options.from === undefined && !context.pace.early];
+    this.#watch = mesh.watch(context.channel, rendition.name, { ...options, budget: context.pace.budget, onEarly: (early) => this.#early(early) });
+    void this.#run();
+  }
+
+  close(): void {
+    this.closed = true;
+    this.#watch.close();
+    for (const frames of this.#readings.keys()) this.#end(frames, "withdrawn");
+  }
+
+  async #run(): Promise<void> {
+    for await (const event of this.#watch) {
+      if (this.closed) return;
+      if (event.type === "group") this.#whole(event);
+      else this.#listener.signal?.(this, event);
+    }
+    this.close();
+  }
+
+  #whole(group: Group): void {
+    const times = group.frames.map(millis);
+    const length = (Math.max(...times) - Math.min(...times)) * (times.length / (times.length - 1));
+    this.#listener.group(this, group, length || group.age);
+    if (this.closed || this.onTrial) return;
+    const reading = this.#read(group);
+    if (reading) reading.copy.source = group.source;
+    [this.#joining, this.next] = [false, reading?.reader.ours ? group.sequence + 1 : undefined];
+    for (const [frames, { copy }] of this.#readings) if (copy.sequence <= group.sequence) this.#end(frames, frames === group.frames ? "whole" : "withdrawn");
+  }
+
+  #early(early: Early): void {
+    const [{ pace }, frame] = [this.#context, early.frames.at(-1)];
+    if (early.withdrawn) this.#end(early.frames, "withdrawn");
+    else if (frame) this.#listener.frame?.(this, millis(frame));
+    if (pace.early && !early.withdrawn && !this.closed && !this.onTrial && early.age <= pace.budget) this.#read(early);
+  }
+
+  #end(frames: readonly Frame[], state: Copy["state"]): void {
+    const reading = this.#readings.get(frames);
+    if (reading) reading.copy.state = state;
+    this.#readings.delete(frames);
+  }
+
+  /** Reads the frames that a copy has gained. */
+  #read({ sequence, frames, age }: Early | Group): Reading | undefined {
+    if (!frames[0] || this.#unreadable.has(frames)) return undefined;
+    try {
+      let reading = this.#readings.get(frames);
+      if (!reading) {
+        const reader = readerOf(this.rendition, frames[0]);
+        this.#readings.set(frames, (reading = { reader, copy: new Copy(sequence, this.rendition.name, reader.format), read: 0, shift: 0 }));
+      }
+      this.#grow(reading, frames, this.#context.now() - age);
+      this.failure = undefined;
+      return reading;
+    } catch (error) {
+      this.failure = (error as Error).message;
+      this.#unreadable.add(frames);
+      this.#end(frames, "withdrawn");
+      return undefined;
+    }
+  }
+
+  #grow(reading: Reading, frames: readonly Frame[], born: number): void {
+    const [{ playback }, { kind }, { copy, reader }] = [this.#context, this.rendition, reading];
+    const samples = frames.slice(reading.read).flatMap((frame) => reader.read(frame));
+    reading.read = frames.length;
+    if (!samples[0]) return;
+    const isNew = copy.samples.length === 0;
+    if (isNew) reading.shift = playback.timeline.shift(samples[0].at, born);
+    let first = Infinity;
+    for (const { at, data } of samples) {
+      copy.add({ at: at + reading.shift, data });
+      first = Math.min(first, at + reading.shift);
+    }
+    if (isNew) playback.add(kind, copy, this.#bridge);
+    playback.grew({ kind, first, last: copy.reach, live: born - copy.start, joining: this.#joining }, this.#bridge);
+  }
+}

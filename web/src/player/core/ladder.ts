@@ -1,0 +1,135 @@
+import type { Rendition } from "../media/catalog.ts";
+import type { Pace } from "./playhead.ts";
+
+/** A line must carry this many times a rendition's bitrate to make up for a failover. */
+const room = 1.3;
+/** The wait before a trial doubles from the first to the second while the line stays as it is. */
+const [firstWait, longestWait] = [8000, 64_000];
+/** A failover is over within this, so a longer wait for a group is put down to the line. */
+const resumeWithin = 3000;
+
+/** Notices that frames come ever later, as they do on a line that is too narrow. After a failover they are late once, or by a steady amount. */
+class Trend {
+  readonly #window: number;
+  /** The least lateness in each of the last windows. */
+  #windows: { began: number; at: number; lateness: number }[] = [];
+  /** The lateness from which it has risen without a break. */
+  #base = Infinity;
+
+  constructor(window: number) {
+    this.#window = window;
+  }
+
+  /** Returns whether frames have fallen behind by `limit`. */
+  frame(now: number, lateness: number, limit: number): boolean {
+    const [a, b, c] = this.#windows;
+    const last = this.#windows.at(-1);
+    if (last && now - last.began < this.#window) {
+      if (lateness < last.lateness) Object.assign(last, { at: now, lateness });
+      return false;
+    }
+    this.#windows = [...this.#windows.slice(-2), { began: now, at: now, lateness }];
+    if (!a || !b || !c) return false;
+    const slopes = [(b.lateness - a.lateness) / (b.at - a.at), (c.lateness - b.lateness) / (c.at - b.at)];
+    const rising = slopes.every((slope) => slope > 0.02);
+    this.#base = rising ? Math.min(this.#base, a.lateness) : Infinity;
+    // One large step beside a small one is a failover, and the jitter before it.
+    const even = Math.min(b.lateness - this.#base, c.lateness - b.lateness) > limit / 8;
+    return rising && even && c.lateness - this.#base > limit;
+  }
+}
+
+/**
+ * Chooses the rendition of the picture. A relay sends a live track no faster than it is made, so its arrival can
+ * show that a line is too narrow but never that it is wider. To climb, a higher rendition is tried beside the one that plays.
+ */
+export class Ladder {
+  /** The tracks to play, and to try. */
+  playing: string | undefined;
+  trial: string | undefined;
+
+  readonly #pace: Pace;
+  /** From the lowest. */
+  #rungs: string[] = [];
+  #trends: Trend[] = [];
+  /** The lowest rung that has lately been too much. */
+  #ceiling = Infinity;
+  #wait = firstWait;
+  #nextTrial = -Infinity;
+  #trialEnds = Infinity;
+  /** When the playing track was asked for, or last brought a whole group. */
+  #heard = 0;
+  #joining = true;
+  #period = 2000;
+
+  constructor(pace: Pace) {
+    this.#pace = pace;
+  }
+
+  /** Takes the renditions that may be played. It starts on the lowest. */
+  offer(now: number, renditions: Rendition[]): void {
+    const declared = renditions.every(({ bitrate }) => bitrate);
+    const weight = ({ bitrate = 0, format: { codedWidth = 1, codedHeight = 1 } }: Rendition): number => (declared ? bitrate : codedWidth * codedHeight);
+    const before = this.#rungs;
+    // Encoders list their best first, which settles a tie.
+    this.#rungs = renditions.toReversed().sort((a, b) => weight(a) - weight(b)).map(({ name }) => name);
+    if (before.length === this.#rungs.length && before.every((name, i) => name === this.#rungs[i])) return;
+    [this.trial, this.#ceiling] = [undefined, Infinity];
+    if (this.#rung(this.playing) < 0) this.#play(now, 0);
+  }
+
+  /** Takes the arrival of a frame, with its timestamp. */
+  frame(now: number, track: string, at: number): void {
+    if (track !== this.playing) return;
+    const limit = Math.min(this.#pace.buffer / 2, 300);
+    if (!this.#trends.some((trend) => trend.frame(now, now - at, limit))) return;
+    if (this.trial === undefined) this.#descend(now);
+    else this.#fail(now);
+  }
+
+  /** Takes the arrival of a whole group, with its length. */
+  group(now: number, track: string, length: number): void {
+    const passed = track === this.trial;
+    if (passed) this.#play(now, this.#rung(track));
+    if (track !== this.playing) return;
+    // A trial begins as a group ends, when the buffer is fullest. A first group comes at any time, so it must have come quickly.
+    const timely = !passed && (!this.#joining || this.#pace.early || now - this.#heard < length / 8);
+    [this.#heard, this.#joining, this.#period] = [now, false, length];
+    const [rung, top] = [this.#rung(track), this.#rungs.length - 1];
+    if (rung >= this.#ceiling) this.#ceiling = Infinity;
+    if (rung === top && now - this.#nextTrial > longestWait) this.#wait = firstWait;
+    if (!timely || rung === top || this.trial !== undefined || now < this.#nextTrial) return;
+    this.trial = this.#rungs[Math.min(Math.ceil((rung + this.#ceiling) / 2), top)];
+    // It is sent the newest whole group at once, or else the open one as that is made.
+    this.#trialEnds = now + (this.#pace.early ? length + this.#pace.buffer / 3 : length / room);
+  }
+
+  tick(now: number): void {
+    if (this.trial !== undefined && now >= this.#trialEnds) this.#fail(now);
+    if (now - this.#heard > this.#period + resumeWithin) this.#descend(now);
+  }
+
+  #rung(track: string | undefined): number {
+    return this.#rungs.findIndex((name) => name === track);
+  }
+
+  #fail(now: number): void {
+    [this.#ceiling, this.trial, this.#trends] = [this.#rung(this.trial), undefined, trends()];
+    if (this.#ceiling === this.#rung(this.playing) + 1) [this.#nextTrial, this.#wait] = [now + this.#wait, Math.min(2 * this.#wait, longestWait)];
+  }
+
+  /** The group under way must be fetched again in what is left of the buffer, so it goes to the lowest, and climbs from there. */
+  #descend(now: number): void {
+    const from = this.#rung(this.playing);
+    if (from <= 0) return;
+    this.#ceiling = from;
+    this.#play(now, 0);
+  }
+
+  #play(now: number, rung: number): void {
+    [this.playing, this.trial, this.#heard, this.#joining, this.#trends] = [this.#rungs[rung], undefined, now, true, trends()];
+  }
+}
+
+/** One for a line that has collapsed, and one that sees past the sawtooth of keyframes. */
+const trends = (): Trend[] => [new Trend(300), new Trend(2000)];

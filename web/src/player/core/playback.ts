@@ -1,0 +1,129 @@
+import { type Kind, kinds } from "../media/format.ts";
+import { type Devices, Lane } from "./lane.ts";
+import { type Arrival, type Pace, Playhead } from "./playhead.ts";
+import type { Copy } from "./reel.ts";
+import { Screen } from "./screen.ts";
+import { soundAhead, Soundtrack } from "./soundtrack.ts";
+import { Timeline } from "./timeline.ts";
+
+/** Pictures are decoded until this many milliseconds of them are ready. A decoder that reorders may be fed much further ahead. */
+const [picturesAhead, reordering] = [200, 2000];
+/** The playhead may run this far past the media before the player says that it waits. */
+const noticeable = 150;
+/** The buffer allows for this much delay in the sound card. Wireless headphones have more. */
+const usualCardDelay = 100;
+
+/** Counts since the player began. */
+export interface Counts {
+  /** Pictures shown, and those among them that were the bridge's. */
+  pictures: number;
+  bridged: number;
+  /** Milliseconds of sound played. */
+  sound: number;
+}
+
+/** Takes copies of groups to the screen and the speaker, on one clock. */
+export class Playback {
+  readonly timeline = new Timeline();
+
+  readonly #devices: Devices;
+  readonly #pace: Pace;
+  readonly #counts: Counts;
+  readonly #playhead: Playhead;
+  readonly #screen = new Screen();
+  readonly #soundtrack: Soundtrack;
+  readonly #own: Record<Kind, Lane>;
+  readonly #bridge: Record<Kind, Lane>;
+  readonly #reached = { video: -Infinity, audio: -Infinity };
+  #live = NaN;
+  #began = Infinity;
+
+  constructor(devices: Devices, pace: Pace, counts: Counts) {
+    [this.#devices, this.#pace, this.#counts] = [devices, pace, counts];
+    [this.#playhead, this.#soundtrack] = [new Playhead(pace), new Soundtrack(devices.speaker)];
+    [this.#own, this.#bridge] = [this.#lanes(false), this.#lanes(true)];
+  }
+
+  /** The age of what is playing, in milliseconds since its source made it. */
+  get delay(): number {
+    return this.#devices.now() - this.#position - this.#live;
+  }
+
+  get #position(): number {
+    return this.#playhead.position(this.#devices.now());
+  }
+
+  /** Takes a new copy. */
+  add(kind: Kind, copy: Copy, bridge: boolean): void {
+    const { reel } = (bridge ? this.#bridge : this.#own)[kind];
+    reel.add(copy);
+    // Another language is heard at once. Another picture waits for the end of the group, which it would have to decode again.
+    if (kind === "audio" || copy.start > this.#position) reel.prefer(copy);
+  }
+
+  /** Says that a copy has grown. The bridge has no say in the clock. */
+  grew(arrival: Arrival, bridge: boolean): void {
+    const [{ kind, last, live }, now] = [arrival, this.#devices.now()];
+    if (!bridge && last >= this.#reached[kind]) {
+      [this.#reached[kind], this.#live, this.#began] = [last, live, Math.min(this.#began, now)];
+      const card = kind === "audio" && this.#pace.early ? Math.max((this.#devices.speaker.next()?.delay ?? 0) - usualCardDelay, 0) : 0;
+      this.#playhead.arrived(now, { ...arrival, first: arrival.first - card });
+    }
+    this.#pump(kind, bridge);
+  }
+
+  /** The copy that is playing. */
+  playing(kind: Kind): Copy | undefined {
+    return this.#own[kind].reel.at(this.#position, noticeable);
+  }
+
+  bridges(kind: Kind): boolean {
+    return this.#bridge[kind].reel.at(this.#position, noticeable) !== undefined;
+  }
+
+  failure(kind: Kind): string | undefined {
+    return this.#own[kind].failure;
+  }
+
+  /** Says that nothing more will come, and returns whether all has been played. */
+  finish(): boolean {
+    this.#own.video.finish();
+    return kinds.every((kind) => !this.playing(kind) && !this.#own[kind].reel.lasts(this.#position));
+  }
+
+  tick(): void {
+    for (const kind of kinds) for (const bridge of [false, true]) this.#pump(kind, bridge);
+    // A joiner's backlog of early frames moves the playhead on, and sound that has been handed over can't be taken back.
+    const now = this.#devices.now();
+    if (this.#pace.early && now - this.#began < this.#pace.budget && now - this.#playhead.jumped < noticeable) return;
+    const before = this.#soundtrack.played;
+    this.#soundtrack.advance(this.#position);
+    this.#counts.sound += this.#soundtrack.played - before;
+  }
+
+  /** Is called for each refresh of the display. */
+  refresh(): void {
+    const shown = this.#screen.refresh(this.#position);
+    if (shown) this.#counts.pictures++;
+    if (shown === "bridge") this.#counts.bridged++;
+  }
+
+  close(): void {
+    for (const kind of kinds) for (const lanes of [this.#own, this.#bridge]) lanes[kind].close();
+    this.#screen.close();
+  }
+
+  #lanes(bridge: boolean): Record<Kind, Lane> {
+    const { video, audio } = this.#devices;
+    return {
+      video: new Lane((fail) => video({ fail, ready: () => this.#pump("video", bridge), output: (picture) => this.#screen.offer(picture, bridge, this.#position) })),
+      audio: new Lane((fail) => audio({ fail, ready: () => this.#pump("audio", bridge), output: (block) => this.#soundtrack.offer(block, bridge) })),
+    };
+  }
+
+  #pump(kind: Kind, bridge: boolean): void {
+    const [lane, position] = [(bridge ? this.#bridge : this.#own)[kind], this.#position];
+    if (kind === "audio") lane.pump(position, position + (this.#devices.speaker.next()?.delay ?? 0) + 1.5 * soundAhead, () => true);
+    else lane.pump(position, position + reordering, () => this.#devices.visible() && this.#screen.ready(bridge) < position + picturesAhead);
+  }
+}

@@ -1,0 +1,138 @@
+import type { Kind } from "../media/format.ts";
+
+/** Times are in milliseconds. */
+export interface Pace {
+  /** Frames are shown as they come, and not only once their group is whole. */
+  early: boolean;
+  /** By how much media may be later than usual before anybody sees it. */
+  buffer: number;
+  /** The oldest that a picture may be. */
+  budget: number;
+}
+
+/** Media that has just become playable: a whole group, or an early frame. */
+export interface Arrival {
+  kind: Kind;
+  /** Its earliest time, and the latest that its track has reached. */
+  first: number;
+  last: number;
+  /** The lag at which it would be shown as it is made. */
+  live: number;
+  /** It is a watch's first whole group, which came when it was asked for and says little of the next. */
+  joining?: boolean;
+}
+
+/** The playhead follows the earliest arrival of this long. */
+const memory = 20_000;
+/** It gains or loses at most 0.5%, which is a twelfth of a semitone, and closes small gaps over this long. */
+const [slew, easing] = [0.005, 5000];
+/** What decoding takes, and the wait for the screen or the sound card. */
+const headroom = 80;
+/** By how much a relay may overstate an age while it doesn't know its sources' skew. */
+const ageSlack = 500;
+/** A joiner's early frames begin with a backlog, which the playhead follows until it has had no reason to jump for this long. */
+const settling = 1000;
+/** Early frames that have all been late for this long are not about to catch up. */
+const starving = 1000;
+/** Lateness that comes in each of so many spans in a row is no passing fault. */
+const [spans, span] = [3, 2000];
+
+interface Observation {
+  at: number;
+  /** The lags at which its last and its first time would have been due as it came. */
+  least: number;
+  most: number;
+}
+
+/** Says what time of the media is due. That is the page's clock less a lag, which follows the source's clock. */
+export class Playhead {
+  /** When it last jumped. */
+  jumped = -Infinity;
+
+  readonly #pace: Pace;
+  readonly #seen = new Map<Kind, Observation[]>();
+  /** Kinds whose only observation is an estimate. */
+  readonly #estimated = new Set<Kind>();
+  readonly #lateSince = new Map<Kind, number>();
+  #lag = Infinity;
+  #target = Infinity;
+  #since = 0;
+
+  constructor(pace: Pace) {
+    this.#pace = pace;
+  }
+
+  /** It is -Infinity until something has come. */
+  position(now: number): number {
+    if (this.#lag === Infinity) return -Infinity;
+    const elapsed = now - this.#since;
+    const eased = (this.#target - this.#lag) * (1 - Math.exp(-elapsed / easing));
+    return now - this.#lag - Math.min(Math.max(eased, -slew * elapsed), slew * elapsed);
+  }
+
+  arrived(now: number, arrival: Arrival): void {
+    const [{ early, buffer, budget }, { kind, first, live, joining }] = [this.#pace, arrival];
+    const known = this.#recall(now, kind);
+    if (joining && known) return;
+    [this.#lag, this.#since] = [now - this.position(now), now];
+    const late = now - first > this.#lag;
+    const fresh = !known || (early && this.#starved(now, kind, late));
+    this.#observe(now, arrival, fresh);
+
+    const tracks = [...this.#seen.values()];
+    const needed = Math.max(...tracks.map((seen) => chronic(seen, now))) + headroom;
+    const longest = live + budget;
+    this.#target = Math.min(Math.max(needed, ...tracks.map((seen) => punctual(seen) + buffer)), longest);
+    const spare = this.#lag - this.#target;
+    const tolerated = !early ? buffer : now - this.jumped < settling ? 10 : buffer / 2;
+    if (spare > tolerated || (fresh && -spare > (early ? 10 : buffer / 2)) || (spare < 0 && needed - this.#lag > headroom / 2)) this.#jump(now, this.#target);
+    // A whole group is shown whole, so the playhead goes back for one that is late.
+    if (!early && !joining && now - first > this.#lag) this.#jump(now, Math.min(now - first + headroom, longest));
+  }
+
+  #jump(now: number, lag: number): void {
+    [this.#lag, this.jumped] = [lag, now];
+  }
+
+  /** Forgets what is old, and returns whether anything is left of a kind. */
+  #recall(now: number, kind: Kind): boolean {
+    for (const [each, seen] of this.#seen) {
+      while (seen[0] && now - seen[0].at > memory) seen.shift();
+      if (seen.length === 0) this.#seen.delete(each);
+    }
+    return this.#seen.has(kind);
+  }
+
+  #starved(now: number, kind: Kind, late: boolean): boolean {
+    const since = this.#lateSince.get(kind) ?? now;
+    const starved = late && now - since >= starving;
+    if (late && !starved) this.#lateSince.set(kind, since);
+    else this.#lateSince.delete(kind);
+    return starved;
+  }
+
+  #observe(now: number, { kind, first, last, live, joining }: Arrival, fresh: boolean): void {
+    const seen = this.#estimated.delete(kind) || fresh ? [] : (this.#seen.get(kind) ?? []);
+    const least = joining ? Math.min(now - last, live + ageSlack) : now - last;
+    seen.push({ at: now, least, most: least + last - first });
+    this.#seen.set(kind, seen);
+    if (joining) this.#estimated.add(kind);
+  }
+}
+
+/** The lag that a track needs when its longest piece comes as early as any has. */
+function punctual(seen: Observation[]): number {
+  let [earliest, longest] = [Infinity, 0];
+  for (const { least, most } of seen) [earliest, longest] = [Math.min(earliest, least), Math.max(longest, most - least)];
+  return earliest + longest;
+}
+
+/** The lag that a track has needed again and again, as for keyframes on a narrow line or sound that comes in bursts. */
+function chronic(seen: Observation[], now: number): number {
+  const worst = new Array<number>(spans).fill(-Infinity);
+  for (const { at, most } of seen) {
+    const i = Math.floor((now - at) / span);
+    if (most > (worst[i] ?? Infinity)) worst[i] = most;
+  }
+  return Math.min(...worst);
+}

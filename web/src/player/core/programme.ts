@@ -1,0 +1,127 @@
+import type { Group, Signal } from "../../event.ts";
+import type { Catalog, Rendition } from "../media/catalog.ts";
+import type { Kind } from "../media/format.ts";
+import { Bridge, type Supplier } from "./bridge.ts";
+import { type Context, Intake, type Mesh } from "./intake.ts";
+import { Ladder } from "./ladder.ts";
+import { chooseSound } from "./language.ts";
+
+/** What there is to choose from, and what the viewer has chosen. */
+export interface Menu {
+  /** Only what this browser can play. */
+  catalog: Catalog;
+  /** The tracks that the line-up marks as the bridge. */
+  bridge: string[];
+  language?: string;
+  rendition?: string;
+}
+
+/** How a player reaches the mesh. */
+export interface Network {
+  /** Opens connections of its own, and tries the relay to avoid last. */
+  connect: (avoid?: string) => Mesh;
+  /** More than one relay is known. */
+  several: boolean;
+}
+
+interface Listener {
+  group: (track: string, group: Group) => void;
+  /** A signal that ends its watch. */
+  over: (signal: Signal) => void;
+}
+
+/** Watches the tracks that the menu and the ladder call for. */
+export class Programme {
+  /** The kind whose track speaks for the channel. */
+  lead: Kind = "video";
+  /** Why that track has no groups. */
+  signal: Signal | undefined;
+
+  readonly #mesh: Mesh;
+  readonly #network: Network;
+  readonly #context: Context;
+  readonly #listener: Listener;
+  readonly #ladder: Ladder;
+  readonly #bridge: Bridge;
+  readonly #intakes: Partial<Record<Kind | "trial", Intake>> = {};
+  #menu: Menu = { catalog: { video: [], audio: [] }, bridge: [] };
+  #sound: Rendition | undefined;
+  #supplier: Supplier | undefined;
+
+  constructor(mesh: Mesh, network: Network, context: Context, listener: Listener) {
+    [this.#mesh, this.#network, this.#context, this.#listener] = [mesh, network, context, listener];
+    [this.#ladder, this.#bridge] = [new Ladder(context.pace), new Bridge(context, network.connect)];
+  }
+
+  /** `supplier` is the catalog's, which stands for the channel's until a group of media has come. */
+  choose(menu: Menu, supplier?: Supplier): void {
+    const { video, audio } = menu.catalog;
+    const pinned = video.filter(({ name }) => name === menu.rendition);
+    [this.#menu, this.#sound, this.lead] = [menu, chooseSound(audio, menu.language), video.length > 0 ? "video" : "audio"];
+    this.#supplier ??= supplier;
+    this.#ladder.offer(this.#context.now(), pinned.length > 0 ? pinned : video);
+    this.tick();
+  }
+
+  /** Why a kind's groups can't be read. */
+  failure(kind: Kind): string | undefined {
+    return this.#intakes[kind]?.failure;
+  }
+
+  tick(): void {
+    if (this.signal?.type === "ended") return;
+    const [{ catalog, bridge }, ladder] = [this.#menu, this.#ladder];
+    ladder.tick(this.#context.now());
+    const picture = (name: string | undefined): Rendition | undefined => catalog.video.find((rendition) => rendition.name === name);
+    this.#follow("trial", picture(ladder.trial));
+    this.#follow("video", picture(ladder.playing));
+    this.#follow("audio", this.#sound);
+    if (!this.#context.pace.early || !this.#supplier) return;
+    // No sound at all is better than a moment of another language.
+    const alike = catalog.audio.filter(({ language, role }) => language === this.#sound?.language && role === this.#sound?.role);
+    const sounds = this.#sound?.language ? alike : alike.filter(({ name }) => name === this.#sound?.name);
+    this.#bridge.follow([catalog.video, sounds].flatMap((all) => all.find(({ name }) => bridge.includes(name)) ?? []), this.#supplier, this.#network.several);
+  }
+
+  close(): void {
+    for (const intake of Object.values<Intake | undefined>(this.#intakes)) intake?.close();
+    this.#bridge.close();
+  }
+
+  #follow(role: Kind | "trial", rendition: Rendition | undefined): void {
+    const old = this.#intakes[role];
+    if (old?.rendition.name === rendition?.name) {
+      if (old && rendition) old.rendition = rendition;
+      return;
+    }
+    old?.close();
+    // On a narrow line there is no time for a group that has been played.
+    const from = role === "video" && !this.#context.pace.early && !this.signal ? old?.next : undefined;
+    const intake = rendition && new Intake(this.#mesh, this.#context, rendition, { from }, {
+      frame: ({ rendition: { name } }, at) => this.#ladder.frame(this.#context.now(), name, at),
+      group: (...args) => this.#group(...args),
+      signal: (...args) => this.#signal(...args),
+    });
+    if (intake) intake.onTrial = role === "trial";
+    this.#intakes[role] = intake;
+  }
+
+  #group(intake: Intake, group: Group, length: number): void {
+    const { kind, name } = intake.rendition;
+    this.#ladder.group(this.#context.now(), name, length);
+    if (intake.onTrial && this.#ladder.playing === name) {
+      this.#intakes.video?.close();
+      [this.#intakes.video, this.#intakes.trial, intake.onTrial] = [intake, undefined, false];
+    }
+    if (intake.onTrial) return;
+    if (kind === this.lead) [this.signal, this.#supplier] = [undefined, { source: group.source, relay: group.relay }];
+    // The page may do anything in its listener, so that waits until the group has been taken in.
+    queueMicrotask(() => this.#listener.group(name, group));
+  }
+
+  #signal(intake: Intake, signal: Signal): void {
+    if (intake.onTrial) return;
+    if (signal.type !== "unavailable" && signal.type !== "ended") this.#listener.over(signal);
+    else if (intake.rendition.kind === this.lead) this.signal = signal;
+  }
+}

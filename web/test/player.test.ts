@@ -1,0 +1,307 @@
+// The player's decisions, in virtual time. Pictures come every 40 ms, and blocks of sound every 20.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Resampler } from "../src/player/core/resampler.ts";
+import { Theatre } from "./theatre.ts";
+
+type Record = Theatre["shown"];
+const modes = [["whole groups", false], ["early frames", true]] as const;
+const steps = (values: number[]): number[] => values.slice(1).map((value, i) => value - (values[i] ?? NaN));
+const largest = (values: number[]): number => values.reduce((a, b) => Math.max(a, b), -Infinity);
+const since = (record: Record, from: number): Record => record.filter(({ at }) => at >= from);
+const longestGap = (record: Record): number => largest(steps(record.map(({ at }) => at)));
+const longestSkip = (record: Record): number => largest(steps(record.map(({ time }) => time)));
+const runsOf = (values: string[]): string => values.filter((value, i) => value !== values[i - 1]).join(" ");
+
+function assertBetween(value: number | undefined, least: number, most: number, what: string): void {
+  assert.ok(value !== undefined && value >= least && value <= most, `${what} is ${value ?? "missing"}, not from ${least} to ${most}`);
+}
+
+/** The age of the last of a record, as it was seen or heard. */
+function delay(theatre: Theatre, record: Record): number {
+  const { at, time } = record.at(-1) ?? assert.fail("nothing was played");
+  assert.ok(theatre.now - at < 100, "it is playing");
+  return theatre.camera(at) - time;
+}
+
+function assertInStep(theatre: Theatre): void {
+  assertBetween(delay(theatre, theatre.heard) - delay(theatre, theatre.shown), -40, 40, "the sound's lag behind the picture");
+}
+
+/** Nothing came twice, and the player lets go of everything. */
+function finish(theatre: Theatre): void {
+  for (const record of [theatre.shown, theatre.heard]) assert.ok(steps(record.map(({ time }) => time)).every((step) => step > 0), "times only rise");
+  theatre.player.close();
+  assert.deepEqual([theatre.held, theatre.subscriptions.size], [0, 0]);
+}
+
+function assertUnbroken(theatre: Theatre, from: number): void {
+  const [shown, heard] = [since(theatre.shown, from), since(theatre.heard, from)];
+  assertBetween(longestGap(shown), 40, 64, "the longest still");
+  assertBetween(longestGap(heard), 19, 21, "the longest time between blocks of sound");
+  assert.deepEqual([longestSkip(shown), longestSkip(heard)], [40, 20]);
+  assertInStep(theatre);
+}
+
+const withLadder = (): Theatre => Object.assign(new Theatre(), {
+  video: { video: { codec: "avc1", bitrate: 6e6 }, video1: { codec: "avc1", bitrate: 2e6 }, video2: { codec: "avc1", bitrate: 4e5 } },
+});
+
+for (const phase of [100, 1000, 1900]) {
+  test(`a joiner ${phase} ms into a group sees a picture at once, and then plays without a break`, async () => {
+    const theatre = new Theatre();
+    const joined = (theatre.now += phase);
+    await theatre.open().run(30_000);
+    assertBetween(theatre.shown[0]?.at, joined, joined + 150, "the first picture's time");
+    assertUnbroken(theatre, joined + 1600);
+    assertBetween(delay(theatre, theatre.shown), 2950, 3500, "the delay");
+    assert.deepEqual(theatre.states, ["loading", "playing"]);
+    finish(theatre);
+  });
+}
+
+for (const [skew, hit] of [[0, 900], [500, 400], [-500, 900]] as const) {
+  test(`whole groups hide a failover that takes ${hit} ms, to a standby that lags by ${skew}`, async () => {
+    const theatre = Object.assign(new Theatre(), { lag: { a: Math.max(-skew, 0), b: Math.max(skew, 0) } }).open();
+    await theatre.run(150_000);
+    await theatre.runTo(1900 + Math.max(-skew, 0));
+    const from = theatre.now - 1000;
+    await theatre.failOver(hit + Math.max(skew, 0));
+    await theatre.run(60_000);
+    assertUnbroken(theatre, from);
+    for (const group of Map.groupBy(theatre.shown, ({ sequence }) => sequence).values()) assert.equal(runsOf(group.map(({ source }) => source)).length, 1);
+    assert.equal(theatre.status?.source, "b");
+    finish(theatre);
+  });
+}
+
+test("a group that is later than the buffer is still shown whole, and within the budget", async () => {
+  const theatre = new Theatre().open();
+  await theatre.run(150_000);
+  await theatre.runTo(1900);
+  await theatre.failOver(1700);
+  await theatre.run(10_000);
+  assert.equal(longestSkip(theatre.shown), 40);
+  assertBetween(largest(theatre.shown.map(({ at, time }) => at - time)), 3500, 4000, "the oldest picture");
+  assert.deepEqual(theatre.states, ["loading", "playing", "waiting", "playing"]);
+  assertInStep(theatre);
+  await theatre.run(180_000);
+  assertBetween(delay(theatre, theatre.shown), 2950, 3050, "the delay");
+  finish(theatre);
+});
+
+for (const [mode, early] of modes) {
+  const usual = early ? 300 : 2970;
+
+  // Crystals differ by 50 parts in a million at worst, so this is what six hours would bring.
+  for (const camera of [0.002, -0.002]) {
+    test(`${mode} follow a camera whose clock is out by ${camera}, on a sound card that is out the other way`, async () => {
+      const theatre = Object.assign(new Theatre(), { drift: { camera, card: -camera } }).open(early);
+      await theatre.run(540_000);
+      assertUnbroken(theatre, theatre.now - 535_000);
+      assertBetween(delay(theatre, theatre.shown), usual - 80, usual + 80, "the delay");
+      finish(theatre);
+    });
+  }
+
+  test(`${mode} come back by themselves after an outage, and after the end`, async () => {
+    const theatre = new Theatre().open(early);
+    for (const signal of ["unavailable", "ended"] as const) {
+      await theatre.run(10_000);
+      await theatre.runTo(1992);
+      const last = theatre.now - 32;
+      theatre.silent.add("a");
+      theatre.signal(signal);
+      await theatre.run(20_000);
+      assert.deepEqual([theatre.status?.state, theatre.shown.at(-1)?.time], [signal, last], "all that came is played first");
+      theatre.silent.clear();
+      theatre.publishCatalog();
+      await theatre.run(8000);
+      assertBetween(delay(theatre, theatre.shown), usual - 50, early ? 400 : 4000, "the delay");
+      assertInStep(theatre);
+    }
+    assert.equal(theatre.states.filter((state) => state !== "loading").join(" "), "playing unavailable playing ended playing");
+    finish(theatre);
+  });
+
+  for (const [offset, renumbered] of [[3_600_000, false], [-90_000, false], [-1500, true]] as const) {
+    test(`${mode} play on in step from a source whose timestamps differ by ${offset} ms`, async () => {
+      const theatre = Object.assign(new Theatre(), { offset: { a: 0, b: offset } }).open(early);
+      await theatre.run(11_992);
+      await theatre.failOver(renumbered ? 6000 : 100);
+      if (renumbered) theatre.signal("renumbered");
+      await theatre.run(5000);
+      assertBetween(delay(theatre, theatre.shown), usual - 50, usual + 550, "the delay");
+      assertUnbroken(theatre, theatre.now - (renumbered ? 3000 : 10_000));
+      finish(theatre);
+    });
+  }
+
+  test(`${mode} change language within a second, with no break`, async () => {
+    const theatre = new Theatre();
+    Object.assign(theatre.audio, { described: { codec: "opus", bitrate: 64e3, language: "deu", role: "description" }, german: { codec: "opus", bitrate: 64e3, language: "ger" } });
+    await theatre.open(early).run(10_000);
+    const from = theatre.now;
+    for (const [language, track] of [["de-AT", "german"], ["described", "described"], ["fr", "audio"]]) {
+      await theatre.runTo(1200);
+      theatre.player.choose({ language });
+      await theatre.run(1000);
+      assert.equal(theatre.heard.findLast(({ at }) => at <= theatre.now)?.track, track);
+    }
+    assertUnbroken(theatre, from);
+    finish(theatre);
+  });
+
+  test(`${mode} keep their sound in a hidden tab, and the picture is live when it is shown again`, async () => {
+    const theatre = new Theatre().open(early);
+    await theatre.run(5000);
+    theatre.visible = false;
+    await theatre.run(60_700);
+    const back = theatre.now;
+    theatre.visible = true;
+    await theatre.run(200);
+    assertInStep(theatre);
+    assertBetween(longestGap(since(theatre.heard, back - 61_000)), 19, 21, "the longest time between blocks of sound");
+    assert.ok(since(theatre.shown, back + 1).every(({ at, time }) => at - time < 4000), "no old picture is shown");
+    finish(theatre);
+  });
+
+  test(`${mode} climb the ladder, step down when the line narrows, and climb again`, async () => {
+    const theatre = withLadder().open(early);
+    const joined = theatre.now;
+    await theatre.run(8000);
+    assert.equal(theatre.status?.rendition, "video");
+    await theatre.run(120_000);
+    assertUnbroken(theatre, joined + 1600);
+    theatre.line = 4e6;
+    await theatre.run(15_000);
+    assertBetween(longestGap(since(theatre.shown, joined + 1600)), 40, early ? 700 : 64, "the longest still");
+    const settled = theatre.now;
+    await theatre.run(200_000);
+    assert.equal(runsOf(since(theatre.shown, settled).map(({ track }) => track)), "video1");
+    assertUnbroken(theatre, settled);
+    theatre.line = 20e6;
+    await theatre.run(75_000);
+    assert.equal(theatre.status.rendition, "video");
+    assertUnbroken(theatre, settled);
+    finish(theatre);
+  });
+
+  for (const line of [5.7e6, 1e6]) {
+    test(`${mode} find a rendition that a line of ${line / 1e6} Mbit/s carries`, async () => {
+      const theatre = withLadder().open(early);
+      await theatre.run(20_000);
+      theatre.line = line;
+      await theatre.run(20_000);
+      assert.equal(theatre.status?.rendition, line > 2e6 ? "video1" : "video2");
+      assertInStep(theatre);
+      finish(theatre);
+    });
+  }
+
+  test(`${mode} keep their rendition through a failover`, async () => {
+    for (let phase = 100; phase < 2000; phase += 300) {
+      const theatre = Object.assign(withLadder(), { line: 24e6, lag: { a: 0, b: early ? 100 : 500 } }).open(early);
+      await theatre.run(10_000 + phase);
+      await theatre.failOver(700);
+      await theatre.run(10_000);
+      assert.equal(runsOf(since(theatre.shown, theatre.now - 12_000).map(({ track }) => track)), "video");
+      finish(theatre);
+    }
+  });
+}
+
+test("a rendition that the viewer has chosen is played whatever the line, from a group's start", async () => {
+  const theatre = withLadder().open();
+  await theatre.run(10_500);
+  theatre.player.choose({ rendition: "video1" });
+  await theatre.run(60_000);
+  assert.deepEqual([theatre.status?.rendition, theatre.shown.find(({ track }) => track === "video1")?.index], ["video1", 0]);
+  assertUnbroken(theatre, theatre.now - 65_000);
+  finish(theatre);
+});
+
+test("a codec that the browser lacks is named, and the rest plays", async () => {
+  const theatre = Object.assign(new Theatre(), { audio: { audio: { codec: "ac-3", bitrate: 1 } } }).open();
+  await theatre.run(5000);
+  assert.deepEqual([theatre.status?.state, theatre.status?.problem], ["playing", { code: "unsupported", message: "This browser can't play the channel's sound (ac-3)." }]);
+  for (const [codec, state] of [["hvc1", "error"], ["avc1", "playing"]] as const) {
+    theatre.video = { video: { codec, bitrate: 1e6 } };
+    theatre.publishCatalog();
+    await theatre.run(5000);
+    assert.deepEqual([theatre.status?.state, theatre.status?.problem?.message.includes("picture (hvc1)")], [state, state === "error"]);
+  }
+  finish(theatre);
+});
+
+test("a channel of sound alone plays, until its token is refused", async () => {
+  const theatre = Object.assign(new Theatre(), { video: {} }).open();
+  await theatre.run(5000);
+  assertBetween(delay(theatre, theatre.heard), 2950, 3100, "the delay");
+  theatre.signal("unauthorized");
+  await theatre.run(30_000);
+  assert.deepEqual([theatre.states, theatre.status?.problem?.code, theatre.subscriptions.size], [["loading", "playing", "error"], "unauthorized", 0]);
+  finish(theatre);
+});
+
+for (const phase of [300, 1700]) {
+  test(`a copy that is withdrawn ${phase} ms into its group goes on from the standby's next picture`, async () => {
+    const theatre = new Theatre().open(true);
+    await theatre.run(6000 + phase);
+    await theatre.failOver(120);
+    await theatre.run(5000);
+    assertUnbroken(theatre, theatre.now - 10_000);
+    assert.equal(theatre.shown.find(({ source }) => source === "b")?.index, Math.floor(phase / 40) + 1);
+    finish(theatre);
+  });
+
+  for (const fault of ["source", "relay"]) {
+    test(`the bridge fills the hole when the ${fault} stalls ${phase} ms into a group, and only then`, async () => {
+      const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], line: 30e6, decoding: 2, lag: { a: 0, b: 100 } }).open(true);
+      await theatre.run(10_000 + phase);
+      const from = theatre.now - 2000;
+      if (fault === "source") {
+        await theatre.failOver(740);
+      } else {
+        theatre.silent.add("near");
+        await theatre.run(1200);
+        theatre.silent.clear();
+      }
+      await theatre.run(30_000);
+      assertUnbroken(theatre, from);
+      assert.equal(runsOf(since(theatre.shown, from).map(({ source, track }) => `${source}/${track}`)), `a/video b/video2 ${theatre.source}/video`);
+      assertBetween(delay(theatre, theatre.shown), 300, 420, "the delay");
+      const bridges = [...theatre.subscriptions].filter(({ options }) => options.standbyOf).map(({ track, relay, options }) => [track, relay, options.standbyOf]);
+      assert.deepEqual(bridges, [["video2", "far", theatre.source], ["audio", "far", theatre.source]]);
+      finish(theatre);
+    });
+  }
+}
+
+test("early frames wait for a standby that lags by more than the buffer", async () => {
+  const theatre = Object.assign(new Theatre(), { lag: { a: 0, b: 500 } }).open(true);
+  await theatre.run(7000);
+  await theatre.failOver(120);
+  await theatre.run(5000);
+  assertUnbroken(theatre, theatre.now - 2500);
+  assertBetween(longestGap(theatre.shown), 40, 600, "the longest still");
+  finish(theatre);
+});
+
+test("early frames wait for sound that comes in bursts longer than the buffer", async () => {
+  const theatre = Object.assign(new Theatre(), { soundBurst: 400 }).open(true);
+  await theatre.run(30_000);
+  assertUnbroken(theatre, theatre.now - 24_000);
+  assertBetween(delay(theatre, theatre.shown), 400, 520, "the delay");
+  finish(theatre);
+});
+
+test("a tone that is resampled in blocks has no seam", () => {
+  for (const step of [1.005, 44.1 / 48]) {
+    const resampler = new Resampler();
+    const tone = (i: number): number => Math.sin(i / 2);
+    const output = Array.from({ length: 20 }, (_, block) => [...(resampler.convert([Float32Array.from({ length: 1024 }, (_, i) => tone(1024 * block + i))], step)[0] ?? [])]).flat();
+    assertBetween(output.length, 20_480 / step, 20_480 / step + 1, "its length");
+    assertBetween(largest(output.map((sample, i) => Math.abs(sample - tone(i * step - 9))).slice(20)), 0, 0.002, "the worst error");
+  }
+});

@@ -1,0 +1,230 @@
+// The player in virtual time: a channel with two sources behind one line, and a browser's decoders, screen and sound card.
+import assert from "node:assert/strict";
+import type { Event, Frame, Signal } from "../src/event.ts";
+import { Inbox } from "../src/inbox.ts";
+import type { Mesh } from "../src/player/core/intake.ts";
+import type { Decoder, DecoderListener, Devices } from "../src/player/core/lane.ts";
+import { Player, type Status } from "../src/player/core/player.ts";
+import type { WatchOptions } from "../src/watch.ts";
+
+const [period, step, budget] = [2000, 4, 4000];
+
+/** What a frame's payload says of itself. `time` is on the camera's clock. */
+interface Mark {
+  source: string;
+  track: string;
+  sequence: number;
+  index: number;
+  time: number;
+}
+
+interface Subscription {
+  track: string;
+  relay: string;
+  options: WatchOptions;
+  inbox: Inbox;
+  source: string;
+  sequence: number;
+  frames: Frame[];
+  /** Bits of the next frame that have crossed the line. */
+  sent: number;
+}
+
+type Entries = Record<string, { codec: string; bitrate: number; language?: string; role?: string }>;
+
+export class Theatre {
+  now = 100_000;
+  video: Entries = { video: { codec: "avc1", bitrate: 1e6 } };
+  audio: Entries = { audio: { codec: "opus", bitrate: 64e3, language: "eng" } };
+  bridge: string[] = [];
+  /** The source that the mesh has on the air, how late each is, and what each adds to its timestamps. */
+  source = "a";
+  lag: Record<string, number> = { a: 0, b: 0 };
+  offset: Record<string, number> = { a: 0, b: 0 };
+  /** How much faster than the page's clock the camera's and the sound card's run. */
+  drift = { camera: 0, card: 0 };
+  /** In bits a second. */
+  line = 100e6;
+  /** Sources and relays that send nothing. */
+  readonly silent = new Set<string>();
+  visible = true;
+  /** Milliseconds to decode a picture, for each Mbit/s. */
+  decoding = 1;
+  /** Sound leaves its encoder in bursts of this many milliseconds. */
+  soundBurst = 0;
+
+  readonly shown: (Mark & { at: number })[] = [];
+  /** `at` is when each block is heard. */
+  readonly heard: (Mark & { at: number })[] = [];
+  readonly states: string[] = [];
+  readonly subscriptions = new Set<Subscription>();
+  status: Status | undefined;
+  /** Pictures, decoders and connections that have not been closed. */
+  held = 0;
+
+  #player: Player | undefined;
+  readonly #work = new Set<() => void>();
+  readonly #blocks: Mark[] = [];
+
+  get player(): Player {
+    return this.#player ?? assert.fail("it has not been opened");
+  }
+
+  /** The time that the camera is taking. */
+  camera(now = this.now): number {
+    return now * (1 + this.drift.camera);
+  }
+
+  open(early = false): this {
+    const network = { several: true, connect: (avoid?: string) => this.#connect(avoid === "near" ? "far" : "near", early) };
+    const status = (status: Status): void => {
+      if (status.state !== this.status?.state) this.states.push(status.state);
+      this.status = status;
+    };
+    const counts = { pictures: 0, bridged: 0, sound: 0 };
+    this.#player = new Player("news", { early, buffer: early ? 300 : 1000, budget }, network, this.#devices(), counts, { status, group: () => undefined });
+    return this;
+  }
+
+  async run(ms: number): Promise<void> {
+    for (const end = this.now + ms; this.now < end; ) {
+      this.now += step;
+      this.#send();
+      for (let turn = 0; turn < 6; turn++) await Promise.resolve();
+      for (const work of this.#work) work();
+      if (this.now % 20 === 0) this.player.tick();
+      if (this.now % 16 === 0 && this.visible) this.player.refresh();
+    }
+  }
+
+  /** Runs until so many milliseconds into a group. */
+  runTo(phase: number): Promise<void> {
+    return this.run(period - ((this.now - phase) % period));
+  }
+
+  /** The source on the air stops, and the mesh changes to the other after a while. */
+  async failOver(after: number): Promise<void> {
+    this.silent.add(this.source);
+    await this.run(after);
+    this.source = this.source === "a" ? "b" : "a";
+  }
+
+  signal(type: Signal["type"]): void {
+    for (const { inbox } of this.subscriptions) inbox.push({ type, detail: "so says the relay" });
+  }
+
+  publishCatalog(): void {
+    const payload = Buffer.from(JSON.stringify({ video: { renditions: this.video }, audio: { renditions: this.audio } }));
+    for (const { track, relay, inbox, options } of this.subscriptions) {
+      if (track !== "catalog.json" || this.silent.has(this.source)) continue;
+      options.onBridge?.(this.bridge);
+      inbox.push({ type: "group", sequence: 1, frames: [{ payload } as unknown as Frame], source: this.source, relay, born: this.now });
+    }
+  }
+
+  #connect(relay: string, early: boolean): Mesh {
+    this.held++;
+    const watch: Mesh["watch"] = (_, track, options) => {
+      const inbox = new Inbox(() => this.now, budget, () => undefined);
+      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.camera() / period) - Number(!early), frames: [], sent: 0 };
+      this.subscriptions.add(subscription);
+      if (track === "catalog.json") this.publishCatalog();
+      return {
+        async *[Symbol.asyncIterator](): AsyncGenerator<Event> {
+          for (let event; (event = await inbox.take()); ) yield event;
+        },
+        close: () => {
+          inbox.close();
+          this.subscriptions.delete(subscription);
+        },
+      };
+    };
+    return { watch, close: () => this.held-- };
+  }
+
+  /** The subscriptions that have something to send share the line evenly. */
+  #send(): void {
+    const busy = [...this.subscriptions].filter((subscription) => this.#next(subscription));
+    for (const sub of busy) {
+      const count = sub.track in this.video ? 50 : 100;
+      const bits = ((this.video[sub.track] ?? this.audio[sub.track])?.bitrate ?? 0) * (period / 1000 / count);
+      sub.sent += (this.line * step) / 1000 / busy.length;
+      for (let mark; (mark = this.#next(sub)) && sub.sent >= bits; sub.sent -= bits) {
+        const [stamp, age] = [mark.time + (this.offset[mark.source] ?? 0), this.camera() - sub.sequence * period];
+        const payload = Buffer.concat([Buffer.alloc(8), Buffer.from(JSON.stringify(mark))]);
+        payload.writeBigUInt64BE((3n << 62n) | BigInt(1000 * stamp));
+        sub.frames.push({ payload, timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
+        sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age, withdrawn: false });
+        if (sub.frames.length < count) continue;
+        sub.inbox.push({ type: "group", sequence: sub.sequence++, frames: sub.frames, source: sub.source, relay: sub.relay, born: this.now - age });
+        sub.frames = [];
+      }
+      if (!this.#next(sub)) sub.sent = 0;
+    }
+  }
+
+  /** Returns a subscription's next frame if that has been made. It withdraws a copy that is stale, or whose source has changed. */
+  #next(sub: Subscription): Mark | undefined {
+    const { track, relay, options } = sub;
+    const source = options.standbyOf === undefined ? this.source : (["a", "b"].find((name) => name !== options.standbyOf && !this.silent.has(name)) ?? this.source);
+    if (!(track in this.video || track in this.audio) || this.silent.has(relay) || this.silent.has(source)) return undefined;
+    const stale = this.camera() - sub.sequence * period > budget;
+    if (stale || source !== sub.source) {
+      if (sub.frames.length > 0) options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: 0, withdrawn: true });
+      Object.assign(sub, { source, frames: [], sequence: stale ? Math.floor(this.camera() / period) - 1 : sub.sequence });
+    }
+    const [index, burst] = [sub.frames.length, (track in this.audio && this.soundBurst) || 1];
+    const time = sub.sequence * period + index * (track in this.video ? 40 : 20);
+    const made = Math.ceil(time / burst) * burst + (this.lag[source] ?? 0) <= this.camera();
+    return made ? { source, track, sequence: sub.sequence, index, time } : undefined;
+  }
+
+  #devices(): Devices {
+    const framesAMillisecond = (): number => 48 * (1 + this.drift.card);
+    return {
+      now: () => this.now,
+      visible: () => this.visible,
+      supports: (_, { codec }) => Promise.resolve(["avc1", "opus"].includes(codec)),
+      video: (listener) => this.#decoder(listener, (at, mark) => {
+        this.held++;
+        return { at, paint: () => this.shown.push({ ...mark, at: this.now }), close: () => this.held-- };
+      }),
+      // A block's samples all hold its number, which survives resampling.
+      audio: (listener) => this.#decoder(listener, (at, mark) => ({ at, sampleRate: 48_000, planes: [new Float32Array(960).fill(this.#blocks.push(mark))] })),
+      speaker: {
+        // As in a browser, the card's clock moves in steps.
+        next: () => ({ frame: Math.floor((this.now * framesAMillisecond()) / 512) * 512 + 960, delay: 20 }),
+        play: (frame, [plane]) => this.heard.push({ ...(this.#blocks[Math.round(plane?.[480] ?? NaN) - 1] ?? assert.fail("noise")), at: frame / framesAMillisecond() }),
+      },
+    };
+  }
+
+  #decoder<T>({ output, ready }: DecoderListener<T>, decoded: (at: number, mark: Mark) => T): Decoder {
+    const queue: { at: number; mark: Mark; done: number }[] = [];
+    let last: Mark | undefined;
+    const work = (): void => {
+      for (let first; (first = queue[0]) && first.done <= this.now; ) {
+        queue.shift();
+        output(decoded(first.at, first.mark));
+        ready();
+      }
+    };
+    this.#work.add(work);
+    this.held++;
+    return {
+      get busy() {
+        return queue.length >= 4;
+      },
+      configure: () => undefined,
+      flush: () => undefined,
+      decode: ({ at, data }, key) => {
+        const mark = JSON.parse(Buffer.from(data).toString()) as Mark;
+        assert.equal(key, mark.index === 0);
+        if (!key) assert.deepEqual({ ...mark, index: mark.index - 1, time: last?.time }, last, "a decoder is fed one copy at a time");
+        last = mark;
+        queue.push({ at, mark, done: (queue.at(-1)?.done ?? this.now) + (this.decoding * (this.video[mark.track]?.bitrate ?? 0)) / 1e6 });
+      },
+      close: () => this.#work.delete(work) && this.held--,
+    };
+  }
+}
