@@ -133,7 +133,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 		if delivered {
 			relay, supplier = int(t.deliveries[i].Relay), t.Channel.Sources[t.deliveries[i].Source]
 		}
-		if !t.owed(group) {
+		if !t.owed(group) || !delivered && t.cutShort(group) {
 			if !delivered {
 				t.record.Excused++
 				earliest = plan.Never

@@ -27,3 +27,15 @@ func (t *trial) stranded(at time.Duration) bool {
 
 // stockPatience is the idle timeout of a stock viewer on TCP.
 const stockPatience = 30 * time.Second
+
+// cutShort reports whether a stock viewer's relay was dead from before a group was due until it was stale. Such a viewer has no other relay.
+func (t *trial) cutShort(group int) bool {
+	if !t.Viewer.Stock || t.exact != nil {
+		return false
+	}
+	due, stale := t.due(group, t.relays[0], nil), t.world.born(t.Channel, t.track, group)+t.Viewer.Audience.Budget
+	return slices.ContainsFunc(t.world.meshFaults, func(f *plan.Fault) bool {
+		dies := (f.Do == scenario.Kill || f.Do == scenario.PowerOff || f.Do == scenario.Pause) && stops(f, t.relays[0])
+		return dies && f.At < due && stale <= f.Undo
+	})
+}

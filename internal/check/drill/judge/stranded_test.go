@@ -35,3 +35,23 @@ func TestAStockViewerThatJoinsAfterALossOfPowerIsOwedGroups(t *testing.T) {
 		t.Errorf("the breaches are %q", got)
 	}
 }
+
+func TestAStockViewerIsNotOwedAGroupThatWasStillInItsDeadRelaysBurst(t *testing.T) {
+	// The port takes 1.5 s for a burst, so group 8 is due at 19.8 s.
+	for _, c := range []struct {
+		stock, fault string
+		skipped      int
+	}{
+		{"100%", "kill, relays: [edge], at: 19500ms", 0},
+		{"100%", "kill, relays: [edge], at: 19900ms", 1},
+		{"100%", "kill, relays: [spare], at: 19500ms", 1},
+		{"0%", "kill, relays: [edge], at: 19500ms", 1},
+	} {
+		text := strings.NewReplacer("count: 1,", "count: 1, stock: "+c.stock+",", "mesh:", "mesh:\n  egress: 10kbit").Replace(base)
+		r := perfectIn(t, text+"  - {do: "+c.fault+"}\n")
+		r.drop(8, 8)
+		if got := r.verdict().Missed; got != c.skipped {
+			t.Errorf("%+v: %d were skipped", c, got)
+		}
+	}
+}
