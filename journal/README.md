@@ -220,6 +220,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
+- [A port that drops packets delivers old groups on TCP](bugs/dropping-port-delivers-old-groups.md)
 - [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
 - [A publisher sends a copy to every relay that is cut off, and replaces itself without end](bugs/publisher-sends-a-copy-to-every-relay-that-is-cut-off.md)

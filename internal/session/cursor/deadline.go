@@ -24,6 +24,16 @@ func (c *Cursor) Deadline(born, now time.Time) time.Time {
 	return born.Add(c.Terms.MaxLatency - c.Line.RTT/2 - lastMile - c.doubt)
 }
 
+// Expiry returns the last moment at which TCP may send a group's end. Only aborting the connection can stop it then.
+// A library checks ages itself, so it is spared that until it has surely run out of media.
+func (c *Cursor) Expiry(born time.Time) time.Time {
+	const grace = 300 * time.Millisecond
+	if c.Notices {
+		return born.Add(max(c.Terms.MaxLatency, media.DefaultBudget) + grace)
+	}
+	return born.Add(c.Terms.MaxLatency - c.Line.RTT/2 - lastMile/2)
+}
+
 func (t *Turn) deadline(born time.Time) time.Time { return t.Deadline(born, t.now) }
 
 func (t *Turn) left(born time.Time) time.Duration { return t.deadline(born).Sub(t.now) }

@@ -114,8 +114,8 @@ func (t *Turn) needsConfirming() bool {
 	// A stream's last write says nothing of a whole group's time.
 	case afterFault && !l.Revocable && l.RTT >= worthSaving && (t.Notices || t.Delivery == fanout.Whole) &&
 		t.took > 0 && t.took < left*2/3 && t.now.Sub(v.FailedAt)+2*t.took > fanout.ResumePromise:
-	// It would double the work of a relay that is behind. One that keeps up takes no such risk with the budget.
-	case t.lineIsBlameless() && t.now.Sub(v.UsuallyWhole) > StarvedWrite:
+	// It would double the work of a relay that is behind. A stock viewer may have begun to read slowly, and checks no ages.
+	case t.Notices && t.lineIsBlameless() && t.now.Sub(v.UsuallyWhole) > StarvedWrite:
 	// Groups that are shorter than a round trip share one.
 	case t.credit > 0 && left >= creditRounds*l.RTT:
 		t.credit--
@@ -149,8 +149,8 @@ func (t *Turn) finishWhole() {
 	} else if t.OwedSignal() && !l.Revocable && t.left(p.Born) <= twoTimeouts && period >= twoTimeouts {
 		t.do(Action{Kind: Chase})
 	}
-	if !t.State && !l.Revocable {
-		t.do(Action{Kind: Expire, At: p.Born.Add(t.Terms.MaxLatency)})
+	if p.endAt.IsZero() && !t.State && !l.Revocable {
+		t.do(Action{Kind: Expire, At: t.Expiry(p.Born)})
 	}
 	t.do(Action{Kind: Pass, At: p.endAt})
 	if t.took = max(t.now.Sub(p.began), 1); p.then.confirms() {

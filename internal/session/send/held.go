@@ -17,6 +17,7 @@ type heldEnd struct {
 	stream   transport.SendStream // nil if nothing is held
 	group    *media.Group
 	deadline time.Time
+	expiry   time.Time
 	nextDue  time.Time
 	booked   bool // on the port
 }
@@ -27,7 +28,7 @@ func (s *Subscription) holdEnd(p *cursor.Parcel, at time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.stream, h.group, h.deadline, h.nextDue = s.stream, p.Group, s.cursor.Deadline(p.Born, at), p.NextDue
-	h.booked = false
+	h.expiry, h.booked = s.cursor.Expiry(p.Born), false
 	s.mu.Lock()
 	s.heldGroup = h.stream
 	s.mu.Unlock()
@@ -67,9 +68,17 @@ func (s *Subscription) releaseEnd() {
 	s.peer.Session.Hold() // the notice and the end share a packet
 	defer s.peer.Session.Flush()
 	if s.vouch(g, h.nextDue) && time.Now().Before(h.deadline) && stream.Close() == nil {
+		s.expire(h.expiry)
 		s.peer.sender.groups.Add(1)
 		return
 	}
 	stream.Reset(transport.Code(lite.CodeStale))
 	s.peer.sender.stale.Add(1)
+}
+
+// expire carries out a cursor.Expire.
+func (s *Subscription) expire(at time.Time) {
+	if tcp := s.peer.tcp; tcp != nil {
+		tcp.Expire(at)
+	}
 }

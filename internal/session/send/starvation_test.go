@@ -88,19 +88,18 @@ func TestAStarvedRelaySendsAwayAViewerWhoseGroupOnlyTrickles(t *testing.T) {
 	})
 }
 
-// A starved relay reads answers late, which looks like a slow line.
-func TestOnlyAStarvedRelayThatIsBehindTakesAQuickLineOnTrust(t *testing.T) {
+// A viewer may begin to read slowly just then.
+func TestAStarvedRelayStillConfirmsAStockViewersGroups(t *testing.T) {
 	for _, c := range []struct {
-		name      string
-		line      float64
-		pauses    int64
-		behind    time.Duration
-		confirmed bool
+		name   string
+		line   float64
+		pauses int64
+		behind time.Duration
 	}{
-		{"starved and behind", 0, 70, 400 * ms, false},
-		{"starved and on time", 0, 70, 0, true},
-		{"only behind", 0, 0, 400 * ms, true},
-		{"a slow line", 4, 70, 400 * ms, true},
+		{"starved and behind", 0, 70, 400 * ms},
+		{"starved and on time", 0, 70, 0},
+		{"only behind", 0, 0, 400 * ms},
+		{"a slow line", 4, 70, 400 * ms},
 	} {
 		h := &hubtest.Hindrance{Length: 180 * ms}
 		hubtest.Run(t, viewer.Options{CPU: h.CPU}, func(r *hubtest.Rig) {
@@ -113,7 +112,7 @@ func TestOnlyAStarvedRelayThatIsBehindTakesAQuickLineOnTrust(t *testing.T) {
 			hubtest.Sleep(c.behind)
 			sink.Deliver(g)
 			hubtest.Sleep(hubtest.Period)
-			if late := stock.Lateness(3); len(late) != 1 || late[0] >= c.behind+stock.Sluggish != c.confirmed {
+			if late := stock.Lateness(3); len(late) != 1 || late[0] < c.behind+stock.Sluggish {
 				r.Errorf("%s: the group was late by %v", c.name, late)
 			}
 		})

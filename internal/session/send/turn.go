@@ -135,9 +135,7 @@ func (s *Subscription) apply(a *cursor.Action, t *cursor.Turn) {
 	case cursor.Release:
 		s.releaseEnd()
 	case cursor.Expire:
-		if tcp := s.peer.tcp; tcp != nil {
-			tcp.Expire(a.At)
-		}
+		s.expire(a.At)
 	case cursor.Chase:
 		go s.chaseEnd()
 	case cursor.Pass:

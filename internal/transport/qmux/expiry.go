@@ -1,56 +1,75 @@
 package qmux
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 
-// expiryPoll is how often bytes that are past their time are looked at. It is TCP's least timeout.
-const expiryPoll = 200 * time.Millisecond
+// ackDelay is how long a peer may keep an acknowledgement back. Linux does for 40 ms.
+const ackDelay = 50 * time.Millisecond
 
-// expiry says that the connection's bytes up to an offset are of no use after some time.
+// expiry says that the connection's bytes up to an offset must have been sent by some time.
 type expiry struct {
 	offset uint64
 	at     time.Time
+	sent   bool // they were, and at is now when they must have been acknowledged
 }
 
-// expiries has the one that the timer is set for, if any, and the latest.
+// expiries are those that the peer is not yet known to have met, by rising offset.
 type expiries struct {
-	timer        *time.Timer
-	first, final expiry
+	timer   *time.Timer
+	due     time.Time // of the timer, while any is pending
+	pending []expiry
 }
 
-// Expire aborts the connection if, from some time on, what has been written is still being lost. TCP cannot
-// take a FIN back, and its waits double, so it could deliver a group a minute late. A peer that is only slow is left alone.
+// Expire aborts the connection unless all that has been written is sent by some time, and acknowledged a round trip later.
+// TCP has no other way to take back a group's end, and would deliver it however late. A peer that is not reading is left alone.
 func (s *Session) Expire(at time.Time) {
+	// An end that has a long time left gives up an eighth of it at most, to share the last one's entry.
+	const shared = 8
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := &s.expiries
-	if e.final = (expiry{s.sock.Written(), at}); e.first.offset != 0 {
-		return
+	e, offset, left := &s.expiries, s.sock.Written(), time.Until(at)
+	n := len(e.pending)
+	if n > 0 {
+		if last := &e.pending[n-1]; !last.sent && !at.Before(last.at) && at.Sub(last.at) < left/shared {
+			last.offset = offset
+			return
+		}
 	}
-	if e.first = e.final; e.timer == nil {
-		e.timer = time.AfterFunc(time.Until(at), s.checkExpiry)
-	} else {
-		e.timer.Reset(time.Until(at))
+	switch e.pending = append(e.pending, expiry{offset: offset, at: at}); {
+	case e.timer == nil:
+		e.timer, e.due = time.AfterFunc(left, s.checkExpiries), at
+	case n == 0 || at.Before(e.due):
+		e.timer.Reset(left)
+		e.due = at
 	}
 }
 
-func (s *Session) checkExpiry() {
+func (s *Session) checkExpiries() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := &s.expiries
-	switch lacks, backsOff := s.sock.BacksOff(e.first.offset); {
-	case backsOff:
-		s.end(&mux.SessionError{Lost: true, Reason: "the end of a group was lost until it was stale"})
-		s.sock.Abort()
-	case lacks:
-		e.timer.Reset(expiryPoll)
-	case e.first == e.final:
-		e.first = expiry{}
-	default:
-		e.first = e.final
-		e.timer.Reset(time.Until(e.first.at))
+	e, now, reach := &s.expiries, time.Now(), s.sock.Reach()
+	e.pending = slices.DeleteFunc(e.pending, func(x expiry) bool {
+		return x.offset <= reach.Acked || reach.Unread && !now.Before(x.at)
+	})
+	for i := range e.pending {
+		x := &e.pending[i]
+		if !now.Before(x.at) {
+			if x.sent || x.offset > reach.Sent {
+				s.end(&mux.SessionError{Lost: true, Reason: "the end of a group was held up until it was stale"})
+				s.sock.Abort()
+				return
+			}
+			x.sent, x.at = true, x.at.Add(reach.Trip+ackDelay)
+		}
+		if i == 0 || x.at.Before(e.due) {
+			e.due = x.at
+		}
+	}
+	if len(e.pending) > 0 {
+		e.timer.Reset(e.due.Sub(now))
 	}
 }

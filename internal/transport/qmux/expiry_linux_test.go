@@ -10,38 +10,71 @@ import (
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
-// reporting is a connection whose TCP always says the same.
+// reporting is a connection whose TCP says what a test wants.
 type reporting struct {
 	net.Conn
 	socket.Stack
-	info socket.Info
+	info func() socket.Info
 }
 
-func (r *reporting) Info() socket.Info { return r.info }
+func (r *reporting) Info() socket.Info { return r.info() }
 
-func TestOnlyAConnectionThatKeepsLosingExpiredBytesIsAborted(t *testing.T) {
+// abortedAfter returns how long a session lasts, or 0 if it lasts for 8 s.
+func abortedAfter(t *testing.T, info func(time.Duration) socket.Info, write func(*Session)) (after time.Duration) {
+	synctest.Test(t, func(*testing.T) {
+		near, far := net.Pipe()
+		began := time.Now()
+		relay := start(&reporting{near, socket.StackOf(near), func() socket.Info { return info(time.Since(began)) }}, mux.TLS, false)
+		start(far, mux.TLS, true)
+		write(relay)
+		select {
+		case <-relay.Context().Done():
+			after = time.Since(began)
+		case <-time.After(8 * time.Second):
+		}
+		relay.Close(0, "")
+		time.Sleep(time.Minute)
+	})
+	return after
+}
+
+func TestAConnectionIsAbortedIfExpiredBytesAreHeldUp(t *testing.T) {
+	const expiry, trip = 2 * time.Second, 80 * time.Millisecond
 	for name, c := range map[string]struct {
-		info   socket.Info
-		aborts bool
+		unsent, window uint32
+		acked, want    time.Duration
 	}{
-		"lost again and again": {socket.Info{Bytes_acked: 1, Retransmits: 3}, true},
-		"lost once":            {socket.Info{Bytes_acked: 1, Retransmits: 1}, false},
-		"not read":             {socket.Info{Bytes_acked: 1}, false},
-		"later bytes are lost": {socket.Info{Bytes_acked: 1000, Retransmits: 3}, false},
+		"dropped by the relay's own queue": {1, 9000, time.Hour, expiry},
+		"lost on the way":                  {0, 9000, time.Hour, expiry + trip + ackDelay},
+		"sent at the last moment":          {0, 9000, expiry + trip, 0},
+		"not read":                         {1, 0, time.Hour, 0},
+		"only later bytes are held up":     {1, 9000, 0, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			near, far := net.Pipe()
-			relay := start(&reporting{near, socket.StackOf(near), c.info}, mux.TLS, false)
-			start(far, mux.TLS, true)
-			relay.Expire(time.Now().Add(2 * time.Second))
-			time.Sleep(1900 * time.Millisecond)
-			early := relay.Context().Err() != nil
-			time.Sleep(200 * time.Millisecond)
-			if aborted := relay.Context().Err() != nil; early || aborted != c.aborts {
-				t.Errorf("%s: aborted early %v, and at the time %v", name, early, aborted)
+		got := abortedAfter(t, func(now time.Duration) socket.Info {
+			info := socket.Info{Bytes_acked: 1, Notsent_bytes: c.unsent, Snd_wnd: c.window, Snd_mss: 1400, Rtt: uint32(trip.Microseconds())}
+			if now >= c.acked {
+				info.Bytes_acked = 1000
 			}
-			relay.Close(0, "")
-			time.Sleep(time.Minute)
-		})
+			return info
+		}, func(s *Session) { s.Expire(time.Now().Add(expiry)) })
+		if got != c.want {
+			t.Errorf("%s: aborted after %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestEachEndExpiresAtItsOwnTime(t *testing.T) {
+	var first uint64
+	got := abortedAfter(t, func(time.Duration) socket.Info {
+		return socket.Info{Bytes_acked: first, Notsent_bytes: 1000, Snd_wnd: 9000}
+	}, func(s *Session) {
+		first = s.sock.Written()
+		for _, seconds := range []time.Duration{3, 4, 2, 5} {
+			s.Expire(time.Now().Add(seconds * time.Second))
+			s.Ping()
+		}
+	})
+	if got != 2*time.Second {
+		t.Errorf("aborted after %v", got)
 	}
 }

@@ -134,11 +134,20 @@ func (k *kernel) AwaitRoom() error {
 // RTT is the kernel's smoothed round-trip time, or 0.
 func (c *Conn) RTT() time.Duration { return time.Duration(c.stack.Info().Rtt) * time.Microsecond }
 
-// BacksOff reports whether the peer lacks some of the first n bytes, and TCP has sent them again in vain after two timeouts.
-func (c *Conn) BacksOff(n uint64) (lacks, backsOff bool) {
+// Reach asks TCP how far the bytes have got.
+func (c *Conn) Reach() Reach {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	info := c.stack.Info()
-	lacks = info.Bytes_acked > 0 && info.Bytes_acked < n
-	return lacks, lacks && info.Retransmits >= 2
+	if info.Bytes_acked == 0 {
+		return Reach{Sent: c.written, Acked: c.written}
+	}
+	// A packet that this machine's own queue drops stays unsent, and draws no timeout.
+	waiting := uint64(info.Notsent_bytes) + uint64(len(c.queued))
+	return Reach{
+		Sent: c.written - min(waiting, c.written), Acked: info.Bytes_acked,
+		Trip: time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond, Unread: info.Snd_wnd < info.Snd_mss,
+	}
 }
 
 // Progress reads the kernel's counters.

@@ -46,8 +46,8 @@ func (u *UDP) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
 // EnableGRO does nothing.
 func (*UDP) EnableGRO() {}
 
-// BacksOff cannot tell.
-func (*Conn) BacksOff(uint64) (lacks, backsOff bool) { return false, false }
+// Reach cannot tell.
+func (c *Conn) Reach() Reach { return Reach{Sent: c.Written(), Acked: c.Written()} }
 
 // Progress reads the kernel's counters.
 func (*Conn) Progress() mux.Progress { return mux.Progress{} }

@@ -3,6 +3,7 @@ package socket
 import (
 	"errors"
 	"net"
+	"time"
 )
 
 // Stack is what TCP does for one connection beyond net.Conn. None of its methods waits, but for AwaitRoom.
@@ -24,6 +25,13 @@ type Stack interface {
 	FileUse() float64
 	// Info is all zero if TCP cannot say.
 	Info() Info
+}
+
+// Reach is how far the bytes that were written to a Conn have got. If TCP cannot say, all count as acknowledged.
+type Reach struct {
+	Sent, Acked uint64        // counted as Conn.Written is
+	Trip        time.Duration // a long round trip
+	Unread      bool          // the peer's window is closed, as it always seems before Linux 5.4
 }
 
 // StackOf returns conn's Stack. If it has none, the result does nothing and knows nothing.

@@ -22,6 +22,7 @@ func (c *Conn) Info() unix.TCPInfo {
 		Unacked: uint32(len(c.flight)), Sacked: uint32(c.sacked), Lost: uint32(c.lost), Notsent_bytes: uint32(len(c.unsent)),
 		Data_segs_out: uint32(c.segments), Total_retrans: uint32(c.resent), Retransmits: uint8(c.timeouts * min(len(c.flight), 1)),
 		Bytes_sent: uint64(c.next + c.resentBytes), Bytes_retrans: uint64(c.resentBytes), Bytes_acked: uint64(c.acked),
+		Rttvar: uint32(c.rttSpread.Microseconds()), Snd_wnd: uint32(max(c.window-c.acked, 0)),
 	}
 	if c.repairing() {
 		info.Ca_state = recovery

@@ -1,0 +1,33 @@
+# A port that drops packets delivers old groups on TCP (fixed; a few ms are left)
+
+**Found by** [the region on real machines](../region-breaches.md). Run J had some 16,000 groups over the budget.
+Going by each recorder's first case, four fifths were on library viewers' wires, where the library dropped them. The rest reached stock viewers on TLS, and one a stock viewer on QUIC.
+
+**Cause.** The relay aborted a connection only after two of TCP's timeouts in a row. A packet that the machine's own queue drops is not sent, and draws no timeout. A connection that gets one packet through starts its count again.
+Also, only the oldest and the newest end on a connection were watched, and a held end was watched before it was written.
+
+**Fix.** Every end must have left the kernel by its time, and be acknowledged a round trip later, or the connection is aborted. A viewer whose window is closed is left alone.
+A library checks ages itself, so it gets 300 ms more, and never less than the default budget.
+
+`bench/dropping-port` has 1,000 viewers, half of them stock, behind a queue that carries a sixth of their traffic for 5 s at a time. The builds ran alternately on a busy machine.
+
+| | Groups over the budget | Groups delivered, of 23,900 |
+|---|---|---|
+| Before | 261, 437, 427 | 18,362, 18,825, 18,639 |
+| After | 0, 1, 1 | 17,859, 17,651, 18,057 |
+
+**Cost.** An aborted viewer must dial again through the same port, so 2% fewer fresh groups came.
+
+**Left.** The two remaining groups went to stock viewers on QUIC, 19 and 27 ms over the budget. That queue holds 85 ms, and the relay allows 50 ms for a packet that has left it. On TCP, an end that is lost at its last moment can be a round trip late.
+
+**Not chosen.** Aborting whenever TCP is repairing a loss at the deadline: at 3 Mbit/s, 80 ms and 1% loss it is a fifth of the time, and most of those groups are on time. `TCP_USER_TIMEOUT` is one time for all bytes, and also ends a paused viewer's connection.
+
+**Tests.** `TestAConnectionIsAbortedIfExpiredBytesAreHeldUp` and `TestEachEndExpiresAtItsOwnTime`, in `internal/transport/qmux`.
+
+## A starved relay and a slow reader
+
+Seed 1 of `faults/mixed.yaml` in virtual time gave a stock viewer a group 7.07 s old, and others no signal for 10.3 s. They had begun to read slowly just as their relay was starved,
+and [a starved relay did not confirm a late group](../slow-viewers.md#on-a-starved-relay) if the line had been quick. It now takes that risk only for libraries.
+By that entry's figures, stock viewers of a relay that runs 3% of the time may get a tenth fewer groups; that was not measured again. At a fifth of the time, `faults/starved-failover.yaml` skipped none in three real runs and eight seeds.
+
+**Test.** `TestAStarvedRelayStillConfirmsAStockViewersGroups`, in `internal/session/send`. It replaces one that asserted the risk.
