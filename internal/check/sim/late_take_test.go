@@ -1,14 +1,9 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+import "testing"
 
 func TestASourceThatTrailsAGroupIsTakenBackInTime(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P5 at .*though spare was taken`)
 	if r, err := Run("scenario", `
 mesh:
   links:

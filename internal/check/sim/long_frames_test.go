@@ -1,14 +1,9 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+import "testing"
 
 func TestAPunctualSourceOfTwoFramesAGroupIsNotLeft(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P5 at .*a group was cut`) // it depends on the draws of jitter
 	if r, err := Run("scenario", `
 mesh:
   links:

@@ -49,7 +49,6 @@ faults:
 
 func TestALongStallWithNoClockIsNoNewCount(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P1 at .*renumbered was signalled`)
 	if r, err := Run("scenario", `
 mesh:
   links:

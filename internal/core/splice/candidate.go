@@ -128,7 +128,10 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 	if s.isState {
 		r = *c.Hold.Report()
 	} else {
-		r = s.edge.Rebased(c.Feed)
+		shift := c.Shift
+		if r = s.edge.Rebased(c.Feed); c.Shift > shift+inStep {
+			c.transit = max(c.transit, firstTransit) // it was measured from later births
+		}
 	}
 	if r != c.Report {
 		old := c.Report

@@ -28,8 +28,9 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		// just started afresh.
 		k := c.Clock
 		restarted := s.edge.Restarted(c.Feed)
-		// A first report looks punctual even if a backlog is about to follow it.
-		onTime := s.passed(now, k.Appeared.Add(lateAllowance)) && s.edge.Age(now, c.Clock, k.Seq, k.Born.Add(-c.Report.Lag)) < 2*s.edge.Period+workingSlack
+		// A first report looks punctual even if a backlog is about to follow it, and on a slow link that can take any time.
+		dated := c.Report.Whole || k.Born.Sub(k.First.Born) > lateAllowance
+		onTime := dated && s.passed(now, k.Appeared.Add(lateAllowance)) && s.edge.Age(now, c.Clock, k.Seq, k.Born.Add(-c.Report.Lag)) < 2*s.edge.Period+workingSlack
 		// A late source that has left viewers unavailable is as good as stalled, unless they would only start on it again.
 		useless := s.condition.now == port.Unavailable && !c.healthy() && c != s.bestProgressing(now, s.candidates)
 		// A path that has been cut still gives its last report, which is of a group from before the latest.

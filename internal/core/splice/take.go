@@ -55,7 +55,9 @@ func (s *Splicer) headStart(c *candidate) time.Duration {
 	if !s.edge.Steady || !s.switchFrom.Report.Steady {
 		return unknownSkew // how far it trails is not known yet
 	}
-	return min(s.edge.Trails(c.Feed)+firstTransit, unknownSkew)
+	// Without timestamps, only the ends of their groups show it.
+	byEnds := c.DoneAt.Add(s.edge.Span(c.Done, s.switchFrom.Done)).Sub(s.switchFrom.DoneAt)
+	return min(max(s.edge.Trails(c.Feed), byEnds), unknownSkew-firstTransit) + firstTransit
 }
 
 // toTakeAtRest is toTake between two events, of which the next may be hours away.
