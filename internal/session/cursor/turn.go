@@ -124,7 +124,7 @@ func (t *Turn) proceed() {
 	case t.left(p.Born) <= 0:
 		t.noteUnfit()
 		t.giveUp(false)
-	case l.clogged && !t.lineIsBlameless() && !t.host.Cleared():
+	case l.clogged && !t.host.Cleared():
 		t.pad(0, clearing) // bytes added behind those would be late too, and the next later still
 	case l.clogged:
 		t.cleared()
@@ -140,7 +140,7 @@ func (t *Turn) proceed() {
 
 func (t *Turn) cleared() {
 	t.Line.clogged = false
-	if t.OwedSignal() && !t.lineIsBlameless() && t.Line.latest.of(t.Parcel.size) > SignalLimit-t.now.Sub(t.served) {
+	if t.OwedSignal() && t.Line.latest.of(t.Parcel.size) > SignalLimit-t.now.Sub(t.served) {
 		t.giveUp(true)
 	} else {
 		t.proceed()
