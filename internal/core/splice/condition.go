@@ -321,7 +321,9 @@ func (s *Splicer) ended(now time.Time) bool {
 	if k.endedAt.IsZero() {
 		k.endedAt = now
 	}
-	return now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
+	// A source may have come back while this relay was paused, and links that dropped must return first.
+	caughtUp := k.now == port.Ended || now.Sub(s.pauses.first) >= endedAfter+min(s.pauses.longest, cutShowsWithin)
+	return caughtUp && now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
 }
 
 // endHeldBack reports whether the track would have ended, but for a split. Its count is over all the same.
