@@ -28,6 +28,7 @@ A library checks ages itself, so it gets 300 ms more, and never less than the de
 
 Seed 1 of `faults/mixed.yaml` in virtual time gave a stock viewer a group 7.07 s old, and others no signal for 10.3 s. They had begun to read slowly just as their relay was starved,
 and [a starved relay did not confirm a late group](../slow-viewers.md#on-a-starved-relay) if the line had been quick. It now takes that risk only for libraries.
+It also sent them further groups while the last was unread, and the signal waited behind those. It no longer does.
 By that entry's figures, stock viewers of a relay that runs 3% of the time may get a tenth fewer groups; that was not measured again. At a fifth of the time, `faults/starved-failover.yaml` skipped none in three real runs and eight seeds.
 
 **Test.** `TestAStarvedRelayStillConfirmsAStockViewersGroups`, in `internal/session/send`. It replaces one that asserted the risk.

@@ -34,3 +34,5 @@ Leaving out only the bytes of tracks whose notice had come still skipped 26 to 3
 **Once a lone source's groups had their whole budget,** one drill of each skipped 0 on `several-tracks.yaml`, 5 on `narrow-move.yaml` and 0 on `lossy-move.yaml`, on a busy machine. The mark stays.
 
 **Without the doubt,** which a lone source no longer carries, `narrow-move.yaml` skipped 15 and 22 groups, against 17 and 22 for ae1f77f5 beside it on a busy machine. So the doubt was not the limit. `several-tracks.yaml` skipped none in one drill.
+
+**No line-up helps,** as no fact is missing: 2.6 s, the 0.7 s to notice and ask, and 0.64 s on the line leave nothing of 4 s. In virtual time, eight seeds of `narrow-move.yaml` skipped 8 to 29 groups, and `several-tracks.yaml` none, so only the first keeps its mark.

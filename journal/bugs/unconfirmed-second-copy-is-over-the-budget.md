@@ -11,3 +11,5 @@ Confirming it always would add a round trip to every such failover, on lines tha
 Writing it in parts, as a long budget does, would catch most collapses without that. It was not tried on lossy lines.
 
 **Test**, marked as expected to fail: `TestAStockViewerWhoseLineCollapsesInAFailoverGetsNoOldGroup`, in `internal/session/cursor`.
+
+**Since** [an end that TCP holds up aborts its connection](dropping-port-delivers-old-groups.md), this should take a proxy or a reader that slows, as those acknowledge at once. That was not run.

@@ -26,11 +26,13 @@ and `go test ./test/e2e -v -run TestDrillAViewerOnAModestLineMovesInTime/lossy-m
 **Cost.** One or two questions and answers for each group, from each viewer on a long or narrow line, and a second connection at relays with under 500 viewers. Length alone is enough for that: all 40 viewers on clean lines of 50 Mbit/s and 120 ms kept one.
 With no fault, 50 viewers on lossy lines raised no more false alarms in 100 s than without these rules: 30 against 42 at 80 ms, and 15 against 30 at 200 ms. A crowd on such lines was run only in the policy's model, so what that takes of a full relay's cores is not measured.
 
-**Still open.** Lost packets on top of a late death can cost the one group that P2 allows, in about one move of 100, and hits reach 1.1 s against a target of 0.95 s. The drill's subtest "and skips nothing" is marked as a known bug.
+**What was left.** Lost packets on top of a late death could cost the one group that P2 allows, in about one move of 100, and hits reach 1.1 s against a target of 0.95 s.
 
 **Tried.** With only the later question, six tracks resumed 13 ms late in one drill of nine. Without the spare, six tracks skipped 4 to 8 groups in a third of the drills, after a lost handshake where that was traced.
 Dropping the doubt for a lone source would serve stale groups where [its partner is unknown](late-group-of-a-source-whose-partner-no-relay-knew.md).
 
-**Since then** a lone source carries no doubt unless a partner is named. One drill of `lossy-move` skipped nothing, which is too few to show a rate of one move in 100, so the mark stays.
+**Since then** a lone source carries no doubt unless a partner is named. One drill of `lossy-move` skipped nothing, which is too few to show a rate of one move in 100.
 
 Six more drills on a busy machine, with about 96 moves, skipped none of 8,059 groups and held the promises. The longest gaps were 3.0 to 3.5 s, and 4, 3, 1, 3, 3, 4 of the 8 viewers froze.
+
+**The mark is off.** In virtual time, 100 fresh seeds of `lossy-move`, with 1,600 moves, skipped nothing. Some viewer froze in 15 of them.

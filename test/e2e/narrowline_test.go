@@ -19,7 +19,9 @@ func TestDrillAViewerOnAModestLineMovesInTime(t *testing.T) {
 			report := runDrill(t, "../../scenarios/lines/"+name+".yaml")
 			requireHeld(t, report)
 			t.Run("and skips nothing", func(t *testing.T) {
-				knownbug.Sometimes(t, `groups were skipped`)
+				if name == "narrow-move" {
+					knownbug.Sometimes(t, `groups were skipped`)
+				}
 				if report.Skipped > 0 {
 					t.Errorf("%d groups were skipped", report.Skipped)
 				}

@@ -185,7 +185,7 @@ func TestNarrowUplinks(t *testing.T) {
 				c.knownBug = onlyHealth // the judge does not know that a source rests on a side with no viewers
 			}
 			if fault == "cut" && source == "groups" {
-				c.knownBug += `|P2 at 17\.0(?s:.*)findings map\[P2:[1-5]( (health|target|void):\d+)*\]`
+				c.knownBug += `|` + resumesWithinFive + `findings map\[P2:[1-5]( (health|target|void):\d+)*\]`
 			}
 			play(t, "uplink-"+source+"-"+fault, lone, c, 0, func(w *world) {
 				w.fault(false, "narrow", "main") // a group takes its time on the line, but none may be lost for that
@@ -209,6 +209,9 @@ func TestANarrowUplinkBehindASlowLink(t *testing.T) {
 	}
 }
 
-const resumesLateOnce = `P2 at 17\.0.* came at 1[78]\.(?s:.*)findings map\[P2:[12]( (target|void):\d+)*\]`
+// resumesWithinFive matches a test's output so far if all that it says of P2 is that viewers resumed within 5 s of a fault at 14 s.
+const resumesWithinFive = `\A(?:[^P]|P[^2]|P2 at 17\.0.* came at 1[78]\.)*`
+
+const resumesLateOnce = resumesWithinFive + `findings map\[P2:[12]( (target|void):\d+)*\]`
 
 const onlyHealth = `is stalled, though(?s:.*)findings map\[health:\d+( (target|void):\d+)*\]`

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -21,10 +22,22 @@ var offTarget = []string{
 var knownBreaches = map[string]string{
 	"lines/early-fault": stockResumesLate, "lines/lossy": stockResumesLate,
 	"faults/slow-links": `(?s)viewers froze and 0 skipped.*slow links +gray[^\n]*MISSED.*Promises held|over its target.*slow links +gray[^\n]*MISSED.*Promises held`,
-	"lines/narrow-move": `P1 held\s+P2 BREACHED(?s:.*)P3 held\s+P4 held\s+P5 held`,
+	"lines/narrow-move": `between deliveries.* max 4\d{3} ms(?s:.*)P1 held\s+P2 BREACHED\s+\d after no fault.*was skipped` + noOtherBreach,
 }
 
-const stockResumesLate = `P1 held\s+P2 BREACHED\s+.*\(stock, .*no group that ended after the fault(?s:.*)P3 held\s+P4 held\s+P5 held`
+const (
+	stockResumesLate = `delivered, 0 skipped.* max [23]\d{3} ms(?s:.*)P1 held\s+P2 BREACHED\s+.*\(stock, .*no group that ended after the fault(?s:.*)P3 held\s+P4 held\s+P5 held`
+	noOtherBreach    = `.*(\s+[\d.]+s .*)*\s+P3 held\s+P4 held\s+P5 held`
+)
+
+// skipNothing are the drills on poor lines in which viewers may only freeze.
+var skipNothing = []string{"lines/lossy-move", "lines/several-tracks"}
+
+func whole(t *testing.T, r *judge.Report) {
+	if held(t, r); r.Skipped > 0 {
+		t.Fatalf("%d viewers skipped:\n%v", r.Skipped, r)
+	}
+}
 
 func TestDrills(t *testing.T) {
 	t.Parallel()
@@ -37,6 +50,9 @@ func TestDrills(t *testing.T) {
 			name, check := strings.TrimSuffix(strings.TrimPrefix(file, scenarios), ".yaml"), onTarget
 			if folder == "lines" || slices.Contains(offTarget, name) {
 				check = held
+			}
+			if slices.Contains(skipNothing, name) {
+				check = whole
 			}
 			sweep(t, name, world.Run{Scenario: file}, seeds, knownBreaches[name], check)
 		}
