@@ -31,4 +31,4 @@ and [a starved relay did not confirm a late group](../slow-viewers.md#on-a-starv
 It also sent them further groups while the last was unread, and the signal waited behind those. It no longer does.
 By that entry's figures, stock viewers of a relay that runs 3% of the time may get a tenth fewer groups; that was not measured again. At a fifth of the time, `faults/starved-failover.yaml` skipped none in three real runs and eight seeds.
 
-**Test.** `TestAStarvedRelayStillConfirmsAStockViewersGroups`, in `internal/session/send`. It replaces one that asserted the risk.
+**Tests.** `TestAStarvedRelayKeepsItsPromisesToSlowReaders`, in `internal/check/world`. `TestAStarvedRelayStillConfirmsAStockViewersGroups`, in `internal/session/send`, replaces one that asserted the risk.
