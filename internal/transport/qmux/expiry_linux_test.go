@@ -69,8 +69,8 @@ func TestEachEndExpiresAtItsOwnTime(t *testing.T) {
 		return socket.Info{Bytes_acked: first, Notsent_bytes: 1000, Snd_wnd: 9000}
 	}, func(s *Session) {
 		first = s.sock.Written()
-		for _, seconds := range []time.Duration{3, 4, 2, 5} {
-			s.Expire(time.Now().Add(seconds * time.Second))
+		for _, seconds := range []int{3, 4, 2, 5} {
+			s.Expire(time.Now().Add(time.Duration(seconds) * time.Second))
 			s.Ping()
 		}
 	})
