@@ -95,3 +95,25 @@ func TestAShorterBufferCostsMoreRoom(t *testing.T) {
 		t.Errorf("the relay took %d viewers with a buffer of 1 s, %d with 300 ms, and %d with 1 ms", long, usual, none)
 	}
 }
+
+func TestViewersOfWholeGroupsGetNoMoreWritesBesideOneWithABuffer(t *testing.T) {
+	writes := func(beside bool) (n int) {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			sink, ahead, stock := r.SinkWith("video", hubtest.Period), r.WatchAhead(0, lite.Terms{}), r.Connect(0, false)
+			if stock.Watch("video", lite.Terms{}); beside {
+				watchWithBuffer(r, time.Millisecond)
+			}
+			for seq := range media.Seq(4) {
+				playAt50(sink, seq, func(int) {})
+			}
+			hubtest.Sleep(time.Second)
+			for _, g := range append(ahead.Records(1), stock.Records(1)...) {
+				n += g.Writes
+			}
+		})
+		return n
+	}
+	if alone, beside := writes(false), writes(true); alone == 0 || beside != alone {
+		t.Errorf("%d writes alone, and %d beside it", alone, beside)
+	}
+}
