@@ -266,4 +266,12 @@ That benchmark missed the worst cases: browsers use HTTP/2, and each has its own
 - A playlist is compressed once for each length of token, since the compressed text only points back to the token's first place.
 - A segment's TLS records leave in batches of 64 kB, with no copy before them.
 
-A plain playlist still costs twice nginx's. Two thirds of its profile is `net/http`, TLS and the kernel.
+A profile then showed that sharing the compressed text failed, silently, for 10 lengths of token in 500, and that the benchmark's own tokens had one of them. The compressor's longest match is 258 bytes, and it wrote out what was left over.
+Each part of a token is now a match of its own. Side by side, in three and five runs, in µs:
+
+| Change | A playlist | With a token each |
+|---|---|---|
+| Tokens of every length share the text, which grows from 520 to 670 bytes | 42-57, then 45-56 | 89-102, then 47-66 |
+| Eight header fields, so that their map doesn't grow; shared values | 47-53, then 40-51 | 58-65, then 53-63 |
+
+nginx took 24-29, and a handler of `net/http` that only writes 270 bytes 27-33. What is left above that is spread over the header fields, deadlines and the count of what a client holds.

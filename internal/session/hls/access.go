@@ -2,10 +2,10 @@ package hls
 
 import (
 	"cmp"
-	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -48,16 +48,15 @@ func (h *Handler) permit(r *http.Request, query url.Values, channel string) (per
 
 // allowOrigin lets any page ask, since tokens are never ambient. For one that sends cookies, a browser takes no wildcard.
 func (h *Handler) allowOrigin(answer http.Header, r *http.Request) {
-	origin := "*"
+	origin := anything
 	if len(h.CookieOrigins) > 0 {
 		answer.Add("Vary", "Origin")
 		if asking := r.Header.Get("Origin"); slices.Contains(h.CookieOrigins, asking) {
-			origin = asking
+			origin = []string{asking}
 			answer.Set("Access-Control-Allow-Credentials", "true")
 		}
 	}
-	answer.Set("Access-Control-Allow-Origin", origin)
-	answer.Set("Access-Control-Expose-Headers", "*")
+	answer["Access-Control-Allow-Origin"], answer["Access-Control-Expose-Headers"] = origin, anything
 }
 
 // cacheControl lets shared caches keep only what is public, and media whose URL has the
@@ -73,5 +72,5 @@ func (p permit) cacheControl(f file) string {
 	if !p.expires.IsZero() {
 		lifetime = max(0, min(lifetime, time.Until(p.expires)))
 	}
-	return fmt.Sprintf("%s, max-age=%d", audience, lifetime/time.Second)
+	return audience + ", max-age=" + strconv.Itoa(int(lifetime/time.Second))
 }

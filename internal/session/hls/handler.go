@@ -35,6 +35,9 @@ const (
 	accessLifetime = 10 * time.Second
 )
 
+// Values of header fields, which all answers share.
+var anything, noSniff, gzipCoding = []string{"*"}, []string{"nosniff"}, []string{"gzip"}
+
 // Authorize says what a token allows under a URL path; see auth.Store.AuthorizeRequest.
 type Authorize func(path, token string) (auth.Grant, error)
 
@@ -95,7 +98,7 @@ func (r refusal) Error() string { return r.reason }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	h.allowOrigin(w.Header(), r)
-	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header()["X-Content-Type-Options"] = noSniff
 	if r.Method == http.MethodOptions {
 		w.Header().Set("Access-Control-Allow-Headers", cmp.Or(r.Header.Get("Access-Control-Request-Headers"), "Authorization, *"))
 		w.Header().Set("Access-Control-Max-Age", "86400")
@@ -166,8 +169,8 @@ func isFFmpeg(r *http.Request) bool {
 // send ignores Range: a download resumed at another relay could join the
 // halves of two sources' segments.
 func send(w http.ResponseWriter, r *http.Request, f file) {
-	w.Header().Set("Accept-Ranges", "none")
 	if f.etag != "" {
+		w.Header().Set("Accept-Ranges", "none") // not for playlists, for which a ninth field would take a larger map
 		w.Header().Set("ETag", f.etag)
 		if strings.Contains(r.Header.Get("If-None-Match"), f.etag) {
 			w.WriteHeader(http.StatusNotModified)
@@ -177,7 +180,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 	if f.gzipped != nil {
 		w.Header().Add("Vary", "Accept-Encoding")
 		if acceptsGzip(r) {
-			w.Header().Set("Content-Encoding", "gzip")
+			w.Header()["Content-Encoding"] = gzipCoding
 			f.parts = [][]byte{f.gzipped()}
 		}
 	}
