@@ -38,9 +38,10 @@ const (
 type server struct {
 	*network.Host
 	scenario.Machine
-	spent     time.Duration
-	stolen    float64        // share of the cores
-	readSteal func() float64 // for relay.Machine.Stolen
+	spent      time.Duration
+	stolen     float64        // share of the cores
+	lastStolen float64        // on a slow host, in the second before
+	readSteal  func() float64 // for relay.Machine.Stolen
 }
 
 func (m *machines) addServer() *server {
@@ -57,7 +58,7 @@ func (m *machines) addServer() *server {
 	}
 	random := rand.New(rand.NewPCG(m.plan.Seed, uint64(len(m.relays))))
 	if s.Slow != nil && slices.ContainsFunc(s.Slow.Relays, func(name string) bool { return m.plan.RelayIndex(name) == len(m.relays) }) {
-		s.readSteal = func() float64 { return s.stolen / (1 - s.stolen) }
+		s.readSteal = func() float64 { return (s.stolen + s.lastStolen) / (2 - s.stolen - s.lastStolen) }
 		go s.slowDown(random, time.Now().Add(leadTime))
 	} else {
 		go s.shareHost(random)
@@ -77,7 +78,7 @@ func (s *server) shareHost(random *rand.Rand) {
 func (s *server) slowDown(random *rand.Rand, start time.Time) {
 	for onset := s.Slow.Onset; ; time.Sleep(time.Second) {
 		risen := min(max((time.Since(start)-onset.Min).Seconds()/max(onset.Max-onset.Min, 1).Seconds(), 0), 1)
-		s.stolen = risen * float64(s.Slow.Steal) * (1 - random.Float64()/5)
+		s.lastStolen, s.stolen = s.stolen, risen*float64(s.Slow.Steal)*(1-random.Float64()/5)
 		if t := s.Host.Tunnel; t != nil {
 			t.Packets = float64(s.Machine.Tunnel.Packets) * (1 - s.stolen)
 		}

@@ -43,6 +43,8 @@ type limits struct {
 	cores float64
 	// unordered is the extra share that work counts for if the schedule cannot order it.
 	unordered float64
+	// sibling is how much room a gateway keeps for the feeds of another that may die, as a share of its own.
+	sibling float64
 	// burst bounds the time for what cannot be sent before its group is whole. After a fault early in a
 	// group of 2 s, playback must resume within 1 s of the group's end.
 	burst time.Duration
@@ -61,7 +63,7 @@ var (
 	// 0.4 s of that, which leaves 1.6 s, or four fifths of a period, for second copies. A port's
 	// rate is found to within a few percent, and gets a little less. Cores that are shared can lose a
 	// third of their speed, and must then still carry these viewers and a dead neighbour's tenth.
-	newcomerLimits = limits{mean: 0.79, cores: 0.6, unordered: 0.35, burst: 900 * time.Millisecond, coresBurst: 600 * time.Millisecond, wait: 1100 * time.Millisecond, lag: 800 * time.Millisecond, capacity: 0.8}
+	newcomerLimits = limits{mean: 0.79, cores: 0.6, sibling: 1, unordered: 0.35, burst: 900 * time.Millisecond, coresBurst: 600 * time.Millisecond, wait: 1100 * time.Millisecond, lag: 800 * time.Millisecond, capacity: 0.8}
 	// A dead neighbour's viewers add a tenth, and the figures may have drifted since the relay
 	// filled. That is a fault already, so their room
 	// need not allow for the worst one as well.
@@ -208,8 +210,7 @@ func (r *Room) leastPort(l limits, spare float64) float64 {
 	return max((r.mean.bits+spare)/l.mean, r.bursts.needs(l.burst).bits)
 }
 
-// portUsed is the share that is taken of the port's room. A gateway keeps room
-// to forward as much again, since it takes over its sibling's feeds when that dies.
+// portUsed is the share that is taken of the port's room.
 func (r *Room) portUsed(l limits, mover bool) float64 {
 	p := r.port()
 	rate := p.Rate()
@@ -218,14 +219,14 @@ func (r *Room) portUsed(l limits, mover bool) float64 {
 		rate = p.Trusted()
 	// A rate that was found may be far too low, and a mover who is refused skips.
 	case set > 0 && l == keptLimits && r.mean.bits > 0:
-		rate = min(max(rate, r.leastPort(l, r.cores.forwarded)*kept*r.filled/r.mean.bits), set)
+		rate = min(max(rate, r.leastPort(l, l.sibling*r.cores.forwarded)*kept*r.filled/r.mean.bits), set)
 	case r.lastingLoad < egress.TestedShare*p.Found():
 		rate = egress.Lowest(untestedGain*p.Found(), set)
 	}
 	if rate == 0 {
 		return 0
 	}
-	return r.leastPort(l, r.cores.forwarded) / rate
+	return r.leastPort(l, l.sibling*r.cores.forwarded) / rate
 }
 
 // coresUsed is that for the cores.
@@ -247,6 +248,11 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	default:
 		l.mean = surplusMean
 	}
+	return 1 - r.used(l, mover, now)
+}
+
+// used is the share that is taken of the room within l.
+func (r *Room) used(l limits, mover bool, now time.Time) float64 {
 	used := max(r.portUsed(l, mover), r.coresUsed(l))
 	if r.cfg.Capacity > 0 {
 		used = max(used, r.mean.work/r.cfg.Capacity/l.capacity)
@@ -263,7 +269,7 @@ func (r *Room) Left(mover bool, now time.Time) float64 {
 	if r.overflows(now) {
 		used = max(used, r.mean.bits/(overflowGain*max(r.filled, r.carried, 1)))
 	}
-	return 1 - used
+	return used
 }
 
 // Patience returns 0 if a newcomer may ask for a seat now. Otherwise it should ask again in a moment,

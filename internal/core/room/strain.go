@@ -22,9 +22,11 @@ func (r *Room) Slowing() float64 {
 // Strain is the share that is taken of the room which the relay can count on. Above 1 it should hand viewers to neighbours.
 // It is more wary than Left, since a viewer who is handed over loses nothing, and one who is refused does.
 func (r *Room) Strain(now time.Time) float64 {
-	strain := 1 - r.Left(false, now)
+	own := newcomerLimits
+	own.sibling = 0 // it may be forwarding those feeds already
+	strain := max(r.used(own, false, now), min(r.used(newcomerLimits, false, now), 1))
 	if set := r.port().Load.Ceiling; set > 0 {
-		strain = max(strain, r.leastPort(newcomerLimits, r.cores.forwarded)/set/(1-r.Slowing()))
+		strain = max(strain, r.leastPort(own, 0)/set/(1-r.Slowing()))
 	}
 	if now.Sub(r.brake.overflowedAt) < afterOverflow {
 		strain = max(strain, 1)

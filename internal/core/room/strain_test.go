@@ -70,3 +70,14 @@ func TestAPortThatOverflowsTakesOnlyADeadNeighboursShare(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatHasTakenOverItsSiblingsFeedsKeepsItsViewers(t *testing.T) {
+	e := newEdge(185)
+	for range 4 {
+		e.now = e.now.Add(room.ReadEvery)
+		e.Read(room.Reading{Forwarded: 200e6 * room.ReadEvery.Seconds()}, e.now)
+	}
+	if strain := e.Strain(e.now); strain != 1 || e.seat(10) != 10 {
+		t.Errorf("its strain is %.2f, and movers have %.2f of the room", strain, e.Left(true, e.now))
+	}
+}

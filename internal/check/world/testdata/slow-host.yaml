@@ -6,7 +6,7 @@ metrics: [hitless_spare, hitless_viewers]
 mesh:
   machine:
     {cores: 1, speed: 35%, files: 560, tunnel: {packets: 5000, backlog: 15s}, mtu: 60000, links: 2.5%, egress: 20Mbit,
-     slow: {relays: [r0-3], steal: 66%, onset: 26s..44s}}
+     slow: {relays: [r0-3], steal: 60%, onset: 14s..46s}}
   regions: {count: 1, relays: 12, inside: {rtt: 2ms}}
   public: true
   egress: 20Mbit

@@ -1,0 +1,58 @@
+# Leaving a relay that still works
+
+## A drain
+
+On [real machines](region.md), in run H, a drain of 26,000 viewers froze 791 and made 94 skip. The relay asked 5,000 viewers a second, and sent 27,000 more packets a second for it, before anybody had left.
+In the next burst that came on top of 55,000, and the port dropped up to 27,000 a second. Repairs then kept it full for 5 s.
+
+| Cause | Now |
+|---|---|
+| A viewer got a notice and a GOAWAY, whose stream both ends then closed: five packets out. | A library viewer gets only the notice. Others get both in one packet. |
+| The timetable ignored bursts. | It runs only while no send is waiting. With no lulls it follows the square of the time, and still ends within 10 s. |
+| A small site's drain was as quick as a large one's, at 8,000 moves a second. | Any relay's viewers are spread over 3 s of lulls, and its spares over 2 s more. |
+| A viewer leaves when its new relay brings a group, which is in the old one's burst. It reset its subscription, was answered, and then closed. | The Go library only closes. |
+
+`bench/packet-drill` had a port of 3,000 packets a second each way, and about 425 viewers on it. These are single runs on a busy machine.
+
+| Build | Dropped, out | Dropped, in |
+|---|---|---|
+| Before | 681, and the port's rate was then found at 55% | 618 |
+| One packet, between bursts, 4 ms apart | 133 | 633 |
+| And 8 ms apart, with no reset before the close | 0 | 96 |
+
+The scaled region in [the world](world.md) showed no difference in three seeds: nobody froze before or after.
+
+Not built: a notice that rides in the viewer's group. It would cost no packet, but the viewer would then ask its next relay in that one's burst.
+
+## A slow host
+
+Nine freezes in ten were on relays whose hosts withheld their cores. These are all periods of runs G, H and J with over 17,000 viewers and no collapse, where the pace was 1,000 Mbit/s with headers:
+
+| Seconds stolen for each that the cores ran | Periods | Mbit/s in the burst, median and worst tenth | Periods with drops |
+|---|---|---|---|
+| under 0.4 | 2,308 | 985, 903 | 3% |
+| 0.4 to 0.6 | 297 | 979, 880 | 5% |
+| 0.6 to 0.8 | 178 | 970, 774 | 6% |
+| 0.8 to 1.0 | 132 | 946, 685 | 17% |
+| 1.0 to 1.2 | 80 | 908, 547 | 22% |
+| 1.2 to 1.4 | 45 | 904, 509 | 20% |
+| 1.4 to 1.6 | 30 | 800, 464 | 43% |
+| over 1.6 | 14 | about 750, 500 | 71% |
+
+Three things went wrong. Sends show a shortage only when they are late, and a burst's last viewers have no margin. Relays evened their numbers of viewers, so one with half its pace was filled until its burst took 1.2 s.
+And it still had its share of the site's spares: in run L, each of one relay's four bad spells began with a fault's movers.
+
+The old hand-over began at 85% of the cores, or when goroutines queued for them, and took 5% a second with no end. A slow host's idle relay waits for its cores as much as a full one, so that could not tell how many had to go.
+
+`Room.Strain` replaces it. The port is taken to be as slow as in the table's worst tenth, and only the excess is handed over. The slowest fifth of a site, at most, are nobody's successors.
+
+| First version | What happened | Now |
+|---|---|---|
+| A slow relay that had emptied was evened up again. | In the world, those viewers' handshakes kept it overloaded for good. | It is sent nobody while it is slow, or soon after its port has overflowed. |
+| An overflowing port took an eighth more than it had carried. | With five successors, a crash brings a fifth more. Some were refused, and were dark for 10 s. | A quarter |
+| Strain counted a gateway's room for its sibling's feeds. | Once the sibling had died, that counted them twice. | Only newcomers are kept from that room. |
+
+## Collections were not the cause
+
+In run H a relay of 25,000 viewers collected every 50 to 80 s, for 0.4 to 0.75 s, just after a burst. The send window in the next two periods was within 0.1 s of the one before, but for one whose groups had just stopped being cut.
+About half of a steady relay's garbage comes from describing its channels for the admin port and the events, and a tenth from sends.
