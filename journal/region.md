@@ -8,6 +8,8 @@
    of 12 relays nor their heap, and collections are the suspect. The first 100 s are enough, with packets sampled ten times a second beside the collector's trace.
 2. Do successors carry a crash and a pause at full density, and what do 25,000 parked connections cost a relay? Each later run asks the same of the fixes that the one before led to.
 3. Once it no longer collapses: does it pass all seven faults, and recover from a pause of half its relays?
+4. Was run J's collapse the build's or the hosts'? Run b1cbac16, and H's build after it on the same machines if it collapses. Who still freezes, now that the order of sends has changed?
+   A smaller site won't do, since a crash would add a third to each neighbour, not a tenth.
 
 ## Runs
 
