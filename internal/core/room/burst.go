@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -56,10 +57,11 @@ func (r *Room) Cut(rate float64, period time.Duration) Cut {
 }
 
 // LeavesWhole reports whether a track's groups should not be Cut just now. A second write doubles a thin group's
-// packets, and in a failover adds a reset. So it waits until whole groups would nearly fill a burst.
+// packets, and in a failover is sent again. So it waits until whole groups would nearly fill a burst.
 func (r *Room) LeavesWhole(p Price) bool {
 	const nearlyFull = 800 * time.Millisecond // before newcomers would be refused
-	port, limit := r.port().Rate(), newcomerLimits.burst
+	// A port that falls short of the rate that was set may lack packets rather than bits.
+	port, limit := cmp.Or(r.port().Load.Ceiling, r.port().Rate()), newcomerLimits.wait
 	// A burst's last viewers also wait for the other channels that fall due meanwhile.
 	prolonged := r.whole.at[phaseOf(p.Whole)].bits > port*leastBurst.Seconds() && r.whole.within(limit).bits > port*limit.Seconds()
 	return p.Thin() && !prolonged && r.whole.needs(nearlyFull).bits <= port

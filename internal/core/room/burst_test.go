@@ -7,29 +7,48 @@ import (
 	"github.com/hitless/hitless/internal/core/room"
 )
 
-func TestThinGroupsAreCutWhenOtherChannelsProlongTheirBurst(t *testing.T) {
-	thin := func(whole time.Duration) room.Price {
-		return room.Price{Period: period, Whole: whole, Size: 40e3, AtEnd: 40e3, Weight: 1}
+func thin(whole time.Duration) room.Price {
+	return room.Price{Period: period, Whole: whole, Size: 40e3, AtEnd: 40e3, Weight: 1}
+}
+
+// seatMovers returns the last one's slot.
+func seatMovers(t *testing.T, r *room.Room, viewers int, p room.Price) (slot time.Duration) {
+	t.Helper()
+	for range viewers {
+		seat, ok := r.Admit(new(room.Class), p, true, time.Now())
+		if !ok {
+			t.Fatal("a viewer was refused")
+		}
+		slot = seat.Slot
 	}
-	now := time.Now()
-	r := room.New(room.Config{Cores: 8, Egress: 20e6}, now) // 475 groups a second
-	join := func(viewers int, whole time.Duration) {
-		for range viewers {
-			if _, ok := r.Admit(new(room.Class), thin(whole), true, now); !ok {
-				t.Fatal("a viewer was refused")
-			}
+	return slot
+}
+
+func TestThinGroupsAreCutWhenOtherChannelsProlongTheirBurst(t *testing.T) {
+	r := room.New(room.Config{Cores: 8, Egress: 20e6}, time.Now()) // 475 groups a second
+	others := func(viewers int) {
+		for whole := 50 * ms; whole < period; whole += 100 * ms {
+			seatMovers(t, r, viewers, thin(whole))
 		}
 	}
-	if join(360, 0); !r.LeavesWhole(thin(0)) {
-		t.Error("a burst of 0.76 s is cut")
+	seatMovers(t, r, 360, thin(0))
+	if others(10); !r.LeavesWhole(thin(0)) {
+		t.Error("a burst of 0.96 s, which keeps no newcomer out, is cut")
 	}
-	for whole := 50 * ms; whole < period; whole += 100 * ms {
-		join(13, whole)
-	}
-	if r.LeavesWhole(thin(0)) {
-		t.Error("with 130 groups a second of other channels it takes 1.04 s, and is left whole")
+	if others(6); r.LeavesWhole(thin(0)) {
+		t.Error("with 160 groups a second of other channels it takes 1.14 s, and is left whole")
 	}
 	if !r.LeavesWhole(thin(450 * ms)) {
 		t.Error("a channel that makes no burst is cut")
+	}
+}
+
+func TestAMoverOfASmallChannelDoesNotWaitForTheBurst(t *testing.T) {
+	r := room.New(room.Config{Cores: 8, Egress: 20e6}, time.Now())
+	if slot := seatMovers(t, r, 360, thin(0)); slot != 500*ms {
+		t.Errorf("the last mover in the burst has slot %v", slot)
+	}
+	if slot := seatMovers(t, r, 5, thin(150*ms)); slot != 0 {
+		t.Errorf("a mover of another channel has slot %v", slot)
 	}
 }

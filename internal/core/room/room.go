@@ -328,7 +328,7 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	seat := Seat{class: c, booked: p.of(p.Size)}
 	latest := lastSlot
 	if mover && !p.Untimed {
-		latest = lastMoverSlot
+		latest = r.lastMoverSlot(p)
 	}
 	seat.Slot = r.schedule.book(seat.booked, demand{r.port().Rate(), r.cores.rate()}, latest)
 	return seat, true

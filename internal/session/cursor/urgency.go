@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// moverLead puts a mover's first group, which is late already, before any other.
+	// moverLead puts a mover's first group, if that is late already, before any other.
 	moverLead = 2 * time.Second
 	// JoinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
 	JoinPatience = time.Second
@@ -43,6 +43,9 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	switch rest := v.From(c.next); {
 	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
 		return now.Add(catchUpPatience), 0
+	case !c.joined && c.Mover && !c.HoldsEnds && c.awaited(v):
+		// One who moves by choice asks just after a group, which shows when its player expects them.
+		return v.UsuallyWhole, min(slot, max(c.since.Add(v.Period).Sub(v.UsuallyWhole), 0).Truncate(waitGrain))
 	case !c.joined && c.Mover:
 		return now, -moverLead
 	case !c.joined && !c.State:
@@ -68,9 +71,15 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	return from, offset
 }
 
-// noteWait learns from the turn in which the latest group is sent. A viewer's first group did not wait for the relay.
+// awaited reports whether a viewer who has been sent nothing yet asked for the latest group before that had ended.
+func (c *Cursor) awaited(v *fanout.View) bool {
+	g := v.Latest()
+	return g != nil && c.placed && c.next == g.Seq && c.since.Before(g.Born.Add(v.Period))
+}
+
+// noteWait learns from the turn in which the latest group is sent. One from the cache says nothing of the player's pace.
 func (t *Turn) noteWait() {
-	if v := &t.View; t.joined && t.Parcel.Group == v.Latest() {
+	if v := &t.View; (t.joined || t.awaited(v)) && t.Parcel.Group == v.Latest() {
 		t.shortestWait = min(t.shortestWait, t.now.Sub(v.UsuallyWhole).Truncate(waitGrain))
 	}
 }
