@@ -92,6 +92,11 @@ func (s *Subscription) perform(t *cursor.Turn, actions []cursor.Action) {
 			if holding = true; !s.tell(a, t) {
 				err = errUnread
 			}
+		case cursor.Cut:
+			s.peer.Session.Hold() // and so does the reset of the last attempt
+			holding = true
+			s.peer.sender.cut.Add(1)
+			s.abandon(lite.CodeCut)
 		case cursor.Write, cursor.Pad:
 			if err == nil {
 				err = s.write(a, t)
@@ -143,9 +148,6 @@ func (s *Subscription) apply(a *cursor.Action, t *cursor.Turn) {
 			sender.groups.Add(1)
 		}
 		s.pass(t.Parcel.Group)
-	case cursor.Cut:
-		sender.cut.Add(1)
-		s.abandon(lite.CodeCut)
 	case cursor.GiveUp:
 		sender.stale.Add(1)
 		s.abandon(lite.CodeStale)
