@@ -21,7 +21,17 @@ That rule first left out the other channels that overtake a burst. In the scaled
 | Every track, once more falls due in 0.9 s than the port can send | Three keep a newcomer out, at seed 0 from a gateway. The further headers probably filled it. | 595 ms |
 | **Only the tracks that make the burst, then (chosen)** | All hold | 635 ms |
 
-The first rule stays beside it, or a lone burst would have newcomers refused before it was cut. This has not run on real machines.
+The first rule stays beside it, or a lone burst would have newcomers refused before it was cut. 
+
+On [real machines](region.md) that rule was wrong. Every run whose groups were cut collapsed when the sources died (F, J, K, M and N), and no run of whole groups did (G, H and L). K and L had the same machines.
+A cut group needs a third more packets all the time. At a failover the port sends 1.6 groups for each viewer, whose player is used to a burst half as long.
+
+| Tried | Result |
+|---|---|
+| Cut only at a burst of 1.1 s, which is 29,000 viewers | Slow relays handed their viewers on, so the others reached that (M) |
+| The reset goes in the second copy's packet, and QUIC probes later | Kept. It did not prevent M or N. |
+| Never cut a thin group | Not run. A small port would then be under half used, and the tests of a pair that takes its twin's viewers rely on the cut. |
+| **Never on a port with the bits for 10,000 of them a second (chosen)** | Such a port is at most half filled by aligned thin channels |
 
 Before these changes, the run on one edge admitted only 8,700 of its viewers, since newcomers' handshakes gave way to batches, of which some were always waiting. They now give way only to whole groups.
 Dropping their limit on the cores was a mistake: on real machines parking took the cores from late groups. It is back, from 250 ms later than the bursts usually are.

@@ -28,8 +28,14 @@ With the whole slot, the last of a burst wait for every other channel. The longe
 
 The brake now lets go in 0.5 s, not 4 s. By itself that changed nothing in these five seeds, so only a unit test shows its gain.
 
+## Movers
+
+A mover's first group went before all others, even if it had asked in good time. That set its player's pace, and its second group could then wait for the whole burst.
+A viewer that moves by choice asks just after a group, so the time of asking now gives its first deadline, and that wait counts like any other. A mover whose channel makes no burst has the first slot.
+Only unit tests show either by itself. Stating the pace on the wire would be exact, but needs a field that moq-lite's subscription lacks.
+
 ## What is left
 
 - No order helps a relay whose host takes half of its cores. In a longer real run two such relays had nine tenths of the freezes. Their probes cut the pace to between 0.6 and 0.7 Gbit/s too.
-- A relay doesn't know a mover's shortest wait at its last relay.
+- A relay only infers a mover's shortest wait at its last relay.
 - Waits count from when a group is usually whole, so a change of source still takes its skew out of the margin.

@@ -12,6 +12,8 @@ const (
 	phases = 40
 	// thinGroup is the most bits of a group whose every further write adds much to its packets and its work.
 	thinGroup = 8 * 16 << 10
+	// A port with the bits for more than mostThin such groups a second runs out of packets first. See journal/one-measure.md.
+	mostThin = 10_000
 	// Groups that the port sends within leastBurst make no burst. See journal/one-measure.md.
 	leastBurst = 100 * time.Millisecond
 )
@@ -57,11 +59,13 @@ func (r *Room) Cut(rate float64, period time.Duration) Cut {
 }
 
 // LeavesWhole reports whether a track's groups should not be Cut just now. A second write doubles a thin group's
-// packets, and in a failover is sent again. So it waits until whole groups would nearly fill a burst.
+// packets, and a failover sends the first again. So it waits until whole groups would nearly fill a small port's burst.
 func (r *Room) LeavesWhole(p Price) bool {
 	const nearlyFull = 800 * time.Millisecond // before newcomers would be refused
-	// A port that falls short of the rate that was set may lack packets rather than bits.
-	port, limit := cmp.Or(r.port().Load.Ceiling, r.port().Rate()), newcomerLimits.wait
+	port, limit := r.port().Rate(), newcomerLimits.burst
+	if p.Thin() && cmp.Or(r.port().Load.Ceiling, port) > mostThin*p.Size {
+		return true
+	}
 	// A burst's last viewers also wait for the other channels that fall due meanwhile.
 	prolonged := r.whole.at[phaseOf(p.Whole)].bits > port*leastBurst.Seconds() && r.whole.within(limit).bits > port*limit.Seconds()
 	return p.Thin() && !prolonged && r.whole.needs(nearlyFull).bits <= port

@@ -26,20 +26,24 @@ func seatMovers(t *testing.T, r *room.Room, viewers int, p room.Price) (slot tim
 
 func TestThinGroupsAreCutWhenOtherChannelsProlongTheirBurst(t *testing.T) {
 	r := room.New(room.Config{Cores: 8, Egress: 20e6}, time.Now()) // 475 groups a second
-	others := func(viewers int) {
-		for whole := 50 * ms; whole < period; whole += 100 * ms {
-			seatMovers(t, r, viewers, thin(whole))
-		}
+	if seatMovers(t, r, 360, thin(0)); !r.LeavesWhole(thin(0)) {
+		t.Error("a burst of 0.76 s is cut")
 	}
-	seatMovers(t, r, 360, thin(0))
-	if others(10); !r.LeavesWhole(thin(0)) {
-		t.Error("a burst of 0.96 s, which keeps no newcomer out, is cut")
+	for whole := 50 * ms; whole < period; whole += 100 * ms {
+		seatMovers(t, r, 13, thin(whole))
 	}
-	if others(6); r.LeavesWhole(thin(0)) {
-		t.Error("with 160 groups a second of other channels it takes 1.14 s, and is left whole")
+	if r.LeavesWhole(thin(0)) {
+		t.Error("with 130 groups a second of other channels it takes 1.04 s, and is left whole")
 	}
 	if !r.LeavesWhole(thin(450 * ms)) {
 		t.Error("a channel that makes no burst is cut")
+	}
+}
+
+func TestALargePortNeverCutsThinGroups(t *testing.T) {
+	r := room.New(room.Config{Cores: 8, Egress: 1e9}, time.Now())
+	if seatMovers(t, r, 21_000, thin(0)); !r.LeavesWhole(thin(0)) {
+		t.Error("a burst of 21,000 groups is cut")
 	}
 }
 
