@@ -110,7 +110,7 @@ func TestViewersParkOnceEachAtTheirRelaysPace(t *testing.T) {
 		}
 		w.until(time.Second)
 		go w.nameSuccessors(1, w.relays[1])
-		if w.until(2 * time.Second); w.dialled() != 12+4 {
+		if w.until(2*time.Second + oneWay); w.dialled() != 12+4 { // the last may be told at the very end of its tick
 			t.Errorf("%d dials after four ticks", w.dialled())
 		}
 		w.expectSpares(4*time.Second, w.relays[1], 10)

@@ -79,9 +79,9 @@ type conn struct {
 }
 
 func (p *Policy) dial(a Action) *conn {
-	p.lastConn++
+	p.gate.opened++
 	c := &conn{
-		p: p, id: p.lastConn, relay: a.Relay, borrowed: a.Borrow, dialled: p.now, heard: p.now, fed: p.now,
+		p: p, id: p.gate.opened, relay: a.Relay, borrowed: a.Borrow, dialled: p.now, heard: p.now, fed: p.now,
 		asked: Never, refresh: Never, roundTrip: maxRoundTrip, suspected: Never, alarmed: longAgo, restored: longAgo, tardy: longAgo, siteFull: longAgo,
 	}
 	p.conns = append(p.conns, c)

@@ -36,6 +36,7 @@ type gate struct {
 	crowd  Time // the viewers of the last relay that brought a group, or else of the last that answered
 	played Time // when a media track last had a group
 
+	opened   int // connections, ever
 	dials    int // since the renewal
 	nextDial Time
 	// Relays that may be dialled before nextDial, once each: those that have restarted,
@@ -133,7 +134,7 @@ func (g *gate) failed(relay string, cause Cause, retry, since, now Time) {
 	if g.invited == relay && g.turnedAway > busySite {
 		if !g.newcomer() { // it may then try any relay of that site
 			g.nextDial = min(g.nextDial, now+retry)
-		} else if g.refusals > 0 { // it can't tell which those are, so it tries one more
+		} else if g.refusals > 0 || g.opened > 1 { // it can't tell which those are, so it tries one more
 			g.nextDial = max(g.nextDial, now+retry/2)
 		}
 	}

@@ -198,7 +198,7 @@ func (l *leg) excuse(e Event, promised Time) {
 // over ends the request for the relay's reason, and plans what follows.
 func (l *leg) over(cause Cause, retry Time) {
 	s := l.sub
-	if cause == Full && l.conn.borrowed && len(s.legs) == 1 && !slices.ContainsFunc(l.conn.legs, (*leg).playing) {
+	if cause == Full && retry <= busySite && l.conn.borrowed && len(s.legs) == 1 && !slices.ContainsFunc(l.conn.legs, (*leg).playing) {
 		l.conn.fail(cause, retry) // there may be room on the viewer's own transport, which costs the relay less
 		return
 	}

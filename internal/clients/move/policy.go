@@ -28,10 +28,9 @@ type Policy struct {
 	now     Time
 	actions []Action
 
-	subs     []*subscription
-	conns    []*conn
-	home     *conn // where new subscriptions start; it stays open without any
-	lastConn int
+	subs  []*subscription
+	conns []*conn
+	home  *conn // where new subscriptions start; it stays open without any
 
 	near      []Neighbour // of home, or of the last home that named any
 	handshake Time        // the least that a relay has taken to answer a dial; 0 until one has

@@ -13,6 +13,9 @@ const (
 	// Its three waves, sweepPatience apart, then leave the last one time to bring a group.
 	lastCall, sweepPatience Time = 2000, 400
 
+	// A dial to another site gets a millisecond for each farPerMilli of the crowd. That relay is more likely busy with the rest than dead.
+	farPerMilli = 20
+
 	// The first tries of an urgent search go in waves of 1, 2 and 4, and on in fours through a longer
 	// list. Later ones, and all those of a calm search, are paced: from firstPace, doubling to maxPace.
 	urgentTries, largestWave      = 7, 4
@@ -200,6 +203,9 @@ func (s *subscription) patience(l *leg, pending int) Time {
 		from, wait = l.opened, 0 // it has raised no alarm, so it may be out of reach too
 	case l.answered == Never:
 		from = max(l.opened, l.sent)
+		if p.gate.inCrowd() && len(p.near) > 0 && !p.isNear(l.conn.relay) && l.conn.relay != s.lastRelay {
+			wait = max(wait, p.gate.crowd/farPerMilli)
+		}
 	case s.sweep:
 	case s.due == longAgo && !s.urgent && len(s.legs) == 1:
 		wait = joinPatience
@@ -330,7 +336,7 @@ func (s *subscription) nearAt() Time {
 	case !p.gate.inCrowd() || p.gate.newcomer():
 	case until != longAgo && (p.isNear(p.gate.invited) || p.gate.invited == s.lastRelay):
 		return until
-	case heard > 1, (heard == 1 || tried > 1) && p.gate.full(p.now), tried >= enough:
+	case heard > 1, tried >= enough:
 		return s.lastTry + s.jittered(p.gate.crowd/2)
 	}
 	return longAgo

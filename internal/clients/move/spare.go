@@ -7,7 +7,7 @@ const (
 	spareKeepAlive Time = 25_000
 	// Viewers wait a millisecond for each stayingPerMilli of them before they ask a successor that may be cut off too.
 	stayingPerMilli Time = 12
-	// fullFor is about how long a relay's word holds that its neighbours have no room.
+	// fullFor is about how long a relay's word holds that its neighbours have no room, or a millisecond for each of its viewers.
 	fullFor Time = 8000
 	// A viewer that picks its own successor waits up to spareSpread, or a millisecond for each of its crowd.
 	spareSpread Time = 10_000
@@ -169,7 +169,7 @@ func (s *subscription) staysUntil() (near, far Time) {
 	if l == nil || l.conn.draining || l.conn.witnessed() && p.now-p.spares.conn.alarmed < resumeWithin {
 		return longAgo, longAgo
 	}
-	switch near = l.conn.siteFull + s.jittered(fullFor); {
+	switch near = l.conn.siteFull + s.jittered(max(fullFor, l.conn.crowd)); {
 	case near > p.now && l.doubt() == Overdue:
 		return near, min(near, s.lastChance())
 	case near > p.now:

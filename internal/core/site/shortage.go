@@ -6,7 +6,9 @@ type Shortage int32
 
 // The shortages.
 const (
-	None Shortage = iota
+	// Unknown is for a relay with fewer than two neighbours.
+	Unknown Shortage = iota
+	None
 	OfNewcomers
 	// OfAll means that they are full, late or have just fallen silent. Viewers should stay where they are.
 	OfAll
@@ -30,7 +32,7 @@ func shortage(self Member, heard []Member, silent int) Shortage {
 	}
 	switch all := len(heard) + silent; {
 	case all < 2:
-		return None
+		return Unknown
 	case 2*movers < all:
 		return OfAll
 	case 2*newcomers < all:

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/core/site"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -35,9 +36,12 @@ func (g *Gate) Retry(mover bool) (wait time.Duration) {
 	return g.forSite(wait, mover)
 }
 
-// forSite lengthens a refusal's wait if the neighbours are full too. Libraries take a long one to hold for the whole site.
+// forSite makes a refusal's wait say whether the neighbours are full too. Libraries take one of over forRelay to hold for the whole site.
 func (g *Gate) forSite(wait time.Duration, mover bool) time.Duration {
-	const least = 3500 * time.Millisecond
+	const forRelay, least = 2 * time.Second, 3500 * time.Millisecond
+	if s := site.Shortage(g.shortage.Load()); mover && (s == site.None || s == site.OfNewcomers) {
+		return min(wait, forRelay)
+	}
 	if !g.siteFull(mover) {
 		return wait
 	}

@@ -16,7 +16,7 @@ import (
 // library viewer to park an idle connection at a neighbour, its successor, at the pace that the neighbours ask for.
 
 const (
-	// After a fault nobody is told to park for settleTime. They are then spread over leastSpread, and parkSpread for each of the relay's viewers.
+	// After a fault nobody is told to park for settleTime. They are then spread over leastSpread, or parkSpread for each of the relay's viewers.
 	settleTime, leastSpread, parkSpread = 2 * time.Second, 8 * time.Second, 200 * time.Microsecond
 	// A viewer that has not parked when it was told to is told again after parkRetry, doubling so many times.
 	parkRetry, parkDoublings = 6 * time.Second, 4
@@ -128,7 +128,7 @@ func (v *Viewer) parkingDelay() time.Duration {
 	case p.tries > 0:
 		return parkRetry<<min(p.tries-1, parkDoublings) + rand.N(settleTime)
 	case v.Mover || !p.told.IsZero():
-		return settleTime + rand.N(leastSpread+parkSpread*time.Duration(v.hub.Viewers()))
+		return settleTime + rand.N(max(leastSpread, parkSpread*time.Duration(v.hub.Viewers())))
 	}
 	return 0
 }

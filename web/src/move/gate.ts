@@ -6,7 +6,7 @@ export const firstSpacing = 40;
 export const [leastCrowd, largestCrowd] = [500, 30_000];
 const [unknownCrowd, refusedCrowd, refusalMemory] = [4000, 20_000, 30_000];
 const renewal = 10_000;
-const busySite = 2000;
+export const busySite = 2000;
 const leastRepeat = 2000;
 
 /** Decides when a viewer may next ask something of a relay: a dial, a subscription or an idle question. */
@@ -15,6 +15,8 @@ export class Gate {
   crowd: Time = unknownCrowd;
   /** When a media track last had a group. */
   played: Time = longAgo;
+  /** Connections, ever. */
+  opened = 0;
   /** Since the renewal. */
   dials = 0;
   /** Relays that have restarted, and may be dialled early, once each. */
@@ -97,7 +99,7 @@ export class Gate {
     if (this.invited === relay && this.#turnedAway > busySite) {
       // A mover may then try any relay of that site. A newcomer can't tell which those are, so it tries one more.
       if (!this.newcomer) this.#nextDial = Math.min(this.#nextDial, now + retry);
-      else if (this.#refusals > 0) this.#nextDial = Math.max(this.#nextDial, now + share(retry, 1, 2));
+      else if (this.#refusals > 0 || this.opened > 1) this.#nextDial = Math.max(this.#nextDial, now + share(retry, 1, 2));
     }
     this.#refusals++;
     this.#roster.rest(relay, now + retry);

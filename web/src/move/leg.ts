@@ -1,6 +1,6 @@
 import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
-import { leastCrowd } from "./gate.ts";
+import { busySite, leastCrowd } from "./gate.ts";
 import { leaveBy, needsLead, playing, slowToMove } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { shedding } from "./plan.ts";
@@ -227,7 +227,7 @@ export class Leg {
 
   #over(cause: Verdict | Failure, retry: Time): void {
     const { sub, request } = this;
-    if (cause === "full" && this.conn.borrowed && sub.legs.length === 1 && !this.conn.legs.some(playing)) {
+    if (cause === "full" && retry <= busySite && this.conn.borrowed && sub.legs.length === 1 && !this.conn.legs.some(playing)) {
       this.conn.fail(cause, retry);
       return;
     }

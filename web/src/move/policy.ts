@@ -39,7 +39,6 @@ export class Policy {
   awake: Time = longAgo;
 
   #drowsy: Time = 0;
-  #lastConn = 0;
   #actions: Action[] = [];
 
   constructor(config: Config) {
@@ -84,7 +83,7 @@ export class Policy {
   }
 
   dial(relay: string, purpose: Purpose, name = "", borrow = false): Conn {
-    const conn = new Conn(this, ++this.#lastConn, relay, borrow);
+    const conn = new Conn(this, ++this.gate.opened, relay, borrow);
     this.conns.push(conn);
     this.act({ kind: "dial", conn: conn.id, relay, purpose, hurry: purpose === "move" && this.gate.dials === 1, repeat: this.gate.repeat(this.now), name, borrow });
     return conn;

@@ -14,6 +14,7 @@ const [lastCall, sweepPatience] = [2000, 400];
 const [urgentTries, largestWave] = [7, 4];
 const [firstPace, maxPace] = [250, 30_000];
 const maxLegs = urgentTries + 1;
+const farPerMilli = 20;
 const sweptDoublings = 4;
 
 export class Search {
@@ -139,6 +140,8 @@ function patience(sub: Subscription, leg: Leg, pending: number): Time {
     [from, wait] = [leg.opened, 0];
   } else if (leg.answered === never) {
     from = Math.max(leg.opened, request.sent);
+    const { relay } = leg.conn;
+    if (p.gate.inCrowd && p.near.length > 0 && !isNear(p, relay) && relay !== sub.lastRelay) wait = Math.max(wait, share(p.gate.crowd, 1, farPerMilli));
   } else if (!search.sweep) {
     if (due === longAgo && !search.urgent && legs.length === 1) wait = joinPatience;
     else if (legs.every(({ cutOff }) => cutOff === never)) wait = Math.max(wait, calmPatience);
@@ -213,7 +216,7 @@ function nearAt(sub: Subscription): Time {
   const heard = tried.filter(({ conn, answered }) => answered !== never && conn.usable).length;
   if (!gate.inCrowd || gate.newcomer) return longAgo;
   if (gate.siteFullUntil !== longAgo && (isNear(p, gate.invited) || gate.invited === sub.lastRelay)) return gate.siteFullUntil;
-  const late = heard > 1 || ((heard === 1 || tried.length > 1) && gate.full(p.now)) || tried.length >= 3;
+  const late = heard > 1 || tried.length >= 3;
   return late ? sub.search.lastTry + sub.jittered(share(gate.crowd, 1, 2)) : longAgo;
 }
 

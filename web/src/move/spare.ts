@@ -125,7 +125,7 @@ export function staysUntil(sub: Subscription): [Time, Time] {
   const { p } = sub;
   const leg = p.home && sub.legAt(p.home);
   if (!leg || leg.conn.draining || (witnessed(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
-  const full = leg.conn.siteFull + sub.jittered(fullFor);
+  const full = leg.conn.siteFull + sub.jittered(Math.max(fullFor, leg.conn.crowd));
   if (full > p.now) return [full, leg.doubt === "overdue" ? Math.min(full, lastChance(sub)) : longAgo];
   if (leg.doubt !== "cut-off" || leg.overdue || !witnessed(p, leg.conn)) return [longAgo, longAgo];
   const near = Math.min(leg.cutOff + share(leg.conn.crowd, 1, stayingPerMilli), playing(leg) ? lastChance(sub) : never);
