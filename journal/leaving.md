@@ -50,6 +50,7 @@ The old hand-over began at 85% of the cores, or when goroutines queued for them,
 |---|---|---|
 | A slow relay that had emptied was evened up again. | In the world, those viewers' handshakes kept it overloaded for good. | It is sent nobody while it is slow, or soon after its port has overflowed. |
 | An overflowing port took an eighth more than it had carried. | With five successors, a crash brings a fifth more. Some were refused, and were dark for 10 s. | A quarter |
+| Strain reached 1 at the newcomers' wait of 1.1 s, as read seconds before. | In run M, relays with slow cores but no stolen time were refilled until they froze their viewers. | It does so at 1 s, scaled by the load's change since. Neighbours take viewers only up to 0.9. |
 | Strain counted a gateway's room for its sibling's feeds. | Once the sibling had died, that counted them twice. | Only newcomers are kept from that room. |
 
 ## Collections were not the cause

@@ -68,7 +68,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	if now.Sub(r.brake.overflowedAt) >= cycle {
 		r.carried = r.mean.bits
 	}
-	r.stale = true
+	r.stale, r.pastBits = true, [2]float64{r.mean.bits, r.pastBits[0]}
 	load := r.leastPort(moverLimits, 0)
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }

@@ -33,6 +33,8 @@ const (
 	kept = 1.125
 	// surplusMean is the share of the port up to which movers beyond those are taken. The rest is for the refusals that must follow.
 	surplusMean = 0.86
+	// With under lightLoad of the room taken, long waits are hiccups, which fewer viewers would not cure.
+	lightLoad = 0.25
 )
 
 // limits apply to the port and to the cores.
@@ -139,12 +141,13 @@ type Room struct {
 	waits, jams recent
 
 	viewers               int
-	mean                  demand  // a second
-	unordered             float64 // the part of its work that is so
-	filled                float64 // its bits when the last newcomer was let in
-	carried               float64 // and at the last reading that followed no overflow
-	resuming              float64 // bits in the groups on which a promise to resume rests
-	lastingLoad, lastLoad float64 // the port that they needed: the less of two readings, and the last
+	mean                  demand     // a second
+	unordered             float64    // the part of its work that is so
+	filled                float64    // its bits when the last newcomer was let in
+	carried               float64    // and at the last reading that followed no overflow
+	pastBits              [2]float64 // and at the last two readings
+	resuming              float64    // bits in the groups on which a promise to resume rests
+	lastingLoad, lastLoad float64    // the port that they needed: the less of two readings, and the last
 	bursts                bursts
 	uncut                 bursts        // the part of those that is groups in one write
 	whole                 bursts        // what they would be if every group were
@@ -257,9 +260,7 @@ func (r *Room) used(l limits, mover bool, now time.Time) float64 {
 	if r.cfg.Capacity > 0 {
 		used = max(used, r.mean.work/r.cfg.Capacity/l.capacity)
 	}
-	// The sums cannot see a machine that withholds its cores, but the sends' waits do. Under a
-	// light load those are hiccups, which refusing would not cure.
-	const lightLoad = 0.25
+	// The sums cannot see a machine that withholds its cores, but the sends' waits do.
 	if _, lasting := r.waits.read(now); used > lightLoad {
 		used = max(used, lasting.Seconds()/l.wait.Seconds())
 	}

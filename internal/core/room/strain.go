@@ -1,6 +1,9 @@
 package room
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // A host that withholds a machine's cores slows its network too, since packets are carried by those cores. Sends show that
 // only when they are already late, so it is taken from the stolen time. journal/leaving.md has the readings behind these figures.
@@ -14,6 +17,9 @@ const (
 	afterOverflow = 3 * cycle
 )
 
+// playersMargin is the wait from which a viewer who joined between bursts freezes.
+const playersMargin = time.Second
+
 // Slowing is the share of its speed that the machine's host may take at any moment.
 func (r *Room) Slowing() float64 {
 	return min(max(r.cores.worstStolen-harmlessSteal, 0)*slowingPerSteal, mostSlowing)
@@ -22,9 +28,17 @@ func (r *Room) Slowing() float64 {
 // Strain is the share that is taken of the room which the relay can count on. Above 1 it should hand viewers to neighbours.
 // It is more wary than Left, since a viewer who is handed over loses nothing, and one who is refused does.
 func (r *Room) Strain(now time.Time) float64 {
-	own := newcomerLimits
+	sums := newcomerLimits
+	sums.wait = math.MaxInt64
+	own := sums
 	own.sibling = 0 // it may be forwarding those feeds already
-	strain := max(r.used(own, false, now), min(r.used(newcomerLimits, false, now), 1))
+	strain := max(r.used(own, false, now), min(r.used(sums, false, now), 1))
+	if strain > lightLoad {
+		// Waits are seconds old, and viewers may have been coming or going since. One long burst only keeps more away.
+		longest, lasting := r.waits.read(now)
+		growth := min(r.mean.bits/max(r.pastBits[1], 1), overflowGain)
+		strain = max(strain, growth*lasting.Seconds()/playersMargin.Seconds(), min(growth*longest.Seconds()/playersMargin.Seconds(), 1))
+	}
 	if set := r.port().Load.Ceiling; set > 0 {
 		strain = max(strain, r.leastPort(own, 0)/set/(1-r.Slowing()))
 	}

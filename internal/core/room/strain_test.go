@@ -7,6 +7,8 @@ import (
 	"github.com/hitless/hitless/internal/core/room"
 )
 
+var video = room.Price{Period: period, Size: group, AtEnd: group / batches, Weight: 1}
+
 // edge is a relay with a port of 1 Gbit/s, and viewers of 3 Mbit/s.
 type edge struct {
 	*room.Room
@@ -24,7 +26,7 @@ func newEdge(viewers int) *edge {
 // seat returns how many of so many movers are admitted.
 func (e *edge) seat(movers int) (seated int) {
 	for range movers {
-		if _, ok := e.Admit(&e.class, room.Price{Period: period, Size: group, AtEnd: group / batches, Weight: 1}, true, e.now); ok {
+		if _, ok := e.Admit(&e.class, video, true, e.now); ok {
 			seated++
 		}
 	}
@@ -79,5 +81,26 @@ func TestAGatewayThatHasTakenOverItsSiblingsFeedsKeepsItsViewers(t *testing.T) {
 	}
 	if strain := e.Strain(e.now); strain != 1 || e.seat(10) != 10 {
 		t.Errorf("its strain is %.2f, and movers have %.2f of the room", strain, e.Left(true, e.now))
+	}
+}
+
+func TestBurstsThatOutlastAPlayersMarginStrainARelayUntilEnoughHaveLeft(t *testing.T) {
+	e := newEdge(100)
+	leavers := make([]room.Seat, 30)
+	for i := range leavers {
+		leavers[i], _ = e.Admit(&e.class, video, true, e.now)
+	}
+	e.strainAfter(10*time.Second, 0)
+	for burst, want := range []float64{1, 1.2, 1.2} {
+		e.Waited(1200*ms, e.now, e.now)
+		if strain := e.strainAfter(period, 0); strain != want {
+			t.Errorf("after %d long bursts the strain is %.2f", burst+1, strain)
+		}
+	}
+	for i := range leavers {
+		e.Leave(&leavers[i])
+	}
+	if strain := e.Strain(e.now); strain > 0.95 {
+		t.Errorf("it is still %.2f", strain)
 	}
 }

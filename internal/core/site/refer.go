@@ -25,7 +25,7 @@ const (
 	Busy = 0.6
 	// A relay that is over full hands over its excess within relieving, but no more than mostRelief of its viewers a second.
 	relieving, mostRelief = 2 * time.Second, 0.08
-	// One with under scantRoom thousandths open is not evened up to a neighbour that has more.
+	// One with under scantRoom thousandths open keeps those for a fault. It takes no excess, and is not evened up to a neighbour that has more.
 	scantRoom = 100
 	// A relay keeps the last lastRoom thousandths of its room for newcomers who can go nowhere else, while a neighbour has leastLead more.
 	lastRoom, leastLead = 50, 20
@@ -100,7 +100,7 @@ func (s *Site) Relief() iter.Seq[lite.Referral] {
 	})
 }
 
-func (m *Member) relieves() bool { return m.takesViewers() && m.Open >= lastRoom }
+func (m *Member) relieves() bool { return m.takesViewers() && m.Open >= scantRoom }
 
 // Successors yields a referral for each viewer that may be told where to park in this tick.
 func (s *Site) Successors(yield func(lite.Referral) bool) {

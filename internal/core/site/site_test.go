@@ -357,7 +357,7 @@ func TestARelayThatIsNearlyFullSendsNewcomersOnAndMovesNobodyElse(t *testing.T) 
 
 func TestARelayThatIsShortHandsOverOnlyItsExcessAndOnlyToThoseWithRoom(t *testing.T) {
 	m := newMesh(t, "abc")
-	sizes := map[string]int{"a": 18_000, "b": 26_000, "c": 30_000, "g": 30_000, "h": 30_000}
+	sizes := map[string]int{"a": 18_000, "b": 26_000, "c": 31_000, "g": 31_000, "h": 31_000}
 	fill := func(name string, viewers int) {
 		m.fill(name, viewers)
 		m.states[name].Open = 1000 - 1000*viewers/sizes[name]
