@@ -26,6 +26,7 @@ type epoch struct {
 	*history
 	relayDown []bool
 	extra     []time.Duration // by link
+	cost      []int           // likewise
 	linksAt   [][]int         // the working links at each relay
 	trees     map[int]*tree
 }
@@ -42,7 +43,7 @@ const unreachable = 1 << 40
 func newHistory(p *plan.Plan, faults []*plan.Fault, linger time.Duration, counts func(*plan.Fault) bool) *history {
 	h := &history{plan: p, linger: linger}
 	for _, f := range faults {
-		if inMesh(f) && counts(f) {
+		if inMesh(f) && (counts(f) || f.Do == scenario.Reprice) {
 			h.faults = append(h.faults, f)
 			h.starts = append(h.starts, f.At, f.Undo+linger)
 		}
@@ -95,10 +96,19 @@ func (h *history) epoch(i int) *epoch {
 		return h.epochs[i]
 	}
 	p := h.plan
-	e := &epoch{h, make([]bool, len(p.Relays)), make([]time.Duration, len(p.Links)), make([][]int, len(p.Relays)), map[int]*tree{}}
+	e := &epoch{h, make([]bool, len(p.Relays)), make([]time.Duration, len(p.Links)), make([]int, len(p.Links)), make([][]int, len(p.Relays)), map[int]*tree{}}
+	for n, l := range p.Links {
+		e.cost[n] = l.Cost
+	}
 	linkDown := make([]bool, len(p.Links))
 	for _, f := range h.faults {
 		if i == 0 || h.starts[i-1] < f.At || h.starts[i-1] >= f.Undo+h.linger {
+			continue
+		}
+		if f.Do == scenario.Reprice {
+			for _, way := range f.Links {
+				e.cost[way.Link] = f.Cost
+			}
 			continue
 		}
 		if h.delays != nil {
@@ -153,7 +163,7 @@ func (e *epoch) tree(root int) *tree {
 		from := queue[0]
 		for _, link := range e.linksAt[from] {
 			l := e.plan.Links[link]
-			to, cost, delay := l.From+l.To-from, t.cost[from]+l.Cost, t.delay[from]+l.RTT/2+e.extra[link]
+			to, cost, delay := l.From+l.To-from, t.cost[from]+e.cost[link], t.delay[from]+l.RTT/2+e.extra[link]
 			if e.quickest {
 				cost = 0
 			}
@@ -184,7 +194,7 @@ func (e *epoch) bypassed(relay int) bool {
 		for _, out := range e.linksAt[relay][:i] {
 			a, b := links[in].From+links[in].To-relay, links[out].From+links[out].To-relay
 			if !slices.ContainsFunc(e.linksAt[a], func(n int) bool {
-				return links[n].From+links[n].To-a == b && links[n].Cost < links[in].Cost+links[out].Cost
+				return links[n].From+links[n].To-a == b && e.cost[n] < e.cost[in]+e.cost[out]
 			}) {
 				return false
 			}
@@ -204,6 +214,6 @@ func (e *epoch) crosses(a, b int, f *plan.Fault) bool {
 	}
 	return slices.ContainsFunc(f.Links, func(way plan.Way) bool {
 		l := e.plan.Links[way.Link]
-		return min(fromA[l.From]+fromB[l.To], fromA[l.To]+fromB[l.From])+l.Cost == fromA[b]
+		return min(fromA[l.From]+fromB[l.To], fromA[l.To]+fromB[l.From])+e.cost[way.Link] == fromA[b]
 	})
 }
