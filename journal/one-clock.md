@@ -62,6 +62,7 @@ Without the guess beside it, a library's frame takes the ingress and its feed 0.
 ## Costs
 
 - The code is larger. `guess` must stay for tracks with no clock, and `clock` has its own, shorter rules for opening bursts and short groups.
+  `ingress` has 1,877 lines, against 1,566 at ae1f77f5. The tests of the core and the simulator reach all of it but limits, refusals, warnings of slow links and a few guards, so nothing there was left over.
 - A source's opening backlog is waited for for up to 10 s, where it was 1 s. On a thin uplink a first viewer can start a group later.
 - Payloads that run evenly slow or fast under a `legacy` catalog are believed, where the trial caught them.
 - A track's first group is still guessed under `timing: guess`, if it comes before the catalog.

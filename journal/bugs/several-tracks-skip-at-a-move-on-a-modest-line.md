@@ -35,4 +35,6 @@ Leaving out only the bytes of tracks whose notice had come still skipped 26 to 3
 
 **Without the doubt,** which a lone source no longer carries, `narrow-move.yaml` skipped 15 and 22 groups, against 17 and 22 for ae1f77f5 beside it on a busy machine. So the doubt was not the limit. `several-tracks.yaml` skipped none in one drill.
 
-**No line-up helps,** as no fact is missing: 2.6 s, the 0.7 s to notice and ask, and 0.64 s on the line leave nothing of 4 s. In virtual time, eight seeds of `narrow-move.yaml` skipped 8 to 29 groups, and `several-tracks.yaml` none, so only the first keeps its mark.
+**The missing fact is the port's rate,** so the sum above was not the limit either. A relay without `egress` started such viewers' groups up to 1.3 s after they were whole.
+In virtual time, each of eight seeds of `narrow-move.yaml` skipped 8 to 29 groups, and 3 of 24 skipped some before any fault. With `--egress 1Gbit` none of 24 skipped any, though 2 to 7 of the 8 viewers froze. Real processes skipped 19, 12 and 15 without it, and none in three runs with it.
+`TestMoversOnANarrowLineSkipNothingIfEgressIsStated` holds that. The drill keeps its mark without `egress`. `several-tracks.yaml` skipped none in eight seeds, and has lost its mark.

@@ -1,6 +1,6 @@
 about: >
   Library viewers of four tracks, on lines of three times their bitrate, have to move four times.
-  The third fault cuts a group off on the line, too late to fetch it again, so that one is skipped.
+  The third fault cuts a group off on the line, with little time to fetch it again.
 duration: 50s
 mesh:
   relays: [in-a, a, b, c, d]

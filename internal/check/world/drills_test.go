@@ -58,3 +58,9 @@ func TestDrills(t *testing.T) {
 		}
 	}
 }
+
+// A relay that is not told its port's rate paces these viewers too slowly.
+func TestMoversOnANarrowLineSkipNothingIfEgressIsStated(t *testing.T) {
+	t.Parallel()
+	sweep(t, "narrow-move", world.Run{Scenario: scenarios + "lines/narrow-move.yaml", Flags: []string{"--egress", "1Gbit"}}, 2, "", whole)
+}
