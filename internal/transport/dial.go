@@ -27,6 +27,10 @@ import (
 // stockIdle is the idle timeout on QUIC of a client that states no purpose.
 const stockIdle = 3 * time.Second
 
+// viewerIdle is the idle timeout on TLS of our library's viewers, who notice a silent relay by other means.
+// They speak every 30 s, which is within a quarter of it, so neither end has to ping.
+const viewerIdle = 125 * time.Second
+
 var (
 	clientLimits = qmux.Limits{Session: 32 << 20, Stream: 8 << 20, Streams: 4096, Idle: 30 * time.Second}
 	stockLimits  = qmux.Limits{Session: 1 << 20, Stream: 256 << 10, Streams: 100, Idle: 30 * time.Second}
@@ -178,8 +182,11 @@ func (d *Dialer) dialTCP(ctx context.Context, t *target) (Session, error) {
 	if t.purpose != Unstated {
 		cfg.Presumed = presumedLimits
 	}
+	if cfg.Gathers = t.purpose.watches(); cfg.Gathers {
+		cfg.Limits.Idle = viewerIdle
+	}
 	if cfg.Over == WebSocket {
-		gather(cfg.Socket)
+		cfg.Socket.Gather()
 	}
 	return qmux.Start(cfg), nil
 }
@@ -188,7 +195,7 @@ func (t *target) handshake(ctx context.Context, sock *socket.Conn) (qmux.Config,
 	// This is the last call before the handshake's end, which the first requests can join.
 	verify := t.tls.VerifyConnection
 	t.tls.VerifyConnection = func(state tls.ConnectionState) error {
-		defer gather(sock)
+		defer sock.Gather()
 		if verify == nil {
 			return nil
 		}
@@ -225,17 +232,21 @@ func (d *Dialer) dialUDP(ctx context.Context, t *target) (Session, error) {
 	}
 	if !web {
 		alpn := conn.ConnectionState().TLS.NegotiatedProtocol
-		var gather time.Duration
-		if t.purpose.watches() { // a source's congestion control must not begin before the handshake is confirmed
-			gather = gatherFor
-		}
-		return quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn, Request: t.url}, gather), nil
+		return quicmux.Raw(conn, mux.Info{Over: QUIC, Speaks: alpn, Request: t.url}, t.gatherFor()), nil
 	}
 	s, err := t.connect(ctx, conn)
 	if err != nil {
 		_ = conn.CloseWithError(quicmux.H3NoError, "")
 	}
 	return s, err
+}
+
+// gatherFor is 0 for a source, whose congestion control must not begin before the handshake is confirmed.
+func (t *target) gatherFor() time.Duration {
+	if t.purpose.watches() {
+		return mux.GatherFor
+	}
+	return 0
 }
 
 // connect asks the server on conn for a WebTransport session.
@@ -252,7 +263,7 @@ func (t *target) connect(ctx context.Context, conn *quic.Conn) (Session, error) 
 	if protocol == "" {
 		return nil, errNotLite
 	}
-	return quicmux.Web(conn, wt, mux.Info{Over: WebTransport, Speaks: protocol, Request: t.url}), nil
+	return quicmux.Web(conn, wt, mux.Info{Over: WebTransport, Speaks: protocol, Request: t.url}, t.gatherFor()), nil
 }
 
 // quicConfig has no keep-alive. The relay's are enough while it lives, and once it is dead one of ours would only start the idle timeout afresh.
@@ -297,7 +308,7 @@ func (d *Dialer) dialQUIC(ctx context.Context, t *target) (*quic.Conn, error) {
 			return d.dialAddr(ctx, addr, t.tls, conf)
 		})
 		if err == nil && t.purpose != Unstated { // which stands in for a stock client
-			quicmux.ForgetWait(conn)
+			quicmux.TemperFirstTrip(conn, t.purpose.watches())
 		}
 		return conn, err
 	}

@@ -45,6 +45,7 @@ type tcpServer struct {
 // caller follows a TCP connection, in its context, through its handshake.
 type caller struct {
 	account *ledger.Account
+	purpose Purpose
 	leave   func() // takes it out of the pending that it is in
 }
 
@@ -72,15 +73,15 @@ func (t *tcpServer) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	mesh := t.cfg.MeshTLS
 	if mesh == nil || !slices.ContainsFunc(hello.SupportedProtos, isMesh) {
 		// Here the files and the HandshakeQueue bound it, and both can say why they refuse.
-		purpose := purposeOf(hello.SupportedProtos)
-		policy := &policies[purpose]
+		c.purpose = purposeOf(hello.SupportedProtos)
+		policy := &policies[c.purpose]
 		crowded := t.waiting.Add(1) > t.cfg.Ledger.Fit(1.0/8, tcpCost, maxHandshakes)*policy.maxWaiting/maxHandshakes
 		defer t.waiting.Add(-1)
 		defer c.account.Idle()
 		var err error
 		c.account.Aside(func() { err = t.screen(hello, crowded || shortOfFiles(hello.Conn, policy.files)) })
 		if err != nil && !hungUp(err) {
-			_, _ = hello.Conn.Write(append(slices.Clip(busyRecord), t.refusalText(purpose)...))
+			_, _ = hello.Conn.Write(append(slices.Clip(busyRecord), t.refusalText(c.purpose)...))
 			_ = hello.Conn.Close() // or crypto/tls would send its own alert after the text
 		}
 		return t.tls, err
@@ -127,7 +128,7 @@ func (t *tcpServer) acceptLoop() {
 		}
 		sock := socket.New(conn)
 		sock.Account = t.cfg.Ledger.Open(tcpCost, func() { _ = conn.Close() })
-		go t.serve(sock, &caller{sock.Account, t.silent.add(conn)})
+		go t.serve(sock, &caller{account: sock.Account, leave: t.silent.add(conn)})
 	}
 }
 
@@ -158,8 +159,12 @@ func (t *tcpServer) serve(sock *socket.Conn, c *caller) {
 		t.cfg.OnMesh(secure)
 	case slices.Contains(servedOnTLS, alpn):
 		info := mux.Info{Over: TLS, Speaks: withoutDraft(alpn)}
-		gather(sock)
-		t.admit(qmux.Start(qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits}))
+		cfg := qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits, Gathers: true}
+		if c.purpose.watches() {
+			cfg.Limits.Idle = viewerIdle
+		}
+		sock.Gather()
+		t.admit(qmux.Start(cfg))
 	case alpn == "h2":
 		t.http.serveHTTP2(secure)
 	default:

@@ -76,8 +76,7 @@ func acceptWebSocket(w http.ResponseWriter, r *http.Request) (Session, error) {
 		return nil, err
 	}
 	cfg := webSocketConfig(conn, rw.Reader, chosen)
-	cfg.Request, cfg.Limits = r.URL, relayLimits
-	cfg.Greeted = func() { gather(cfg.Socket) } // the first requests come with the greeting
+	cfg.Request, cfg.Limits, cfg.Gathers = r.URL, relayLimits, true
 	return qmux.Start(cfg), nil
 }
 

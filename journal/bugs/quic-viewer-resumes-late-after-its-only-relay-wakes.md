@@ -8,7 +8,7 @@ But where each new connection lost one of its first eight packets, 7 viewers of 
 **Cause.** A dial's first packets wait in the paused relay's socket, and quic-go takes that wait for the round trip. It then waits three times as long to repeat a lost packet.
 The library's limit on a dial ends the stall, but after a slow first handshake that limit is over 4 s.
 
-**Fix.** Once a handshake is complete, the Go library puts at most 200 ms of it down to the path (`quicmux.ForgetWait`). The slowest of those 300 viewers then took 2.0 s.
+**Fix.** Once a handshake is complete, the Go library puts at most 200 ms of it down to the path (`quicmux.TemperFirstTrip`). The slowest of those 300 viewers then took 2.0 s.
 The answer to a hello that has been repeated is not timed, so the first measurement can come just after the handshake. The limit then waits for it. A tester who repeated the test found that, in a third of the runs on a busy machine.
 
 **Test.** `TestADialOnQUICDoesNotTakeARelaysPauseForTheRoundTrip` in `internal/transport`.

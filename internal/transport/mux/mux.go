@@ -30,6 +30,10 @@ const (
 // OverQUIC reports whether sessions of this kind run on QUIC, and not on TCP.
 func (k Kind) OverQUIC() bool { return k == QUIC || k == WebTransport }
 
+// GatherFor is how long packets wait when a client begins or ends a request, at either end. Several goroutines
+// write the messages that go with one, and each would otherwise be a packet and draw an acknowledgement.
+const GatherFor = 2 * time.Millisecond
+
 // Code is an application's reason for resetting a stream or closing a session.
 // WebTransport has room for 32 bits; a peer's larger code reads as the largest.
 type Code uint32

@@ -164,9 +164,7 @@ func (s *Session) handleParameters(b []byte) error {
 	if err != nil {
 		return err
 	}
-	if s.greeted = true; s.onGreet != nil {
-		s.onGreet()
-	}
+	s.greeted = true
 	s.allow(peer)
 	if ms := s.peer[paramIdle]; ms > 0 && ms < uint64(s.limits.Idle.Milliseconds()) {
 		s.tick = max(time.Duration(ms)*time.Millisecond, minIdle) / idleTicks

@@ -342,6 +342,7 @@ func (st *stream) Reset(code mux.Code) {
 }
 
 func (st *stream) reset(why *mux.StreamError) {
+	st.gather()
 	st.session.queue(frameResetStream, st.id, uint64(why.Code), st.send.used)
 	st.endSend(why)
 }

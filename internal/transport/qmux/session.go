@@ -41,8 +41,8 @@ type Config struct {
 	// Presumed is what this end may send before the peer's parameters have come.
 	// The peer must allow at least as much.
 	Presumed Limits
-	// Greeted, if set, is called when they have. It must not use the session.
-	Greeted func()
+	// Gathers makes packets wait for mux.GatherFor when a client's request begins or is given up.
+	Gathers bool
 }
 
 // window is flow control in one direction, in bytes or in streams.
@@ -75,7 +75,7 @@ type Session struct {
 	mux.Info
 	sock    *socket.Conn
 	framing framing
-	onGreet func()
+	gathers bool
 	side    uint64 // the lowest bit of the ids of streams that this end opens
 	limits  Limits
 	ctx     context.Context
@@ -124,7 +124,7 @@ func Start(cfg Config) *Session {
 		sock:    cfg.Socket,
 		framing: framing{conn: cfg.Conn, websocket: cfg.Over == mux.WebSocket, client: cfg.Client},
 		limits:  cfg.Limits,
-		onGreet: cfg.Greeted,
+		gathers: cfg.Gathers,
 		streams: map[uint64]*stream{},
 	}
 	if s.Held = cfg.Socket.Account; !cfg.Client {
@@ -147,10 +147,17 @@ func Start(cfg Config) *Session {
 	s.queueRaw(ws.OpBinary, append(appendVarints(nil, frameParameters, uint64(len(params))), params...))
 	s.flush()
 	if s.tick = s.limits.Idle / idleTicks; s.tick > 0 {
+		s.sock.StopKeepAlives()
 		s.ticker = time.AfterFunc(s.untilTick(), s.checkIdle)
 	}
 	go s.readLoop()
 	return s
+}
+
+func (s *Session) gather() {
+	if s.gathers {
+		s.sock.Gather()
+	}
 }
 
 // Socket returns the connection under the session.
@@ -251,6 +258,7 @@ func (s *Session) end(err *mux.SessionError, closeFrame ...uint64) {
 	}
 	s.err = err
 	if len(closeFrame) > 0 {
+		s.gather() // for TCP's FIN
 		reason := err.Reason[:min(len(err.Reason), maxReason)]
 		frame := appendVarints(appendVarints(nil, closeFrame...), uint64(len(reason)))
 		s.queueRaw(ws.OpBinary, append(frame, reason...))

@@ -65,7 +65,15 @@ func (s *Session) newStream(id uint64) *stream {
 		st.send.limit = s.peer[paramBidiLocal]
 	}
 	s.streams[id] = st
+	st.gather()
 	return st
+}
+
+// gather comes before the beginning or the end of a stream. Those that a client opens both ways are its requests.
+func (st *stream) gather() {
+	if st.id&3 == 0 {
+		st.session.gather()
+	}
 }
 
 // streamCosts are what a stream that the peer has opened counts for, by direction.
@@ -238,6 +246,7 @@ func (st *stream) Stop(code mux.Code) {
 		return
 	}
 	if !st.final {
+		st.gather()
 		s.queue(frameStopSending, st.id, uint64(code))
 	}
 	st.abandon(&mux.StreamError{Code: code})

@@ -33,7 +33,7 @@ type sendAlgorithm interface {
 type controller struct {
 	bbr     *bbr.Sender
 	session *session
-	opensAt int64 // when the session's opening lets packets go, or 0
+	opensAt int64 // when the session's gathering lets packets go, or 0
 }
 
 func (c *controller) GetCongestionWindow() int64         { return c.bbr.Window() }
@@ -46,7 +46,7 @@ func (c *controller) SetMaxDatagramSize(int64)           {}
 func (c *controller) TimeUntilSend() int64 { return cmp.Or(c.opensAt, int64(c.bbr.NextSend())) }
 
 func (c *controller) HasPacingBudget(now int64) bool {
-	if left := c.session.opening.left(); left > 0 {
+	if left := c.session.gathering.left(); left > 0 {
 		c.opensAt = now + int64(left)
 		return false
 	}

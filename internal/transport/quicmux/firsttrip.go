@@ -10,20 +10,32 @@ import (
 // firstTrip is the most of a handshake's wait that is put down to the path. On a longer path that costs a probe or two.
 const firstTrip = 200 * time.Millisecond
 
+// crowdPatience is the least that a viewer waits to repeat the end of its handshake. At a round trip of 2 ms,
+// a relay that took that long would otherwise be sent eight more packets.
+const crowdPatience = 100 * time.Millisecond
+
 // The first measurement of a round trip is looked for so often, and so many times.
 const (
 	lookEvery = 5 * time.Millisecond
 	maxLooks  = 400
 )
 
-// ForgetWait is for a connection that has just been dialled. If its first packets waited for a relay that was paused, quic-go
-// has taken that for the round trip, and would wait three times as long to repeat one that is lost.
+// TemperFirstTrip is for a connection that has just been dialled. quic-go repeats a packet after three times the first round trip.
+// That is too late if the hello waited for a relay that was paused, and too soon for one of a crowd at a relay that is near.
 // It changes nothing if the library is not laid out as expected.
-func ForgetWait(conn *quic.Conn) {
+func TemperFirstTrip(conn *quic.Conn, inCrowd bool) {
+	var leastDeviation time.Duration
+	if inCrowd {
+		leastDeviation = crowdPatience / 4
+	}
+	temper := func() {
+		clampEstimate(conn, "smoothedRTT", 0, firstTrip)
+		clampEstimate(conn, "meanDeviation", leastDeviation, firstTrip/2)
+	}
 	// The deviation is the last thing that the first measurement sets.
 	measured := func() bool { return conn.ConnectionStats().MeanDeviation > 0 }
 	if measured() {
-		capEstimate(conn)
+		temper()
 		return
 	}
 	// The answer to a hello that has since been repeated completes the handshake, and is not timed. That to the repeat follows.
@@ -31,18 +43,16 @@ func ForgetWait(conn *quic.Conn) {
 		for looks := 0; looks < maxLooks && !measured() && conn.Context().Err() == nil; looks++ {
 			time.Sleep(lookEvery)
 		}
-		capEstimate(conn)
+		temper()
 	}()
 }
 
-func capEstimate(conn *quic.Conn) {
-	for name, most := range map[string]time.Duration{"smoothedRTT": firstTrip, "meanDeviation": firstTrip / 2} {
-		f := field(conn, "rttStats", name)
-		if !f.IsValid() {
-			continue
-		}
-		if estimate, ok := expose(f).Interface().(*atomic.Int64); ok {
-			estimate.Store(min(estimate.Load(), int64(most)))
-		}
+func clampEstimate(conn *quic.Conn, name string, least, most time.Duration) {
+	f := field(conn, "rttStats", name)
+	if !f.IsValid() {
+		return
+	}
+	if estimate, ok := expose(f).Interface().(*atomic.Int64); ok {
+		estimate.Store(min(max(estimate.Load(), int64(least)), int64(most)))
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,11 +29,13 @@ type session struct {
 
 	bbrPath atomic.Value // the peer's net.Addr when useBBR last took effect
 
-	opening opening
+	gathering gathering
+	credit    credit
 }
 
-func (s *session) init(conn *quic.Conn, info mux.Info) {
-	s.Info, s.conn = info, conn
+func (s *session) init(conn *quic.Conn, info mux.Info, gather time.Duration) {
+	s.Info, s.conn, s.gathering.lasts = info, conn, gather
+	s.gathering.begin()
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 }
 
@@ -104,42 +105,18 @@ func acceptAll[S any](accept func(context.Context) (S, error), handle func(S)) {
 type raw struct{ session }
 
 // Raw returns the session on a connection that negotiated moq-lite by ALPN. What a client
-// writes within gather from now shares packets.
+// writes within gather from now, or from beginning or ending a request, shares packets.
 func Raw(conn *quic.Conn, info mux.Info, gather time.Duration) mux.Session {
 	s := new(raw)
-	s.init(conn, info)
-	s.opening.wait(gather)
+	s.init(conn, info, gather)
 	context.AfterFunc(conn.Context(), func() { _ = s.end(context.Cause(conn.Context())) })
 	return s
 }
 
-// creditBatch is how many unidirectional streams are credited to the peer together.
-// Each update is a packet, and another to acknowledge it, and each group is a stream.
-const creditBatch = 16
-
-// credit holds streams until there are enough to be worth an update.
-type credit struct {
-	mu   sync.Mutex
-	held []*quic.ReceiveStream
-}
-
-func (c *credit) add(str *quic.ReceiveStream) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.held = append(c.held, str); len(c.held) < creditBatch {
-		return
-	}
-	for _, str := range c.held {
-		str.ReleaseStreamCredit()
-	}
-	c.held = nil
-}
-
 // Accept needs the connection to have been made with RequireStreamCreditRelease.
 func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
-	var owed credit
 	go acceptAll(s.conn.AcceptUniStream, func(str *quic.ReceiveStream) {
-		owed.add(str)
+		s.credit.owe(str)
 		uni(newReceiver(&s.session, str))
 	})
 	go acceptAll(s.conn.AcceptStream, func(str *quic.Stream) {
@@ -157,6 +134,7 @@ func (s *raw) OpenUni(ctx context.Context) (mux.SendStream, error) {
 }
 
 func (s *raw) OpenBidi(ctx context.Context) (mux.Stream, error) {
+	s.gathering.begin()
 	str, err := s.conn.OpenStreamSync(ctx)
 	if err != nil {
 		return nil, s.openError(ctx, err)
@@ -178,9 +156,9 @@ type web struct {
 
 // Web returns the session for wt, which must be the only one on conn. The
 // connection ends with it.
-func Web(conn *quic.Conn, wt *webtransport.Session, info mux.Info) mux.Session {
+func Web(conn *quic.Conn, wt *webtransport.Session, info mux.Info, gather time.Duration) mux.Session {
 	s := &web{wt: wt}
-	s.init(conn, info)
+	s.init(conn, info, gather)
 	context.AfterFunc(wt.Context(), func() {
 		// The library gives the reason only as the error of a later call.
 		_, err := wt.OpenUniStream()
@@ -214,6 +192,7 @@ func (s *web) OpenUni(ctx context.Context) (mux.SendStream, error) {
 }
 
 func (s *web) OpenBidi(ctx context.Context) (mux.Stream, error) {
+	s.gathering.begin()
 	str, err := s.wt.OpenStreamSync(ctx)
 	if err != nil {
 		return nil, s.openError(ctx, err)

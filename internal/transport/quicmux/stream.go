@@ -111,9 +111,10 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
 	}
-	if len(p) > fullPacket || w.session.opening.left() > 0 {
+	if len(p) > fullPacket || w.session.gathering.lasts > 0 {
 		w.session.useBBR(w.raw)
 	}
+	w.session.credit.pay(w.session.gathering.begin)
 	n, err := w.str.Write(p)
 	return n, w.session.translate(err)
 }
@@ -183,6 +184,7 @@ func (w *sender[C]) Close() error {
 
 func (w *sender[C]) Reset(code mux.Code) {
 	if w.state.CompareAndSwap(open, reset) {
+		w.session.gathering.begin()
 		w.str.CancelWrite(C(code))
 	}
 }
@@ -287,6 +289,11 @@ func (r *receiver[C]) Stop(code mux.Code) {
 type stream[C code] struct {
 	*sender[C]
 	*receiver[C]
+}
+
+func (s stream[C]) Stop(code mux.Code) {
+	s.sender.session.gathering.begin()
+	s.receiver.Stop(code)
 }
 
 func newStream[C code](s *session, str bothSides[C]) mux.Stream {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hitless/hitless/internal/transport/ledger"
@@ -42,6 +43,8 @@ type Conn struct {
 	Account *ledger.Account
 
 	client net.Addr // for which a balancer has made the connection, if one has
+
+	gathering atomic.Bool
 
 	// Owned by the one reader.
 	in     *[largeBuffer]byte // nil unless unread has bytes

@@ -165,9 +165,9 @@ func (c *Conn) announce(now time.Duration) {
 			s.wake()
 			continue
 		}
-		if !c.spoken {
+		if !c.spoken || changed.Bidirectional() && !c.state.Held() {
 			c.spoken = true
-			c.state.HoldUntil(now + gatherFor)
+			c.state.HoldUntil(now + mux.GatherFor)
 		}
 		if s := c.newStream(changed); c.err == nil {
 			c.handOver(s)

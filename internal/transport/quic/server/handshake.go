@@ -7,12 +7,10 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/transport/ledger"
+	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 	"github.com/hitless/hitless/internal/transport/quic/state"
 )
-
-// gatherFor is long enough for the answers to a session's opening messages, which half a dozen goroutines write.
-const gatherFor = 2 * time.Millisecond
 
 // handshake is what a Conn has until that is complete. While busy is set, tls belongs to runTLS.
 type handshake struct {
@@ -126,8 +124,8 @@ func (c *Conn) runTLS(h *handshake, parameters []byte, level state.Level, messag
 	if complete {
 		c.handshake = nil
 		s.handshakes.Add(-1)
-		// The client's first messages are close behind. After a round trip it would start to repeat itself.
-		c.state.HoldUntil(now + min(3*gatherFor, c.state.Stats().SmoothedRTT))
+		// The client's first messages are close behind. After three round trips it would start to repeat itself.
+		c.state.HoldUntil(now + min(3*mux.GatherFor, 5*c.state.Stats().SmoothedRTT/2))
 	}
 	c.state.TLSIsDone(now, complete)
 	if c.unlockAt(now); complete {

@@ -84,8 +84,11 @@ func (c *Conn) Stats() Stats {
 // Ping asks the client for an acknowledgement.
 func (c *Conn) Ping() { c.due |= pingDue }
 
-// HoldUntil keeps packets back, so that what is written meanwhile shares them.
+// HoldUntil keeps packets back until one can be filled, so that what is written meanwhile shares them.
 func (c *Conn) HoldUntil(t time.Duration) { c.heldUntil = t }
+
+// Held reports whether a hold has begun, and nothing has been sent since.
+func (c *Conn) Held() bool { return c.heldUntil != 0 }
 
 // sooner returns the earlier of two times, where 0 is never.
 func sooner(a, b time.Duration) time.Duration {

@@ -212,6 +212,30 @@ func TestPacketsFitThePathAsItChanges(t *testing.T) {
 	}
 }
 
+func TestPacketsStayLargeThroughAnOutageAndASearchThatMetOneIsRepeated(t *testing.T) {
+	for _, during := range []string{"the search", "a group"} {
+		c := connect(t)
+		c.carries = func(size int, _ *packet.ECN) bool { return during != "the search" || size <= safeSize }
+		for range 8 {
+			c.serve(5000)
+			c.drain()
+		}
+		if c.carries = func(int, *packet.ECN) bool { return false }; during == "a group" {
+			c.serve(5000)
+			c.wait(time.Second)
+		}
+		c.carries = func(int, *packet.ECN) bool { return true }
+		for until := c.now + searchAgain + time.Second; during == "the search" && c.now < until; c.drain() {
+			c.serve(5000)
+		}
+		c.drain()
+		c.heard = nil
+		if c.serve(5000); c.take(packet.Stream)[0].size != MaxSize {
+			t.Errorf("after losses during %s, packets have %d bytes", during, c.conn.mtu.size)
+		}
+	}
+}
+
 func TestMarksAreUsedOnlyWhereTheyArrive(t *testing.T) {
 	for becomes, want := range map[packet.ECN]packet.ECN{packet.ECT0: packet.ECT0, packet.NotECT: packet.NotECT, packet.ECT1: packet.NotECT} {
 		c := connect(t)

@@ -104,7 +104,11 @@ func (c *Conn) SetOpenKeys(level Level, k *packet.Keys) {
 }
 
 // SetSealKeys takes the keys of the server's packets. With those of Application, streams can be opened.
-func (c *Conn) SetSealKeys(level Level, k *packet.Keys) { c.space(level).seal = k }
+func (c *Conn) SetSealKeys(level Level, k *packet.Keys) {
+	if c.space(level).seal = k; level == Application {
+		c.issueIDs() // a client that changes to one at once can then say so with its first request
+	}
+}
 
 // Parameters returns the server's transport parameters. The client is sent a packet whenever it has been silent for keepAlive.
 func (c *Conn) Parameters(idle, keepAlive, maxAckDelay time.Duration) []byte {
@@ -142,7 +146,6 @@ func (c *Conn) TLSIsDone(now time.Duration, complete bool) {
 	if c.shake.busy, c.shake.early = false, nil; complete {
 		c.shake, c.timeouts, c.leastWait, c.sender = nil, 0, 0, bbr.New(c.rtt.least)
 		c.due |= handshakeDoneDue
-		c.issueIDs()
 	}
 	for _, p := range early {
 		c.receivePackets(now, p.bytes, c.path.Route, p.mark)
@@ -168,8 +171,8 @@ func (c *Conn) onCrypto(level Level, f *packet.Frame) *Error {
 
 // sendHandshake returns one datagram, with a packet of each level that has something to say.
 func (c *Conn) sendHandshake(now time.Duration, b []byte) []byte {
-	// leastRoom holds a header and the longest acknowledgement.
-	const leastRoom = 64 + 16*maxAckSpans
+	// leastRoom holds a header, a tag and an acknowledgement, but for its spans.
+	const leastRoom = 144
 	size := min(c.mtu.size, c.path.allowance())
 	if size < packet.MinSize {
 		return b
@@ -177,19 +180,20 @@ func (c *Conn) sendHandshake(now time.Duration, b []byte) []byte {
 	var drafts [3]draft
 	n, padded := 0, false
 	for _, s := range c.spaces() {
-		if s == nil || size-len(b) < min(leastRoom, 128+16*len(s.received))+64 {
+		if s == nil || size-len(b) < leastRoom+16*len(s.received) {
 			continue
 		}
 		d := &drafts[n]
 		c.begin(d, now, s, b[len(b):], size-len(b), &c.path)
-		if _, length := c.crypto(s.level).next(1); length == 0 && !passed(s.ackAt, now) && (s.level != Application || c.queue.first == nil) {
+		early := s.level == Application && (c.queue.first != nil || n > 0 && c.due&idsDue != 0)
+		if _, length := c.crypto(s.level).next(1); length == 0 && !passed(s.ackAt, now) && !early {
 			continue
 		}
 		if s.news {
 			d.b = s.appendAck(d.b, now)
 		}
-		if c.appendCrypto(d); s.level == Application {
-			c.appendStreams(d)
+		if c.appendCrypto(d); early {
+			c.appendFrames(d)
 		}
 		if !d.empty() {
 			b, padded = b[:len(b)+len(d.b)+packet.TagSize], padded || s.level == Initial && d.asks

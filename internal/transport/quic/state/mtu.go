@@ -11,8 +11,11 @@ const (
 	safeSize = 1232
 	// mtuProbe is the kind of a probe's record.
 	mtuProbe = packet.Padding
-	// blackHoleAfter is how many times large packets may be missed, with none arriving, before the path is taken to have narrowed.
+	// blackHoleAfter is how many acknowledgements may miss large packets, with none arriving, before the path is taken to have narrowed.
+	// Timeouts don't count: a port that drops everything for a while would then be sent a fifth more packets.
 	blackHoleAfter = 3
+	// searchAgain is how long a search stands that has not found the largest size. Its probes may only have met congestion.
+	searchAgain = time.Minute
 )
 
 // probeSizes are tried in turn until one arrives. Most paths take the first, so a search is one packet. The rest fit common tunnels.
@@ -20,11 +23,12 @@ var probeSizes = [...]int{MaxSize, MaxSize, 1392, 1392, 1332, safeSize}
 
 // mtuSearch finds how large a datagram the path carries (RFC 9000, section 14.3).
 type mtuSearch struct {
-	size    int
-	tried   int  // of probeSizes
-	wanted  bool // a packet has been full since the last probe, as a parked connection's never is
-	probing bool
-	misses  int
+	size     int
+	tried    int  // of probeSizes
+	wanted   bool // the first stream has been opened, or a packet has been full since the last probe
+	probing  bool
+	misses   int
+	probedAt time.Duration
 }
 
 func (m *mtuSearch) onAcked(size int) {
@@ -41,9 +45,20 @@ func (m *mtuSearch) onLoss() {
 	}
 }
 
+// packetSize is the least size while the client is silent, so that something gets through if the path has narrowed.
+func (c *Conn) packetSize() int {
+	if c.timeouts > 1 {
+		return packet.MinSize
+	}
+	return c.mtu.size
+}
+
 // sendMTUProbe returns a probe if one is due.
 func (c *Conn) sendMTUProbe(now time.Duration, b []byte) []byte {
 	m := &c.mtu
+	if now > m.probedAt+searchAgain {
+		m.tried = 0
+	}
 	if !m.wanted || m.probing || m.tried == len(probeSizes) || c.timeouts > 0 {
 		return b
 	}
@@ -52,7 +67,7 @@ func (c *Conn) sendMTUProbe(now time.Duration, b []byte) []byte {
 		return b
 	}
 	m.tried++
-	m.wanted, m.probing = false, true
+	m.wanted, m.probing, m.probedAt = false, true, now
 	var d draft
 	c.begin(&d, now, &c.app, b, size, &c.path)
 	d.b = append(d.b, packet.Ping)

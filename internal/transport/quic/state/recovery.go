@@ -107,7 +107,7 @@ func (c *Conn) recover(now time.Duration) {
 	if c.timeouts++; c.timeouts > 1 {
 		c.ecn.onSilence()
 	}
-	if c.mtu.onLoss(); c.shake == nil {
+	if c.shake == nil {
 		c.probes, c.app.askedAt = 2, now
 		c.repeat(&c.app, 1)
 		c.Ping()

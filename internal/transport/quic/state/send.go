@@ -54,13 +54,14 @@ func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 	if batch := c.sendOnPaths(now, b); len(batch.Bytes) > 0 {
 		return batch
 	}
-	if c.sendAt = 0; now < c.heldUntil {
+	if c.sendAt = 0; now < c.heldUntil && c.unsent < int64(c.mtu.size) {
 		c.sendAt = c.heldUntil
 		return Batch{}
 	}
-	size, mark := c.mtu.size, c.ecn.mark()
+	c.heldUntil = 0
+	size, mark := c.packetSize(), c.ecn.mark()
 	for full := true; full && len(b)+size <= BatchSize; {
-		n := c.sendPacket(now, b[len(b):], mark)
+		n := c.sendPacket(now, b[len(b):], size, mark)
 		b, full = b[:len(b)+n], n == size
 	}
 	if len(b) == 0 {
@@ -96,14 +97,14 @@ func (c *Conn) mayAsk(now time.Duration) bool {
 }
 
 // sendPacket puts a packet of an established connection at the start of b, and returns its size, or 0.
-func (c *Conn) sendPacket(now time.Duration, b []byte, mark packet.ECN) int {
+func (c *Conn) sendPacket(now time.Duration, b []byte, size int, mark packet.ECN) int {
 	s := &c.app
 	asks, ackDue := c.mayAsk(now), passed(s.ackAt, now)
 	if !asks && !ackDue {
 		return 0
 	}
 	d := draft{marked: mark != packet.NotECT}
-	c.begin(&d, now, s, b, c.mtu.size, &c.path)
+	c.begin(&d, now, s, b, size, &c.path)
 	news, ackAt := s.news, s.ackAt
 	if news {
 		d.b = s.appendAck(d.b, now)

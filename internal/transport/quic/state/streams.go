@@ -151,7 +151,9 @@ func (c *Conn) CanOpen(bidirectional bool) bool {
 // Open opens a stream, if CanOpen. Any header waits for what is written next. It arrives even if the stream is reset, where the client allows for that.
 func (c *Conn) Open(bidirectional bool, header []byte) *Stream {
 	direction := directionOf(bidirectional)
-	c.ours[direction].used++
+	if c.ours[direction].used++; c.ours[direction].used == 1 {
+		c.mtu.wanted = true // so that a spare connection's first group takes no more packets than the rest
+	}
 	s := c.newStream((c.ours[direction].used-1)<<2 | direction<<1 | 1)
 	s.out.write(header)
 	if s.count(s.out.end, s.out.end); c.peer.ResetAt {
