@@ -62,6 +62,8 @@ func run() error {
 	pflag.IntVar(&o.viewers, "viewers", 0, "viewers (default: enough to keep the cores nearly half busy, as far as open files allow)")
 	pflag.IntVar(&o.Channels, "channels", 1, "channels, over which viewers are spread evenly")
 	pflag.IntVar(&o.Frames, "frames", 60, "frames in each 2 s group")
+	pflag.IntVar(&o.Line, "line", 100_000_000, "bit/s of each QUIC viewer's line, whose round trip is 20 ms")
+	others := pflag.StringSlice("against", nil, "other `binaries` of the relay, each of which takes a turn at every subject that the relay serves")
 	pflag.IntVar(&o.rounds, "rounds", 3, "runs of each subject")
 	pflag.Uint64Var(&o.groups, "groups", 4, "groups measured in each run")
 	pflag.Uint64Var(&o.warmup, "warmup", 6, "groups between the last join and the first measured; a new relay lets a crowd in over 6 s, and the rest ask again")
@@ -81,7 +83,7 @@ func run() error {
 	}
 	o.FrameSize = *bitrate / 8 * int(period/time.Second) / o.Frames
 	o.init()
-	if err := errors.Join(o.choose(*names), o.divideCores(*cores)); err != nil {
+	if err := errors.Join(o.choose(*names, *others), o.divideCores(*cores)); err != nil {
 		return err
 	}
 	dir, err := os.MkdirTemp("", "fanout")
@@ -115,10 +117,10 @@ func runJob(spec string) error {
 		return err
 	}
 	j.init()
-	return map[string]func(*job) error{"limit": runLimit, "sources": runSources, "viewers": runViewers}[j.Role](j)
+	return map[string]func(*job) error{"limit": runLimit, "limit-quic": runLimitQUIC, "sources": runSources, "viewers": runViewers}[j.Role](j)
 }
 
-func (o *options) choose(names []string) error {
+func (o *options) choose(names, others []string) error {
 	for _, name := range names {
 		i := slices.IndexFunc(subjects, func(s subject) bool { return s.name == name })
 		if i < 0 {
@@ -130,6 +132,12 @@ func (o *options) choose(names []string) error {
 			continue
 		}
 		o.chosen = append(o.chosen, s)
+		for _, binary := range others {
+			if other := *s; s.needs == "" && !strings.HasPrefix(name, "limit") {
+				other.name, other.binary = name+"@"+binary, binary
+				o.chosen = append(o.chosen, &other)
+			}
+		}
 	}
 	return nil
 }
@@ -158,7 +166,7 @@ func (o *options) divideCores(server int) error {
 
 // compare runs the subjects alternately, and prints each run and then medians.
 func (o *options) compare() error {
-	const row = "%-23s %7v %5v %12v %11v %9v %13v %7v\n"
+	const row = "%-32s %7v %5v %12v %11v %9v %13v %7v\n"
 	fmt.Printf(row, "subject", "viewers", "cores", "viewers/core", "Gbit/s/core", "KB/viewer", "ms p50/p99", "missing")
 	perCore := map[string][]float64{}
 	var failed []string
@@ -166,7 +174,7 @@ func (o *options) compare() error {
 		for _, s := range o.chosen {
 			r, err := o.run(s)
 			if err != nil {
-				fmt.Printf("%-23s failed: %v\n", s.name, err)
+				fmt.Printf("%-32s failed: %v\n", s.name, err)
 				failed = append(failed, s.name)
 				continue
 			}
@@ -179,6 +187,9 @@ func (o *options) compare() error {
 			if len(r.hop) > 0 {
 				fmt.Printf("  the hop adds %s ms (p50/p99) to a frame\n", quantiles(r.hop, "%.2f/%.2f"))
 			}
+			if r.acks > 0 {
+				fmt.Printf("  %.1f packets for each acknowledgement\n", float64(r.packets)/float64(r.acks))
+			}
 			if r.refused > 0 {
 				fmt.Printf("  %d subscriptions were refused as overload in the warm-up, and asked again\n", r.refused)
 			}
@@ -190,7 +201,7 @@ func (o *options) compare() error {
 	}
 	o.summarize(perCore)
 	// A peer that drops groups is a result; our own relay doing so is a failure.
-	if failed = slices.DeleteFunc(failed, func(name string) bool { return strings.HasPrefix(name, "moq-relay") }); len(failed) > 0 {
+	if failed = slices.DeleteFunc(failed, func(name string) bool { return strings.HasPrefix(name, "moq-relay") || strings.Contains(name, "@") }); len(failed) > 0 {
 		return fmt.Errorf("not every group was delivered by %s", strings.Join(failed, ", "))
 	}
 	return nil
@@ -202,7 +213,7 @@ func (o *options) summarize(perCore map[string][]float64) {
 	for _, s := range o.chosen {
 		if runs := slices.Sorted(slices.Values(perCore[s.name])); len(runs) > 0 {
 			medians[s.name] = runs[(len(runs)-1)/2]
-			fmt.Printf("%-23s %.0f (%.0f-%.0f)\n", s.name, medians[s.name], runs[0], runs[len(runs)-1])
+			fmt.Printf("%-32s %.0f (%.0f-%.0f)\n", s.name, medians[s.name], runs[0], runs[len(runs)-1])
 		}
 	}
 	if medians["limit"] > 0 && medians["tls"] > 0 {

@@ -20,8 +20,9 @@ type subject struct {
 	name string
 	// start starts the server and its sources, and returns the processes to
 	// measure and the address for viewers.
-	start func(*trial) (*localmesh.Process, string, error)
-	needs string // a program that must be on PATH
+	start  func(*trial) (*localmesh.Process, string, error)
+	needs  string // a program that must be on PATH
+	binary string // of the relay, if it is not the usual one
 	// urls are formats for the address. Viewers are divided evenly between them.
 	urls []string
 	// notices: viewers ask for the relay's notices, as our library does.
@@ -41,6 +42,7 @@ var subjects = []subject{
 	{name: "tls-few-low", start: startHitless, urls: append(slices.Repeat([]string{"tls://%s/?ahead=1"}, 9), "tls://%s/?delivery=stream&buffer=300"), notices: true, perCore: 600},
 	{name: "webtransport-low", start: startHitless, urls: []string{"https://%s/?buffer=300"}, notices: true, perCore: 130},
 	{name: "wss", start: startHitless, urls: []string{"wss://%s/"}, perCore: 400},
+	{name: "limit-quic", start: startLimitQUIC, urls: []string{"bare-quic://%s"}, perCore: 130},
 	{name: "quic", start: startHitless, urls: []string{"moqt://%s/"}, perCore: 130},
 	{name: "webtransport", start: startHitless, urls: []string{"https://%s/"}, perCore: 130},
 	{name: "mixed", start: startHitless, urls: []string{"tls://%s/", "moqt://%s/"}, notices: true, perCore: 230},
@@ -86,6 +88,10 @@ func startLimit(batches int) func(*trial) (*localmesh.Process, string, error) {
 	}
 }
 
+func startLimitQUIC(t *trial) (*localmesh.Process, string, error) {
+	return t.serve(t.child(job{Role: "limit-quic", URL: t.addr})...)
+}
+
 // startRelays starts a mesh of hitless relays. The one called "measured" has the
 // server's cores.
 func (t *trial) startRelays(topology string) (*localmesh.Relay, error) {
@@ -103,7 +109,7 @@ func (t *trial) startRelays(topology string) (*localmesh.Relay, error) {
 			"measured": t.serverCores, "ingress": t.sourceCores, "edge": t.viewerCores, "before": t.probeCores, "after": t.probeCores,
 		}[r.Name]
 		// Admission by capacity keeps a reserve that this measurement has no use for.
-		args := append([]string{t.hitless}, append(r.Args, "--capacity", "1000Gbit/s")...)
+		args := append([]string{t.binary}, append(r.Args, "--capacity", "1000Gbit/s")...)
 		var err error
 		if r.Process, err = t.mesh.Run(r.Name, pinned(cores, args...)); err != nil {
 			return nil, err

@@ -37,22 +37,23 @@ type job struct {
 // trial is one run of one subject.
 type trial struct {
 	*options
-	mesh      *localmesh.Mesh
-	dir, addr string
-	probes    []*worker // before and after the measured hop, if it is timed
+	mesh              *localmesh.Mesh
+	binary, dir, addr string
+	probes            []*worker // before and after the measured hop, if it is timed
 	// The load's cores, by use. They are all the same ones unless a hop is timed.
 	sourceCores, probeCores, viewerCores []int
 }
 
 // result is what a trial measured.
 type result struct {
-	viewers      int
-	cores        float64         // of the server, kernel time included
-	memory       float64         // bytes that each viewer added to the peak of resident memory
-	late, hop    []time.Duration // sorted
-	missing      int             // groups
-	refused      int             // subscriptions that were then asked for again
-	problem, log string
+	viewers       int
+	cores         float64         // of the server, kernel time included
+	memory        float64         // bytes that each viewer added to the peak of resident memory
+	late, hop     []time.Duration // sorted
+	missing       int             // groups
+	refused       int             // subscriptions that were then asked for again
+	packets, acks int64           // on QUIC
+	problem, log  string
 }
 
 func pinned(cores []int, args ...string) *exec.Cmd {
@@ -131,7 +132,8 @@ func (o *options) run(s *subject) (*result, error) {
 		return nil, err
 	}
 	defer claim.Close()
-	t := &trial{options: o, mesh: localmesh.New(o.hitless, dir), dir: dir, addr: addr}
+	binary := cmp.Or(s.binary, o.hitless)
+	t := &trial{options: o, mesh: localmesh.New(binary, dir), binary: binary, dir: dir, addr: addr}
 	t.sourceCores, t.probeCores, t.viewerCores = o.loadCores, o.loadCores, o.loadCores
 	defer t.mesh.Close()
 	server, addr, err := s.start(t)
@@ -196,7 +198,7 @@ func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*re
 			return nil, fmt.Errorf("%w (%s)", errWrong, seen.Problem)
 		}
 		r.late = append(r.late, seen.Late...)
-		r.refused += seen.Refused
+		r.refused, r.packets, r.acks = r.refused+seen.Refused, r.packets+seen.Packets, r.acks+seen.Acks
 		r.problem = cmp.Or(r.problem, seen.Problem)
 	}
 	slices.Sort(r.late)

@@ -30,11 +30,12 @@ import (
 
 // tally is what a process of viewers saw of the measured groups.
 type tally struct {
-	Late    []time.Duration          // for each group delivered: how long after it was whole
-	Timed   map[string]time.Duration // for each frame, if asked for: how long after it was emitted
-	Problem string                   // the first thing that went wrong
-	Wrong   bool
-	Refused int // subscriptions, before the measurement
+	Late          []time.Duration          // for each group delivered: how long after it was whole
+	Timed         map[string]time.Duration // for each frame, if asked for: how long after it was emitted
+	Problem       string                   // the first thing that went wrong
+	Wrong         bool
+	Refused       int   // subscriptions, before the measurement
+	Packets, Acks int64 // on QUIC
 }
 
 // audience is the viewers of one process.
@@ -60,12 +61,15 @@ var dialSmallPackets = (&net.Dialer{Control: func(_, _ string, c syscall.RawConn
 func runViewers(j *job) error {
 	a := &audience{job: j, tally: tally{Timed: map[string]time.Duration{}}}
 	a.dialer = transport.Dialer{
-		TLS: anyCertificate, NetDial: dialSmallPackets, SharedSockets: 64, StockWindows: strings.HasPrefix(j.URL, "wss:"),
+		TLS: anyCertificate, NetDial: dialSmallPackets, StockWindows: strings.HasPrefix(j.URL, "wss:"),
+		ListenPacket: func() (net.PacketConn, error) { return openLine(j.Line) },
 	}
 	join := a.joinLite
 	switch scheme, _, _ := strings.Cut(j.URL, ":"); scheme {
 	case "bare":
 		join = a.joinBare
+	case "bare-quic":
+		join = a.joinBareQUIC
 	case "files":
 		join = a.joinFiles
 	}
@@ -96,6 +100,7 @@ func runViewers(j *job) error {
 		time.Sleep(50 * time.Millisecond)
 	}
 	a.mu.Lock()
+	a.Packets, a.Acks = lineTotals.received.Load(), lineTotals.sent.Load()
 	_ = json.NewEncoder(os.Stdout).Encode(&a.tally)
 	a.mu.Unlock()
 	select {} // the load stays on until the server has been measured
