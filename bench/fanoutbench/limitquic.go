@@ -66,12 +66,16 @@ func runLimitQUIC(j *job) error {
 	if err != nil {
 		return err
 	}
+	port, err := socket.NewPort(conn)
+	if err != nil {
+		return err
+	}
 	ready, err := net.Listen("tcp", j.URL)
-	if err := errors.Join(err, conn.SetReadDeadline(time.Now())); err != nil { // so that no read waits
+	if err := errors.Join(err, port.SetReadDeadline(time.Now())); err != nil { // so that no read waits
 		return err
 	}
 	defer ready.Close()
-	port, byID := socket.NewPort(conn), map[uint16]*bareEnd{}
+	byID := map[uint16]*bareEnd{}
 	var viewers []*bareEnd
 	hear := func() {
 		for more := true; more; {

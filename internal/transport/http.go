@@ -176,7 +176,7 @@ func (c *countedHTTP2) Read(p []byte) (int, error) {
 func (h *httpServer) route(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case r.ProtoMajor == 1 && strings.EqualFold(r.Header.Get("Upgrade"), "websocket"):
-		s, err := acceptWebSocket(w, r)
+		s, err := h.acceptWebSocket(w, r)
 		if err != nil {
 			h.complain("WebSocket refused", r.RemoteAddr, err)
 			return

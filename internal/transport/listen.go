@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/qmux"
@@ -76,6 +77,7 @@ type Config struct {
 
 // Listener serves one port number, on TCP and UDP.
 type Listener struct {
+	timers cores.Timers
 	cfg    Config
 	ctx    context.Context // done once Close is called
 	cancel context.CancelFunc
@@ -119,7 +121,10 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	l := &Listener{cfg: cfg, complaints: rate.NewLimiter(1, 20), sessions: map[Session]struct{}{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.tcp = serveTCP(l, tcp)
-	l.udp = serveUDP(l, udp)
+	if l.udp, err = serveUDP(l, udp); err != nil {
+		l.cancel()
+		return nil, errors.Join(err, l.tcp.close())
+	}
 	return l, nil
 }
 

@@ -49,7 +49,7 @@ type udpServer struct {
 // udpSockets is how many sockets share the port: one for each core's connections, and one for newcomers.
 func udpSockets() int { return min(runtime.GOMAXPROCS(0), 16) + 1 }
 
-func serveUDP(l *Listener, conns []net.PacketConn) *udpServer {
+func serveUDP(l *Listener, conns []net.PacketConn) (*udpServer, error) {
 	u := &udpServer{Listener: l, maxUnheard: l.cfg.Ledger.Fit(1.0/4, server.ConnCost, udpFactor*maxHandshakes)}
 	conf := l.cfg.TLS.Clone()
 	conf.NextProtos = append(slices.Clone(served), h3.ALPN)
@@ -61,12 +61,16 @@ func serveUDP(l *Listener, conns []net.PacketConn) *udpServer {
 	if l.cfg.Ledger != nil {
 		limits.Data, limits.UniStreams = narrowWindow, narrowStreams
 	}
-	u.quic = server.New(conns, server.Config{
+	var err error
+	u.quic, err = server.New(conns, server.Config{
 		TLS: conf, Limits: limits, Ledger: l.cfg.Ledger, RestartSecret: l.cfg.RestartSecret, RetryAbove: u.maxUnheard / 4,
 		Unheard: &u.unheard, Screen: u.terms, Greet: greet, Serve: u.serve,
 	})
+	if err != nil {
+		return nil, err
+	}
 	u.quic.Start()
-	return u
+	return u, nil
 }
 
 // terms refuses whoever would be refused at its hello, before there is any TLS. A crowd that a full relay turns away

@@ -58,7 +58,7 @@ func webSocketConfig(conn net.Conn, buffered *bufio.Reader, subprotocol string) 
 
 // acceptWebSocket upgrades r, or answers it with an error. Any origin may
 // connect: authority comes from a token in the URL, never from a cookie.
-func acceptWebSocket(w http.ResponseWriter, r *http.Request) (Session, error) {
+func (l *Listener) acceptWebSocket(w http.ResponseWriter, r *http.Request) (Session, error) {
 	offered := strings.FieldsFunc(strings.Join(r.Header.Values("Sec-WebSocket-Protocol"), ","),
 		func(c rune) bool { return c == ',' || c == ' ' || c == '\t' })
 	i := slices.IndexFunc(servedSubprotocols, func(p string) bool { return slices.Contains(offered, p) })
@@ -76,7 +76,7 @@ func acceptWebSocket(w http.ResponseWriter, r *http.Request) (Session, error) {
 		return nil, err
 	}
 	cfg := webSocketConfig(conn, rw.Reader, chosen)
-	cfg.Request, cfg.Limits, cfg.Gathers = r.URL, relayLimits, true
+	cfg.Request, cfg.Limits, cfg.Gathers, cfg.Timers = r.URL, relayLimits, true, &l.timers
 	return qmux.Start(cfg), nil
 }
 

@@ -89,7 +89,7 @@ func (s *Sender) CanSend(inFlight int64) bool {
 
 // HasBudget reports whether the pace allows a packet. Ask it whenever CanSend is true.
 func (s *Sender) HasBudget(now time.Duration) bool {
-	s.silent = s.inFlight >= initialWindow && now-s.progress.ackedAt > leastSilence+4*s.minRTT
+	s.silent = s.inFlight >= initialWindow && s.unheard(now)
 	if s.silent || !s.allows(now) {
 		s.held()
 		return false
@@ -99,20 +99,38 @@ func (s *Sender) HasBudget(now time.Duration) bool {
 }
 
 // OnSent records a packet that will be acknowledged. Numbers must increase.
-func (s *Sender) OnSent(now time.Duration, number, size int64) {
+func (s *Sender) OnSent(now time.Duration, number, size int64) { s.OnRunSent(now, number, 1, size) }
+
+// OnRunSent is OnSent for a packet and as many more of its size as may follow it at once, up to most in all. It returns how many that is.
+func (s *Sender) OnRunSent(now time.Duration, number, most, size int64) int64 {
 	if s.minRTTAt == 0 {
 		s.minRTTAt = now
 	}
 	s.spend(now, size)
 	s.sent(now, number, float64(s.inFlight) <= s.rate*s.minRTT.Seconds()/2)
-	s.inFlight += size
+	window := s.window
+	if s.unheard(now) {
+		window = min(window, initialWindow)
+	}
+	more := max(min(most-1, (window-s.inFlight-1)/size, int64(s.tokens/float64(size)+1)), 0)
+	s.spend(now, more*size)
+	s.last += more
+	s.inFlight += (1 + more) * size
+	return 1 + more
+}
+
+func (s *Sender) unheard(now time.Duration) bool {
+	return now-s.progress.ackedAt > leastSilence+4*s.minRTT
 }
 
 // OnAcked records an acknowledgement of one packet.
-func (s *Sender) OnAcked(now time.Duration, number, size int64) {
-	s.round.acked++
+func (s *Sender) OnAcked(now time.Duration, number, size int64) { s.OnRunAcked(now, number, 1, size) }
+
+// OnRunAcked is OnAcked for packets of one size that were sent together.
+func (s *Sender) OnRunAcked(now time.Duration, number, packets, size int64) {
+	s.round.acked += int(packets)
 	s.silent = false
-	f, rate := s.acked(now, number, size)
+	f, rate := s.acked(now, number, packets*size)
 	if f == nil {
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 
@@ -19,7 +20,7 @@ type expiry struct {
 
 // expiries are those that the peer is not yet known to have met, by rising offset.
 type expiries struct {
-	timer   *time.Timer
+	timer   *cores.Timer
 	due     time.Time // of the timer, while any is pending
 	pending []expiry
 }
@@ -41,7 +42,7 @@ func (s *Session) Expire(at time.Time) {
 	}
 	switch e.pending = append(e.pending, expiry{offset: offset, at: at}); {
 	case e.timer == nil:
-		e.timer, e.due = time.AfterFunc(left, s.checkExpiries), at
+		e.timer, e.due = s.timers.AfterFunc(left, s.checkExpiries), at
 	case n == 0 || at.Before(e.due):
 		e.timer.Reset(left)
 		e.due = at

@@ -10,6 +10,7 @@
 package qmux
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
@@ -43,6 +45,8 @@ type Config struct {
 	Presumed Limits
 	// Gathers makes packets wait for mux.GatherFor when a client's request begins or is given up.
 	Gathers bool
+	// Timers, if set, are shared with other sessions.
+	Timers *cores.Timers
 }
 
 // window is flow control in one direction, in bytes or in streams.
@@ -76,6 +80,7 @@ type Session struct {
 	sock    *socket.Conn
 	framing framing
 	gathers bool
+	timers  *cores.Timers
 	side    uint64 // the lowest bit of the ids of streams that this end opens
 	limits  Limits
 	ctx     context.Context
@@ -107,7 +112,7 @@ type Session struct {
 	writers   []*stream // those with credit, in the order of their turns
 	waiting   []*stream // those that wait for anything else
 
-	ticker       *time.Timer
+	ticker       *cores.Timer
 	tick         time.Duration
 	heard, spoke bool   // since the last tick
 	silent, mute int    // whole ticks since the peer was heard, and since this end spoke
@@ -125,6 +130,7 @@ func Start(cfg Config) *Session {
 		framing: framing{conn: cfg.Conn, websocket: cfg.Over == mux.WebSocket, client: cfg.Client},
 		limits:  cfg.Limits,
 		gathers: cfg.Gathers,
+		timers:  cmp.Or(cfg.Timers, new(cores.Timers)),
 		streams: map[uint64]*stream{},
 	}
 	if s.Held = cfg.Socket.Account; !cfg.Client {
@@ -148,7 +154,7 @@ func Start(cfg Config) *Session {
 	s.flush()
 	if s.tick = s.limits.Idle / idleTicks; s.tick > 0 {
 		s.sock.StopKeepAlives()
-		s.ticker = time.AfterFunc(s.untilTick(), s.checkIdle)
+		s.ticker = s.timers.AfterFunc(s.untilTick(), s.checkIdle)
 	}
 	go s.readLoop()
 	return s

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,21 +19,26 @@ import (
 
 const (
 	// receiveAtOnce is how many datagrams one system call of a Port returns.
-	receiveAtOnce = 32
+	receiveAtOnce = 128
 	// portBuffer is what a Port asks the kernel to queue, each way.
 	portBuffer = 7 << 20
 	// controlSize holds a datagram's mark, its local address in both families, and its size.
 	controlSize = 128
 )
 
-// kernelPort receives and sends many datagrams with each system call. None of those can block, so they bypass the scheduler.
+// kernelPort receives and sends many datagrams with each system call. None of those waits, so they bypass the scheduler.
 type kernelPort struct {
+	file  *os.File
 	raw   syscall.RawConn
+	bell  *doorbell
+	full  sync.Mutex // held by the one sender that waits in the kernel
 	ipv4  bool
 	noGSO atomic.Bool
 
 	// The rest is Receive's.
-	receive func(fd uintptr) bool // made once, to save allocating it
+	look    func(epoll uintptr) bool // these two are made once, to save allocating them
+	receive func(fd uintptr)
+	epoll   uintptr // to arm if nothing has come, or 0
 	count   int
 	headers [receiveAtOnce]struct {
 		unix.Msghdr
@@ -56,15 +62,22 @@ func (e *envelope) header(data []byte) unix.Msghdr {
 	return unix.Msghdr{Name: (*byte)(unsafe.Pointer(&e.address)), Namelen: unix.SizeofSockaddrInet6, Iov: &e.vector, Iovlen: 1, Control: &e.control[0]}
 }
 
-// NewPort returns conn as a Port. An option that the kernel refuses costs only speed.
-func NewPort(conn net.PacketConn) Port {
+// NewPort returns a Port that takes the place of conn. An option that the kernel refuses costs only speed.
+func NewPort(conn net.PacketConn) (Port, error) {
 	udp, ok := conn.(*net.UDPConn)
 	if !ok {
-		return &plainPort{conn: conn}
+		return &plainPort{PacketConn: conn}, nil
 	}
 	p := &kernelPort{data: new([receiveAtOnce][maxDatagram]byte), count: receiveAtOnce}
-	p.raw, _ = udp.SyscallConn()
+	if err := p.takeOver(udp); err != nil {
+		return nil, err
+	}
 	p.receive = p.recvmmsg
+	p.look = func(epoll uintptr) bool {
+		p.epoll = epoll
+		p.bell.answer(epoll)
+		return p.raw.Control(p.receive) != nil || p.count > 0
+	}
 	_ = p.raw.Control(func(fd uintptr) {
 		set := func(level, option, value int) { _ = unix.SetsockoptInt(int(fd), level, option, value) }
 		family, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -83,28 +96,50 @@ func NewPort(conn net.PacketConn) Port {
 			set(unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 		}
 	})
-	return p
+	return p, nil
 }
 
-func (p *kernelPort) recvmmsg(fd uintptr) (done bool) {
+// takeOver moves the socket to a file that Go's poller does not watch, since it blocks.
+func (p *kernelPort) takeOver(udp *net.UDPConn) error {
+	defer udp.Close()
+	socket, err := -1, net.ErrClosed
+	WithFile(udp, func(fd uintptr) { socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err != nil {
+		return os.NewSyscallError("fcntl", err)
+	}
+	_ = unix.SetNonblock(socket, false)
+	p.file = os.NewFile(uintptr(socket), "udp")
+	p.raw, _ = p.file.SyscallConn()
+	p.bell, err = newDoorbell(socket)
+	return err
+}
+
+func (p *kernelPort) SetReadDeadline(t time.Time) error { return p.bell.setDeadline(t) }
+
+func (p *kernelPort) Close() error { return errors.Join(p.bell.file.Close(), p.file.Close()) }
+
+func (p *kernelPort) recvmmsg(fd uintptr) {
 	for i := range p.count {
 		p.headers[i].Msghdr = p.slots[i].header(p.data[i][:])
 		p.headers[i].SetControllen(controlSize)
 	}
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&p.headers)), receiveAtOnce, 0, 0, 0)
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&p.headers)), receiveAtOnce, unix.MSG_DONTWAIT, 0, 0)
 	if p.count = 0; errno == 0 {
 		p.count = int(n)
+	} else if p.epoll != 0 && !p.bell.armed {
+		p.bell.arm(p.epoll, fd)
 	}
-	return errno != unix.EAGAIN
 }
 
 func (p *kernelPort) Receive() ([]Datagram, bool, error) {
-	err := p.raw.Read(p.receive)
-	if errors.Is(err, os.ErrDeadlineExceeded) { // package net has not looked
-		err = p.raw.Control(func(fd uintptr) { p.recvmmsg(fd) })
+	p.bell.rest(p.count, p.count < receiveAtOnce)
+	err := p.bell.raw.Read(p.look)
+	if errors.Is(err, os.ErrDeadlineExceeded) { // package os has not looked
+		p.epoll = 0
+		err = p.raw.Control(p.receive)
 	}
 	if err != nil {
-		return nil, false, err
+		return nil, false, net.ErrClosed
 	}
 	for i := range p.count {
 		p.in[i] = Datagram{Bytes: p.data[i][:p.headers[i].size], Remote: p.slots[i].remote()}
@@ -173,7 +208,7 @@ type departure struct {
 var departures = sync.Pool{New: func() any {
 	m := new(departure)
 	m.try = func(fd uintptr) {
-		_, _, m.errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&m.message)), 0)
+		_, _, m.errno = unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&m.message)), unix.MSG_DONTWAIT)
 	}
 	return m
 }}
@@ -215,14 +250,14 @@ func (p *kernelPort) sendmsg(d Datagram, size int) syscall.Errno {
 	} else if d.Local.Is6() {
 		addControl(m, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: d.Local.As16()})
 	}
-	// Package net lets one writer in at a time, so it is left only the waiting.
 	if p.raw.Control(m.try) != nil {
 		return unix.EBADF
 	}
 	if m.errno == unix.EAGAIN {
-		_ = p.raw.Write(func(fd uintptr) bool {
-			m.try(fd)
-			return m.errno != unix.EAGAIN
+		p.full.Lock()
+		defer p.full.Unlock()
+		_ = p.raw.Control(func(fd uintptr) {
+			_, _, m.errno = unix.Syscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&m.message)), 0)
 		})
 	}
 	return m.errno

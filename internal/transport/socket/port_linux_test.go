@@ -15,9 +15,13 @@ func openPorts(t *testing.T, addr string, n int) (ports []Port, number uint16) {
 		t.Skip(err) // as on a machine without IPv6
 	}
 	for _, conn := range conns {
-		t.Cleanup(func() { _ = conn.Close() })
-		_ = conn.SetReadDeadline(time.Now().Add(30 * time.Second))
-		ports = append(ports, NewPort(conn))
+		port, err := NewPort(conn)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = port.Close() })
+		_ = port.SetReadDeadline(time.Now().Add(30 * time.Second))
+		ports = append(ports, port)
 	}
 	return ports, conns[0].LocalAddr().(*net.UDPAddr).AddrPort().Port()
 }

@@ -5,4 +5,4 @@ package socket
 import "net"
 
 // NewPort returns conn as a Port.
-func NewPort(conn net.PacketConn) Port { return &plainPort{conn: conn} }
+func NewPort(conn net.PacketConn) (Port, error) { return &plainPort{PacketConn: conn}, nil }

@@ -100,7 +100,7 @@ func FuzzStreams(f *testing.F) {
 			var router simnet.PerfectRouter
 			near, far := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 1}, &router), simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 2}, &router)
 			defer far.Close()
-			relay := server.New([]net.PacketConn{near}, server.Config{
+			relay, _ := server.New([]net.PacketConn{near}, server.Config{
 				TLS: conf, Limits: state.Limits{Data: 64 << 10, StreamData: 64 << 10, BidiStreams: mostSteps, UniStreams: mostSteps}, RetryAbove: 1, Unheard: new(atomic.Int64),
 				Screen: func([]string) server.Terms { return server.Terms{Idle: time.Minute, KeepAlive: patience} },
 				Greet:  Greet, Serve: func(c *server.Conn) { Serve(c.Context(), c, http.HandlerFunc(serveAnything)) },

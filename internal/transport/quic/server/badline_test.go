@@ -86,7 +86,7 @@ func TestStreamsCrossABadLineUnchangedAndACutOneNeverFinishes(t *testing.T) {
 			defer far.Close()
 			conf := auth.Dev("dev").ServerTLS()
 			conf.NextProtos = []string{"echo"}
-			relay := server.New([]net.PacketConn{near}, server.Config{
+			relay, _ := server.New([]net.PacketConn{near}, server.Config{
 				TLS: conf, Limits: state.Limits{Data: 64 << 10, StreamData: 48 << 10, BidiStreams: 8}, RetryAbove: 10, Unheard: new(atomic.Int64),
 				Screen: func([]string) server.Terms { return server.Terms{Idle: time.Hour, KeepAlive: time.Minute} },
 				Greet:  func(*server.Conn) {}, Serve: func(c *server.Conn) { c.Accept(nil, echo) },

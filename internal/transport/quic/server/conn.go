@@ -30,8 +30,10 @@ type Conn struct {
 	state     *state.Conn
 	handshake *handshake
 	timerAt   time.Duration
-	counted   int64 // in the account
-	unpaid    int   // bytes of the last datagram, if the pace did not allow for it
+	unsettled bool          // it has received datagrams since it was last settled
+	clock     time.Duration // when the first of those came
+	counted   int64         // in the account
+	unpaid    int           // bytes of the last datagram, if the pace did not allow for it
 	holding   bool
 	ending    bool // see awaitEnd
 	codes     Codes
@@ -93,7 +95,7 @@ var batches = sync.Pool{New: func() any { return new([state.BatchSize]byte) }}
 
 // settle does all that the state machine has come to want.
 func (c *Conn) settle(now time.Duration) {
-	if c.handshake != nil {
+	if c.unsettled = false; c.handshake != nil {
 		c.advanceHandshake(now)
 	}
 	c.announce(now) // which may have the answers gathered
@@ -105,7 +107,7 @@ func (c *Conn) settle(now time.Duration) {
 	c.announce(now)
 	c.wakeOpeners()
 	for _, s := range c.confirming {
-		if s.confirmed() {
+		if s.confirmed(now) {
 			s.changed.Broadcast()
 		}
 	}

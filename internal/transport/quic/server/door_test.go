@@ -63,7 +63,7 @@ func withRig(t *testing.T, retryAbove int64, f func(*testing.T, *rig)) {
 		r, conf := new(rig), auth.Dev("dev").ServerTLS()
 		near, far := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 1}, r), simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 2}, r)
 		conf.NextProtos = []string{"test"}
-		r.Server = New([]net.PacketConn{near}, Config{
+		r.Server, _ = New([]net.PacketConn{near}, Config{
 			TLS: conf, Ledger: ledger.New(1<<30, 1), RetryAbove: retryAbove, Unheard: new(atomic.Int64), Greet: func(*Conn) {},
 			Serve: func(c *Conn) { c.Accept(func(mux.RecvStream) {}, func(mux.Stream) {}) },
 			Screen: func(protocols []string) Terms {

@@ -29,9 +29,9 @@ const (
 type loop struct {
 	server *Server
 	index  int
-	socket net.PacketConn
 	port   socket.Port
 	probes probeBudget
+	heard  []*Conn // in the datagrams that are being dispatched
 
 	mu     sync.Mutex
 	conns  map[uint64]*Conn // by each of their IDs
@@ -39,8 +39,8 @@ type loop struct {
 	wakeAt time.Duration // the socket's read deadline, or 0
 }
 
-func newLoop(s *Server, conn net.PacketConn, index int) *loop {
-	return &loop{server: s, index: index, socket: conn, port: socket.NewPort(conn), probes: newProbeBudget(), conns: map[uint64]*Conn{}}
+func newLoop(s *Server, port socket.Port, index int) *loop {
+	return &loop{server: s, index: index, port: port, probes: newProbeBudget(), conns: map[uint64]*Conn{}}
 }
 
 func (l *loop) run() {
@@ -52,42 +52,38 @@ func (l *loop) run() {
 		l.dispatch(in)
 		l.probes.earn(len(in))
 		if now := l.server.now(); !more || now-firedAt > readFirst {
-			firedAt = now
-			l.fire(now)
+			// A socket that never empties leaves the timers as long as it has had itself.
+			for firedAt = now; l.fire(firedAt) && more && firedAt-now < readFirst; {
+				firedAt = l.server.now()
+			}
 		}
 	}
 }
 
-// dispatch lets a connection take all of a run of datagrams before it answers.
+// dispatch lets a connection take all of its datagrams before it answers.
 func (l *loop) dispatch(in []socket.Datagram) {
-	var locked *Conn
-	var now time.Duration
 	for i := range in {
 		d := &in[i]
 		h, ok := packet.Parse(d.Bytes, state.IDSize)
 		if !ok {
 			continue
 		}
-		c := l.server.find(&h)
-		if c != locked {
-			if locked != nil {
-				locked.unlockAt(now)
+		if c := l.server.find(&h); c != nil {
+			if c.mu.Lock(); !c.unsettled {
+				c.unsettled, c.clock, l.heard = true, l.server.now(), append(l.heard, c)
 			}
-			if locked = c; c != nil {
-				c.mu.Lock()
-				now = l.server.now()
-			}
-		}
-		if c != nil {
-			c.receive(now, d)
+			c.receive(c.clock, d)
+			c.mu.Unlock()
 		} else if d.Bytes = l.server.meetStranger(&h, d); d.Bytes != nil {
 			d.ECN = 0
 			l.port.Send(*d, len(d.Bytes))
 		}
 	}
-	if locked != nil {
-		locked.unlockAt(now)
+	for _, c := range l.heard {
+		c.mu.Lock()
+		c.unlock()
 	}
+	l.heard = slices.Delete(l.heard, 0, len(l.heard))
 }
 
 func key(id []byte) uint64 {
@@ -164,21 +160,22 @@ func (l *loop) wake(at time.Duration) {
 	if l.wakeAt = at; at != 0 {
 		deadline = l.server.origin.Add(at)
 	}
-	_ = l.socket.SetReadDeadline(deadline) // it fails only once the socket is closed
+	_ = l.port.SetReadDeadline(deadline) // it fails only once the socket is closed
 }
 
-// fire ticks some of the connections that are due.
-func (l *loop) fire(now time.Duration) {
+// fire ticks some of the connections that are due, and reports whether more may be.
+func (l *loop) fire(now time.Duration) bool {
 	for range timersAtOnce {
 		c := l.nextDue(now)
 		if c == nil {
-			return
+			return false
 		}
 		c.mu.Lock()
 		c.timerAt, now = 0, l.server.now()
 		c.state.Tick(now)
 		c.unlockAt(now)
 	}
+	return true
 }
 
 func (l *loop) nextDue(now time.Duration) *Conn {

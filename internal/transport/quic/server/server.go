@@ -17,6 +17,7 @@ import (
 
 	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/quic/state"
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // ConnCost is the most that a connection holds, its streams aside. Most of it is TLS's, and ends with the handshake.
@@ -66,17 +67,21 @@ type Server struct {
 }
 
 // New returns a server for some sockets, which it then owns. Several must be steered as by socket.ListenSteered, at offset 0.
-func New(sockets []net.PacketConn, cfg Config) *Server {
+func New(sockets []net.PacketConn, cfg Config) (*Server, error) {
 	cfg.TLS = cfg.TLS.Clone()
 	cfg.TLS.MinVersion = tls.VersionTLS13
 	s := &Server{cfg: cfg, origin: time.Now().Add(-time.Second)}
 	for i, conn := range sockets {
-		s.loops = append(s.loops, newLoop(s, conn, i))
+		port, err := socket.NewPort(conn)
+		if err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+		s.loops = append(s.loops, newLoop(s, port, i))
 	}
 	s.homes = s.loops[:max(len(sockets)-1, 1)]
 	s.door.init(len(s.homes))
 	s.resets.init(cfg.RestartSecret, sockets[0].LocalAddr())
-	return s
+	return s, nil
 }
 
 // Start serves until Close.
@@ -91,7 +96,7 @@ func (s *Server) now() time.Duration { return time.Since(s.origin) }
 // Close closes the sockets, and ends the connections that are left with no word to their clients.
 func (s *Server) Close() (err error) {
 	for _, l := range s.loops {
-		err = errors.Join(err, l.socket.Close())
+		err = errors.Join(err, l.port.Close())
 	}
 	s.running.Wait()
 	for _, l := range s.homes {

@@ -110,11 +110,11 @@ func (s *Stream) WriteConfirmed(head []byte, frames []media.Frame) error {
 
 func (s *Stream) writeConfirmed(head []byte, frames []media.Frame) error {
 	c := s.conn
-	if _, err := s.write(head, frames, false); err != nil || !s.inSeries || s.confirmed() {
+	if _, err := s.write(head, frames, false); err != nil || !s.inSeries || s.confirmed(c.loop.server.now()) {
 		return err
 	}
 	c.confirming = append(c.confirming, s)
-	for c.flush(); s.check() == nil && !s.confirmed(); {
+	for c.flush(); s.check() == nil && !s.confirmed(c.loop.server.now()); {
 		s.wait(s.writeBy)
 	}
 	c.confirming = slices.DeleteFunc(c.confirming, func(other *Stream) bool { return other == s })
@@ -122,12 +122,12 @@ func (s *Stream) writeConfirmed(head []byte, frames []media.Frame) error {
 }
 
 // confirmed reports whether the client has all of the stream, or lacks so little that any line meets the deadline.
-func (s *Stream) confirmed() bool {
+func (s *Stream) confirmed(now time.Duration) bool {
 	c := s.conn
 	_, own := s.state.Backlog()
 	_, all := c.state.Backlog()
 	// The latest round trip includes the queue on a slow line, which may still be growing.
-	return own == 0 || float64(all) < slowestLine*(s.writeBy-c.loop.server.now()-4*c.state.Stats().LatestRTT).Seconds()
+	return own == 0 || float64(all) < slowestLine*(s.writeBy-now-4*c.state.Stats().LatestRTT).Seconds()
 }
 
 // FinishConfirmed implements mux.SendStream.

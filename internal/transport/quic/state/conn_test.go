@@ -338,7 +338,7 @@ func BenchmarkPacket(b *testing.B) {
 	c, group := connect(b), pattern(0, 750_000)
 	c.serve(100_000)
 	c.drain()
-	c.conn.ours[uni].limit, c.conn.credit.limit, c.conn.nextSkip, c.conn.skipped = 1<<60, 1<<60, -1, 0
+	c.conn.ours[uni].limit, c.conn.credit.limit, c.conn.nextSkip, c.conn.skipped = 1<<60, 1<<60, 1<<60, 0
 	b.ResetTimer()
 	for last := c.conn.app.next + int64(b.N); c.conn.app.next < last; {
 		if c.conn.unsent == 0 {

@@ -131,7 +131,7 @@ func (s *script) checkBooks() {
 		want[0], want[1], want[2] = want[0]+unsent, want[1]+owed, want[2]+int64(stream.in.held())
 	}
 	for _, r := range c.app.history.live() {
-		want[3] += int64(r.size)
+		want[3] += r.packets() * int64(r.size)
 	}
 	if got := [4]int64{c.unsent, c.owed, c.buffered, c.inFlight}; got != want || c.credit.left() < 0 || c.window.released > c.window.used {
 		s.Fatalf("unsent, owed, buffered and in flight are %v, and should be %v; the windows are %+v and %+v", got, want, c.credit, c.window)

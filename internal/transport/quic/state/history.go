@@ -13,11 +13,24 @@ type record struct {
 	stream, offset int64
 	length         uint16
 	size           uint16 // of the packet, in its last record only
+	more           uint8  // how many packets follow that are just like it, with the next bytes of its stream
 	kind           uint8  // the frame's type
 	fin            bool
 	marked         bool // for ECN
 	repeated       bool // in a probe, so its loss calls for nothing more
 }
+
+// skip moves a record on to a later packet of its run.
+func (r *record) skip(packets int64) {
+	r.number += packets
+	r.offset += packets * int64(r.length)
+	r.more -= uint8(packets)
+}
+
+func (r *record) packets() int64 { return 1 + int64(r.more) }
+
+// end is the offset that follows the bytes of all its packets.
+func (r *record) end() int64 { return r.offset + r.packets()*int64(r.length) }
 
 // history is the records in flight, oldest first. An idle connection holds no room for any.
 type history struct {
@@ -25,8 +38,8 @@ type history struct {
 	first   int
 }
 
-// pooledRecords is room for a burst and the one after it.
-const pooledRecords = 128
+// pooledRecords is room for a group of video.
+const pooledRecords = 48
 
 var recordPool = sync.Pool{New: func() any { return new([pooledRecords]record) }}
 
@@ -39,6 +52,18 @@ func (h *history) add(r record) {
 		h.makeRoom()
 	}
 	h.records = append(h.records, r)
+}
+
+// split leaves at most so many packets in a live record, and returns it. Any others follow in a new one.
+func (h *history) split(i int, packets int64) *record {
+	if packets < h.live()[i].packets() {
+		h.add(record{})
+		live := h.live()
+		copy(live[i+1:], live[i:])
+		live[i+1].skip(packets)
+		live[i].more = uint8(packets - 1)
+	}
+	return &h.live()[i]
 }
 
 func (h *history) makeRoom() {

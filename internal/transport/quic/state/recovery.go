@@ -121,13 +121,13 @@ func (c *Conn) recover(now time.Duration) {
 }
 
 // repeat queues again what is in the oldest packets that have not been repeated.
-func (c *Conn) repeat(s *space, packets int) {
-	live := s.history.live()
-	for i := 0; i < len(live) && packets > 0; i++ {
-		if r := &live[i]; !r.repeated {
+func (c *Conn) repeat(s *space, packets int64) {
+	for i := 0; i < len(s.history.live()) && packets > 0; i++ {
+		if !s.history.live()[i].repeated {
+			r := s.history.split(i, packets)
 			c.onFrameLost(s, r)
 			if r.repeated = true; r.size > 0 {
-				packets--
+				packets -= r.packets()
 			}
 		}
 	}
@@ -171,8 +171,8 @@ func (c *Conn) onAck(now time.Duration, s *space, f *packet.Frame) *Error {
 // measure times the greatest packet that has been acknowledged.
 func (c *Conn) measure(now time.Duration, s *space, statedDelay int64) {
 	live := s.history.live()
-	i, found := slices.BinarySearchFunc(live, s.acked, func(r record, n int64) int { return int(r.number - n) })
-	if !found {
+	i := slices.IndexFunc(live, func(r record) bool { return r.number+r.packets() > s.acked })
+	if i < 0 || live[i].number > s.acked {
 		return
 	}
 	var delay time.Duration
@@ -201,19 +201,22 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 		patience += patience / 4
 	}
 	patience = max(patience+patience/8, granularity)
-	live, n, kept, lostLarge := s.history.live(), 0, 0, false
-	for s.lossAt = 0; n < len(live) && live[n].number <= s.acked; n++ {
-		r := &live[n]
-		for len(acked) > 0 && acked[len(acked)-1].To <= r.number {
+	h, n, kept, lostLarge := &s.history, 0, 0, false
+	for s.lossAt = 0; n < len(h.live()) && h.live()[n].number <= s.acked; n++ {
+		number, arrived := h.live()[n].number, int64(0)
+		for len(acked) > 0 && acked[len(acked)-1].To <= number {
 			acked = acked[:len(acked)-1]
 		}
-		switch {
-		case len(acked) > 0 && acked[len(acked)-1].From <= r.number:
+		if len(acked) > 0 && acked[len(acked)-1].From <= number {
+			arrived = acked[len(acked)-1].To - number
+		}
+		switch r := h.split(n, max(arrived, 1)); {
+		case arrived > 0:
 			if c.onFrameAcked(s, r); r.size > 0 {
 				c.onPacketAcked(now, s, r)
 			}
 			if r.marked {
-				marked++
+				marked += r.packets()
 			}
 		case s.acked-r.number >= c.reordering || now >= r.sentAt+patience:
 			if c.onFrameLost(s, r); r.size > 0 && s.level == Application {
@@ -221,7 +224,7 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 				lostLarge = lostLarge || r.size > packet.MinSize && r.kind != mtuProbe
 			}
 		default:
-			s.lossAt, live[kept] = sooner(s.lossAt, r.sentAt+patience), *r
+			s.lossAt, h.live()[kept] = sooner(s.lossAt, r.sentAt+patience), *r
 			kept++
 		}
 	}
@@ -236,8 +239,8 @@ func (c *Conn) onPacketAcked(now time.Duration, s *space, r *record) {
 	if c.mtu.onAcked(int(r.size)); s.level != Application {
 		return
 	}
-	if c.inFlight -= int64(r.size); c.sender != nil {
-		c.sender.OnAcked(now, r.number, int64(r.size))
+	if c.inFlight -= r.packets() * int64(r.size); c.sender != nil {
+		c.sender.OnRunAcked(now, r.number, r.packets(), int64(r.size))
 	}
 }
 
@@ -258,7 +261,7 @@ func (c *Conn) onFrameAcked(s *space, r *record) {
 			stream.onAcked(r)
 		}
 	case packet.Crypto:
-		c.crypto(s.level).ack(r.offset, r.offset+int64(r.length))
+		c.crypto(s.level).ack(r.offset, r.end())
 	case packet.RetireConnectionID:
 		c.ids.retiring = slices.DeleteFunc(c.ids.retiring, func(id retiringID) bool { return id.sequence == r.stream })
 	case mtuProbe:
@@ -276,7 +279,7 @@ func (c *Conn) onFrameLost(s *space, r *record) {
 			stream.onLost(r)
 		}
 	case packet.Crypto:
-		c.crypto(s.level).lose(r.offset, r.offset+int64(r.length))
+		c.crypto(s.level).lose(r.offset, r.end())
 	case packet.NewConnectionID, packet.RetireConnectionID:
 		c.onIDFrameLost(r)
 	case packet.HandshakeDone:

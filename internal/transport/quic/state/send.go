@@ -61,6 +61,9 @@ func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 	c.heldUntil = 0
 	size, mark := c.packetSize(), c.ecn.mark()
 	for full := true; full && len(b)+size <= BatchSize; {
+		if b = c.sendRun(now, b, size, mark); len(b)+size > BatchSize {
+			break
+		}
 		n := c.sendPacket(now, b[len(b):], size, mark)
 		b, full = b[:len(b)+n], n == size
 	}
@@ -72,9 +75,11 @@ func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 }
 
 // HasFrames reports whether anything but an acknowledgement may be waiting to be sent.
-func (c *Conn) HasFrames() bool {
+func (c *Conn) HasFrames() bool { return c.queue.first != nil || c.hasOwnFrames() }
+
+func (c *Conn) hasOwnFrames() bool {
 	ticket := &c.keys.ticket
-	return c.queue.first != nil || c.due&^idsWaiting != 0 || ticket.sent < ticket.end || len(ticket.lost) > 0
+	return c.due&^idsWaiting != 0 || ticket.sent < ticket.end || len(ticket.lost) > 0
 }
 
 // mayAsk reports whether a packet may be sent that has to be acknowledged. The sender is asked even if there is nothing to send: that is how it learns of it.

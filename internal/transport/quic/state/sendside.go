@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 )
@@ -14,7 +15,8 @@ const maxRepairs = 32
 
 type sendSide struct {
 	out         outgoing
-	firstChunks [3]chunk // saves most streams an allocation
+	firstChunks [3]chunk             // saves most streams an allocation
+	borrowed    *[pooledChunks]chunk // in its place, until every byte is acknowledged
 	limit       int64
 	owed        int64 // bytes written and not acknowledged
 	reliable    int64 // bytes that outlast a reset
@@ -27,8 +29,17 @@ type sendSide struct {
 	inSeries
 }
 
+// pooledChunks is room for the frames of a group.
+const pooledChunks = 64
+
+var chunkPool = sync.Pool{New: func() any { return new([pooledChunks]chunk) }}
+
 // Write queues bytes, which must not change until the stream is over. The stream must not be finished or reset.
 func (s *Stream) Write(data []byte) {
+	if len(s.out.chunks) == cap(s.out.chunks) && s.borrowed == nil {
+		s.borrowed = chunkPool.Get().(*[pooledChunks]chunk)
+		s.out.chunks, s.firstChunks = append(s.borrowed[:0], s.out.chunks...), [3]chunk{}
+	}
 	s.out.write(data)
 	s.count(int64(len(data)), int64(len(data)))
 	if len(data) > 0 {
@@ -96,11 +107,16 @@ func (s *Stream) reset(why StreamError, keep int64) {
 	s.noteChange()
 }
 
+// credit is how many new bytes may be sent.
+func (s *Stream) credit() int64 {
+	return min(min(s.limit, s.out.acked.whole+maxUnacked)-s.out.sent, s.conn.credit.left())
+}
+
 // appendSenderFrames reports false if the packet had no room for all that the stream can send.
 func (s *Stream) appendSenderFrames(d *draft) bool {
 	c := s.conn
 	for {
-		offset, length := s.out.next(min(min(s.limit, s.out.acked.whole+maxUnacked)-s.out.sent, c.credit.left()))
+		offset, length := s.out.next(s.credit())
 		if length == 0 {
 			break
 		}
@@ -169,11 +185,18 @@ func (s *Stream) onAcked(r *record) {
 	if s.finDue = s.finDue && !s.finAcked; s.waitsFor(r) {
 		s.repairs = 0
 	}
-	if n := s.out.ack(r.offset, r.offset+int64(r.length)); n > 0 && s.sendErr == nil {
+	if n := s.out.ack(r.offset, r.end()); n > 0 && s.sendErr == nil {
 		if s.count(0, -n); s.owed == 0 {
 			s.noteChange()
 			s.wakeSuccessors()
 		}
+	}
+	if len(s.out.chunks) == 0 {
+		if s.out.chunks = s.firstChunks[:0]; s.borrowed != nil {
+			clear(s.borrowed[:])
+			chunkPool.Put(s.borrowed)
+		}
+		s.borrowed = nil
 	}
 	if s.out.acked.whole >= s.out.end && (s.resetAcked || s.finAcked && s.sendErr == nil) {
 		s.sendOver, s.resetDue = true, false
@@ -184,7 +207,7 @@ func (s *Stream) onAcked(r *record) {
 
 // waitsFor reports whether a record has the first byte that the client lacks.
 func (s *Stream) waitsFor(r *record) bool {
-	return r.offset <= s.out.acked.whole && s.out.acked.whole < r.offset+int64(r.length)
+	return r.offset <= s.out.acked.whole && s.out.acked.whole < r.end()
 }
 
 func (s *Stream) onLost(r *record) {
@@ -194,7 +217,7 @@ func (s *Stream) onLost(r *record) {
 	}
 	switch r.kind {
 	case packet.Stream:
-		s.out.lose(r.offset, r.offset+int64(r.length))
+		s.out.lose(r.offset, r.end())
 		s.finDue = s.finDue || r.fin && !s.finAcked && s.sendErr == nil
 	case packet.ResetStream:
 		s.resetDue = !s.resetAcked
