@@ -7,3 +7,9 @@ func (srv *Server) SetSpareRoom(sessions int) { srv.spareRoom = sessions }
 
 // Woke tells the Server that the process did not run for a time.
 func (srv *Server) Woke(since time.Time, pause time.Duration) { srv.woke(since, pause) }
+
+// Covered returns how much of the only session's load does not count against it.
+func (srv *Server) Covered() int64 {
+	_, covered := srv.list()[0].Use()
+	return covered
+}

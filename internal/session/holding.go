@@ -57,7 +57,8 @@ func (s *session) Use() (inUse bool, covered int64) {
 	if s.source != nil {
 		channels = s.source.Channels()
 	}
-	groups := min(int(s.groups.Load()), groupsPerChannel*channels)
+	// Groups are covered before their handlers have run, since a flood is what keeps those waiting.
+	groups := groupsPerChannel * channels
 	// HTTP/3 keeps a request and three streams of its own.
 	covered = int64((requests+1)*ledger.BidiCost + 3*ledger.UniCost + groups*(ledger.UniCost+uniHandlerCost))
 	return inUse || s.viewer.Spare || channels > 0, covered

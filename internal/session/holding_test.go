@@ -61,3 +61,13 @@ func TestTheMostRequestsMayComeBeforeTheSetup(t *testing.T) {
 		})
 	}
 }
+
+// In a flood its streams wait long for a core, and a source of many channels would pass for the largest hog.
+func TestASourcesGroupsAreCoveredBeforeTheyAreRead(t *testing.T) {
+	r := newRig(t, nil)
+	p := r.publish("moqt", lite.V05)
+	unread := r.server.Covered()
+	if p.begin(); r.server.Covered() != unread {
+		t.Errorf("%d bytes were covered, and %d once a group had been read", unread, r.server.Covered())
+	}
+}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
@@ -53,6 +54,7 @@ type Server struct {
 	spareRoom  int // sessions, past which new ones put spares out
 
 	unauthorized, malformed atomic.Uint64
+	timers                  cores.Timers
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}

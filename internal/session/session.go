@@ -9,6 +9,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/source"
@@ -42,12 +43,11 @@ type session struct {
 	first       chan struct{} // closed once subscription 0 has been served
 	servedFirst sync.Once
 	handlers    atomic.Int32 // of streams, running or waiting
-	groups      atomic.Int32 // those of them that receive a source's group
 	asked       atomic.Bool  // for its channels
 
 	mu       sync.Mutex
 	hasSetup bool
-	timer    *time.Timer // for the setup, and then for the token's expiry
+	timer    *cores.Timer // for the setup, and then for the token's expiry
 }
 
 func (s *session) start() {
@@ -92,7 +92,7 @@ func (s *session) after(wait time.Duration, f func()) {
 		s.timer.Stop()
 	}
 	if s.timer = nil; f != nil && s.conn.Context().Err() == nil {
-		s.timer = time.AfterFunc(wait, f)
+		s.timer = s.server.timers.AfterFunc(wait, func() { go f() })
 	}
 }
 

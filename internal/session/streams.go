@@ -109,8 +109,6 @@ func (s *session) dispatchUni(stream transport.RecvStream) error {
 			return err
 		}
 		_ = stream.SetReadDeadline(time.Time{})
-		s.groups.Add(1)
-		defer s.groups.Add(-1)
 		s.source.Group(stream, header)
 		return nil
 	}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
+	"github.com/quic-go/quic-go/qlog"
+	"github.com/quic-go/quic-go/qlogwriter"
 	"github.com/quic-go/quic-go/quicvarint"
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
@@ -23,11 +25,16 @@ import (
 // This file has the hogs that work below streams and requests, with many small frames or a few packets.
 
 // crumbHog sends no setup, and fills its window with QUIC frames of one size.
-func (o *operated) crumbHog(size int) hog {
-	const streams, window = 32, 64 << 10
+func (o *operated) crumbHog(size int) hog { return o.tracedCrumbHog(size, nil) }
+
+const crumbWindow = 64 << 10
+
+func (o *operated) tracedCrumbHog(size int, trace qlogwriter.Trace) hog {
+	const streams = 32
+	tracer := func(context.Context, bool, quic.ConnectionID) qlogwriter.Trace { return trace }
 	conf := o.tlsFor(transport.Lite05)
 	return func(ctx context.Context) error {
-		conn, err := quic.DialAddr(ctx, o.Relay("a").Addr, conf, &quic.Config{KeepAlivePeriod: time.Second})
+		conn, err := quic.DialAddr(ctx, o.Relay("a").Addr, conf, &quic.Config{KeepAlivePeriod: time.Second, Tracer: tracer})
 		if err != nil {
 			return err
 		}
@@ -41,7 +48,7 @@ func (o *operated) crumbHog(size int) hog {
 				return nil
 			}
 			writers.Go(func() {
-				for rest := bytes.Repeat([]byte{lite.StreamGroup}, window/streams); len(rest) > 0 && conn.Context().Err() == nil; {
+				for rest := bytes.Repeat([]byte{lite.StreamGroup}, crumbWindow/streams); len(rest) > 0 && conn.Context().Err() == nil; {
 					n, _ := s.WriteWithLimit(rest, func(int) int { return size })
 					rest = rest[n:]
 				}
@@ -49,6 +56,52 @@ func (o *operated) crumbHog(size int) hog {
 		}
 		return nil
 	}
+}
+
+// receipts is a trace that counts the bytes of streams that the peer has acknowledged.
+type receipts struct {
+	sent  map[qlog.PacketNumber][]qlog.Frame
+	acked map[[2]int64]bool // by stream and offset
+	count atomic.Int64
+	over  atomic.Bool
+}
+
+func newReceipts() *receipts {
+	return &receipts{sent: map[qlog.PacketNumber][]qlog.Frame{}, acked: map[[2]int64]bool{}}
+}
+
+func (r *receipts) AddProducer() qlogwriter.Recorder { return r }
+func (*receipts) SupportsSchemas(string) bool        { return false }
+func (r *receipts) Close() error                     { r.over.Store(true); return nil }
+
+func (r *receipts) RecordEvent(e qlogwriter.Event) {
+	if p, ok := e.(qlog.PacketSent); ok && p.Header.PacketType == qlog.PacketType1RTT {
+		r.sent[p.Header.PacketNumber] = p.Frames
+	}
+	if p, ok := e.(qlog.PacketReceived); ok && p.Header.PacketType == qlog.PacketType1RTT {
+		for _, f := range p.Frames {
+			if ack, ok := f.Frame.(*qlog.AckFrame); ok {
+				r.take(ack)
+			}
+		}
+	}
+}
+
+func (r *receipts) take(ack *qlog.AckFrame) {
+	for number, frames := range r.sent {
+		if !ack.AcksPacket(number) {
+			continue
+		}
+		delete(r.sent, number)
+		for _, f := range frames {
+			if data, ok := f.Frame.(*qlog.StreamFrame); ok {
+				for i := range data.Length {
+					r.acked[[2]int64{int64(data.StreamID), data.Offset + i}] = true
+				}
+			}
+		}
+	}
+	r.count.Store(int64(len(r.acked)))
 }
 
 // halfHelloHog proves its address if it is asked to, and sends only the first packet of a QUIC hello.

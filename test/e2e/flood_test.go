@@ -221,16 +221,27 @@ func TestFloodOfHalfHellosKeepsNoSourceOffQUIC(t *testing.T) {
 	s.Close(0, "")
 }
 
-// A piece of memory for each frame would come to more than all strangers may hold.
+// A piece of memory for each frame would come to more than all strangers may hold. The relay must take every frame, and still be holding them.
 func TestFloodOfOneByteFramesHoldsLittle(t *testing.T) {
 	const strangersShare, allocated = 8 << 20, "go_memstats_alloc_bytes_total"
 	t.Setenv("GOMEMLIMIT", "64MiB")
 	o := operateAlone(t, "", "a,b")
-	before := o.number("a", allocated)
-	o.check(o.crumbHog(1)(t.Context()))
-	if n := o.number("a", allocated) - before; before == 0 || n > strangersShare/2 {
-		t.Errorf("the relay allocated %v bytes", n)
-	}
+	meshtest.Eventually(t, func() error {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		before, taken := o.number("a", allocated), newReceipts()
+		o.check(o.tracedCrumbHog(1, taken)(ctx))
+		for taken.count.Load() < crumbWindow && !taken.over.Load() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if n := o.number("a", allocated) - before; before == 0 || n < 0 || n > strangersShare/2 {
+			t.Fatalf("the relay allocated %v bytes", n)
+		}
+		if taken.over.Load() {
+			return fmt.Errorf("the connection closed with %d bytes taken", taken.count.Load())
+		}
+		return nil
+	})
 }
 
 func TestFloodAtARelayThatIsOutOfFilesIsReportedAndHoldsUpNoSource(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"sync"
 
-	"golang.org/x/time/rate"
-
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 	"github.com/hitless/hitless/internal/transport/quic/state"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -22,7 +20,7 @@ const (
 // door is where clients arrive. Each step costs more than the one before, and has a limit past which packets are dropped.
 type door struct {
 	tokens                      tokens
-	opens, provenOpens, answers *rate.Limiter
+	opens, provenOpens, answers *fairLimit
 
 	mu    sync.Mutex
 	conns map[packet.ID]*Conn // by the ID that the client picked
@@ -30,8 +28,7 @@ type door struct {
 }
 
 func (d *door) init(loops int) {
-	perSecond := func(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n*loops), n*loops/4) }
-	d.opens, d.provenOpens, d.answers = perSecond(opensPerLoop), perSecond(opensPerLoop), perSecond(answersPerLoop)
+	d.opens, d.provenOpens, d.answers = newFairLimit(loops*opensPerLoop), newFairLimit(loops*opensPerLoop), newFairLimit(loops*answersPerLoop)
 	d.conns, d.tokens = map[packet.ID]*Conn{}, newTokens()
 }
 
@@ -63,7 +60,7 @@ func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
 		return s.resets.answer(h)
 	case len(d.Bytes) < packet.MinSize:
 		return nil
-	case h.Type == packet.OtherVersion && s.door.answers.Allow():
+	case h.Type == packet.OtherVersion && s.door.answers.allow(s.now(), d.Remote):
 		return packet.AppendNegotiation(nil, h)
 	case h.Type != packet.Initial || len(h.Destination) < packet.MinFirstID:
 		return nil
@@ -71,9 +68,9 @@ func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
 	a := state.Arrival{From: routeOf(d), Destination: packet.IDOf(h.Destination), Source: packet.IDOf(h.Source), Size: len(d.Bytes)}
 	// Any other token may be one that an earlier server gave for later use, so it is only ignored.
 	switch proven := s.door.tokens.check(s.now(), h.Token, &a); {
-	case !proven && (s.handshakes.Load() > 2*s.cfg.RetryAbove || !s.door.opens.Allow()):
+	case !proven && (s.handshakes.Load() > 2*s.cfg.RetryAbove || !s.door.opens.allow(s.now(), d.Remote)):
 		return s.retry(&a)
-	case !proven || s.door.provenOpens.Allow():
+	case !proven || s.door.provenOpens.allow(s.now(), d.Remote):
 		s.newConn(&a, d)
 	}
 	return nil
@@ -81,7 +78,7 @@ func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
 
 // retry returns the packet that asks a client to prove its address, or nil if too many are being sent.
 func (s *Server) retry(a *state.Arrival) []byte {
-	if !s.door.answers.Allow() {
+	if !s.door.answers.allow(s.now(), a.From.Remote) {
 		return nil
 	}
 	var id [packet.MinFirstID]byte

@@ -33,9 +33,10 @@ var stranger = netip.MustParseAddrPort("192.0.2.1:1")
 type rig struct {
 	*Server
 	simnet.PerfectRouter
-	dial          func(protocols ...string) (*quic.Conn, error)
-	sent, retries atomic.Int64
-	queue         atomic.Int64 // a Duration that the server's datagrams wait
+	dial           func(protocols ...string) (*quic.Conn, error)
+	sent, retries  atomic.Int64
+	beforeDelivery func()
+	queue          atomic.Int64 // a Duration that the server's datagrams wait
 }
 
 func (r *rig) SendPacket(p simnet.Packet) error {
@@ -46,7 +47,12 @@ func (r *rig) SendPacket(p simnet.Packet) error {
 			r.retries.Add(1)
 		}
 	}
-	time.AfterFunc(delay, func() { _ = r.PerfectRouter.SendPacket(p) })
+	time.AfterFunc(delay, func() {
+		if r.beforeDelivery != nil {
+			r.beforeDelivery()
+		}
+		_ = r.PerfectRouter.SendPacket(p)
+	})
 	return nil
 }
 
@@ -227,6 +233,22 @@ func TestForgedHellosHoldLittleAndKeepNobodyOut(t *testing.T) {
 		held := r.handshakes.Load()
 		if _, err := r.dial("test"); err != nil || held > 2*retryAbove+1 {
 			t.Errorf("%d handshakes were held: %v", held, err)
+		}
+	})
+}
+
+func TestOneAddressCannotKeepOthersOut(t *testing.T) {
+	withRig(t, 0, func(t *testing.T, r *rig) {
+		// The flood takes whatever the door has to give, just before each packet of the other's.
+		r.beforeDelivery = func() {
+			for _, limit := range []*fairLimit{r.door.opens, r.door.provenOpens, r.door.answers} {
+				for limit.allow(r.now(), stranger) {
+					continue
+				}
+			}
+		}
+		if _, err := r.dial("test"); err != nil {
+			t.Error(err)
 		}
 	})
 }

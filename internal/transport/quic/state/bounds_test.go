@@ -1,6 +1,7 @@
 package state
 
 import (
+	"runtime"
 	"testing"
 	"time"
 
@@ -44,6 +45,27 @@ func TestAConnectionThatWasClosedLetsGoOfItsStreams(t *testing.T) {
 	c.wait(ms)
 	if n := len(c.conn.streams); n > 0 || c.conn.queue.first != nil {
 		t.Errorf("it holds %d streams", n)
+	}
+}
+
+func TestFramesOfOneByteAreCountedForAllThatTheyHold(t *testing.T) {
+	const size = 40 << 10
+	c := connect(t)
+	live := func() int64 {
+		var m runtime.MemStats
+		c.heard = nil
+		runtime.GC()
+		runtime.GC() // which empties the pools
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	before := live()
+	for offset := range int64(size) {
+		c.send(streamFrame(2, offset^1, 1, 0))
+	}
+	held := live() - before
+	if _, _, counted := c.conn.Load(); c.conn.Err() != nil || counted < size || held > 2*counted {
+		t.Errorf("%d bytes are held, and %d counted: %v", held, counted, c.conn.Err())
 	}
 }
 
