@@ -117,7 +117,7 @@ func (a *audience) joinBareQUIC(channel int) error {
 	if err != nil {
 		return err
 	}
-	l, err := openLine(a.Line)
+	l, err := a.Line.open()
 	if err != nil {
 		return err
 	}

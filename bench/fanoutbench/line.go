@@ -3,6 +3,7 @@
 package main
 
 import (
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -13,11 +14,15 @@ import (
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
-const (
-	lineRTT = 20 * time.Millisecond
-	// perAck is a little under Chromium's 9 packets for each acknowledgement. Left alone on loopback, quic-go makes it 20 to 30.
-	perAck = 8
-)
+// perAck is a little under Chromium's 9 packets for each acknowledgement. Left alone on loopback, quic-go makes it 20 to 30.
+const perAck = 8
+
+// lineSpec describes each viewer's line.
+type lineSpec struct {
+	Bitrate float64
+	RTT     time.Duration
+	Loss    float64 // each way
+}
 
 // lineTotals count the datagrams of all of a process's lines.
 var lineTotals struct{ received, sent atomic.Int64 }
@@ -26,7 +31,7 @@ var lineTotals struct{ received, sent atomic.Int64 }
 // The kernel's buffer is the line's queue, and all of the delay is on the way back.
 type line struct {
 	*socket.UDP
-	bitrate  float64
+	lineSpec
 	free     time.Time // when the packets so far have passed
 	owesAck  bool
 	answered chan struct{}
@@ -39,12 +44,12 @@ type delayed struct {
 	due            time.Time
 }
 
-func openLine(bitrate int) (*line, error) {
+func (spec lineSpec) open() (*line, error) {
 	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return nil, err
 	}
-	l := &line{UDP: socket.NewUDP(conn), bitrate: float64(bitrate), answered: make(chan struct{}, 1), back: make(chan delayed, 256)}
+	l := &line{UDP: socket.NewUDP(conn), lineSpec: spec, answered: make(chan struct{}, 1), back: make(chan delayed, 256)}
 	l.EnableGRO()
 	go func() {
 		for d := range l.back {
@@ -59,7 +64,7 @@ func (l *line) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
 	if l.owesAck { // or a busy load would answer several batches at once
 		select {
 		case <-l.answered:
-		case <-time.After(lineRTT / 4):
+		case <-time.After(5 * time.Millisecond):
 		}
 	}
 	n, err := l.UDP.ReadBatch(batch[:min(len(batch), perAck)], flags)
@@ -67,8 +72,11 @@ func (l *line) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
 	if earliest := time.Now().Add(-timerSlack); l.free.Before(earliest) {
 		l.free = earliest
 	}
-	for _, m := range batch[:n] {
-		l.free = l.free.Add(time.Duration(8 * float64(m.N) / l.bitrate * float64(time.Second)))
+	for i, m := range batch[:n] {
+		if rand.Float64() < l.Loss {
+			batch[i].N = 0
+		}
+		l.free = l.free.Add(time.Duration(8 * float64(m.N) / l.Bitrate * float64(time.Second)))
 	}
 	sleepUntil(l.free)
 	if len(l.answered) > 0 {
@@ -80,7 +88,9 @@ func (l *line) ReadBatch(batch []ipv4.Message, flags int) (int, error) {
 }
 
 func (l *line) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
-	l.back <- delayed{slices.Clone(b), slices.Clone(oob), to, time.Now().Add(lineRTT)}
+	if rand.Float64() >= l.Loss {
+		l.back <- delayed{slices.Clone(b), slices.Clone(oob), to, time.Now().Add(l.RTT)}
+	}
 	select {
 	case l.answered <- struct{}{}:
 	default:

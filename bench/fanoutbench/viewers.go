@@ -62,7 +62,7 @@ func runViewers(j *job) error {
 	a := &audience{job: j, tally: tally{Timed: map[string]time.Duration{}}}
 	a.dialer = transport.Dialer{
 		TLS: anyCertificate, NetDial: dialSmallPackets, StockWindows: strings.HasPrefix(j.URL, "wss:"),
-		ListenPacket: func() (net.PacketConn, error) { return openLine(j.Line) },
+		ListenPacket: func() (net.PacketConn, error) { return j.Line.open() },
 	}
 	join := a.joinLite
 	switch scheme, _, _ := strings.Cut(j.URL, ":"); scheme {

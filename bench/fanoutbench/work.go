@@ -26,7 +26,7 @@ type work struct {
 	Channels  int
 	Frames    int // in a group
 	FrameSize int
-	Line      int // bit/s of each viewer's, on QUIC
+	Line      lineSpec // on QUIC
 
 	noise []byte
 }
