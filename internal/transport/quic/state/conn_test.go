@@ -236,6 +236,32 @@ func TestPacketsStayLargeThroughAnOutageAndASearchThatMetOneIsRepeated(t *testin
 	}
 }
 
+func TestALossyLineIsSentAGroupsEndTwiceAtLittleCost(t *testing.T) {
+	c := connect(t)
+	ends := func(groups int, size int64) (n int) {
+		for range groups {
+			for c.serve(size); !c.conn.app.history.empty() || c.conn.owed > 0; {
+				ack := c.ackFrame(Application)
+				c.wait(longPath)
+				c.send(ack)
+			}
+		}
+		return len(slices.DeleteFunc(c.take(packet.Stream), func(f heard) bool { return !f.Fin }))
+	}
+	if n := ends(3, 100_000); n != 3 {
+		t.Errorf("a clean line got %d ends of 3 groups", n)
+	}
+	sent := 0
+	c.carries = func(int, *packet.ECN) bool { sent++; return sent != 5 }
+	ends(1, 100_000)
+	if n := ends(3, 100_000); n != 6 {
+		t.Errorf("a lossy line got %d ends of 3 groups", n)
+	}
+	if n := ends(100, 5000); n > 100+mostCopies+500/packetsPerCopy {
+		t.Errorf("it got %d ends of 100 thin groups", n)
+	}
+}
+
 func TestMarksAreUsedOnlyWhereTheyArrive(t *testing.T) {
 	for becomes, want := range map[packet.ECN]packet.ECN{packet.ECT0: packet.ECT0, packet.NotECT: packet.NotECT, packet.ECT1: packet.NotECT} {
 		c := connect(t)

@@ -17,6 +17,7 @@ type record struct {
 	kind           uint8  // the frame's type
 	fin            bool
 	marked         bool // for ECN
+	repair         bool // its bytes had been sent before
 	repeated       bool // in a probe, so its loss calls for nothing more
 }
 

@@ -49,6 +49,7 @@ func (r *roundTrip) add(sample, ackDelay time.Duration) {
 
 type recovery struct {
 	rtt        roundTrip
+	tails      tails
 	inFlight   int64         // bytes, at the Application level
 	timeouts   int           // since the last acknowledgement
 	leastWait  time.Duration // for a probe, from when one is denied until the next acknowledgement
@@ -249,6 +250,7 @@ func (c *Conn) onPacketLost(r *record) {
 		return
 	}
 	c.stats.Lost++
+	c.tails.lossyUntil = c.app.next + lossyFor
 	if c.sender.OnLost(); len(c.lately) < rememberedLosses {
 		c.lately = append(c.lately, r.number)
 	}

@@ -68,6 +68,9 @@ func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 		b, full = b[:len(b)+n], n == size
 	}
 	if len(b) == 0 {
+		if c.queue.first == nil && c.copyTail() {
+			return c.Send(now, buffer)
+		}
 		return single(c.sendMTUProbe(now, b), c.path.Route)
 	}
 	c.mtu.wanted = c.mtu.wanted || len(b) > size

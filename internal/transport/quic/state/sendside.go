@@ -148,7 +148,7 @@ func (s *Stream) appendSenderFrames(d *draft) bool {
 
 // appendData appends a STREAM frame with as many of these bytes as fit. It may end the stream if mayEnd is set.
 func (s *Stream) appendData(d *draft, offset, length int64, mayEnd bool) {
-	kindAt := len(d.b)
+	kindAt, repair := len(d.b), offset < s.out.sent
 	d.b = packet.Append(append(d.b, packet.Stream|packet.WithOffset), s.id, offset)
 	if room := int64(d.room()); length >= room {
 		length = room
@@ -171,7 +171,7 @@ func (s *Stream) appendData(d *draft, offset, length int64, mayEnd bool) {
 		d.b[kindAt] |= packet.WithFin
 		s.finDue, s.finIn = false, d.space.next+1
 	}
-	d.record(record{kind: packet.Stream, stream: s.id, offset: offset, length: uint16(length), fin: fin})
+	d.record(record{kind: packet.Stream, stream: s.id, offset: offset, length: uint16(length), fin: fin, repair: repair})
 }
 
 func (s *Stream) onAcked(r *record) {
