@@ -5,17 +5,21 @@ import (
 	"time"
 )
 
-// timerGrain is how late a Timer may fire.
-const timerGrain = 20 * time.Millisecond
+// timerGrain is how late a shared Timer may fire.
+const timerGrain = 10 * time.Millisecond
 
 // Timers are for each of many connections. Those that are due together share one of the runtime's timers and one
 // goroutine. The runtime scans all of its own whenever a short one is reset, which took 6% of a full relay's CPU.
-// The zero value is ready to use.
+// The zero value is for one connection, and is never late.
 type Timers struct {
+	grain  time.Duration
 	mu     sync.Mutex
 	origin time.Time
 	slots  map[time.Duration]*slot // by when they are due, since origin
 }
+
+// SharedTimers returns Timers for a crowd.
+func SharedTimers() *Timers { return &Timers{grain: timerGrain} }
 
 type slot struct {
 	at     time.Duration
@@ -48,7 +52,7 @@ func (t *Timer) Reset(wait time.Duration) {
 		ts.origin, ts.slots = time.Now(), map[time.Duration]*slot{}
 	}
 	now := time.Since(ts.origin)
-	at := (now + min(wait, longest) + timerGrain - 1).Truncate(timerGrain)
+	at := (now + min(wait, longest) + max(ts.grain-1, 0)).Truncate(ts.grain)
 	s := ts.slots[at]
 	if s == nil {
 		s = &slot{at: at}

@@ -12,7 +12,7 @@ func TestTimersFireOnceAndOnTimeUnlessStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const count = 5000
 		var (
-			ts         Timers
+			ts         = SharedTimers()
 			timers     [count]*Timer
 			due, fired [count]time.Duration
 		)

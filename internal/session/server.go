@@ -54,7 +54,7 @@ type Server struct {
 	spareRoom  int // sessions, past which new ones put spares out
 
 	unauthorized, malformed atomic.Uint64
-	timers                  cores.Timers
+	timers                  *cores.Timers
 
 	mu       sync.Mutex
 	sessions map[*session]struct{}
@@ -65,6 +65,7 @@ type Server struct {
 // NewServer returns a Server that gives sources to origin and viewers to hub.
 func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *slog.Logger) *Server {
 	srv := &Server{
+		timers: cores.SharedTimers(),
 		origin: origin, hub: hub, auth: authorizer, log: log,
 		complaints: rate.NewLimiter(5, 50), spareRoom: MaxSessions * 3 / 4, sessions: make(map[*session]struct{}),
 	}

@@ -77,7 +77,7 @@ type Config struct {
 
 // Listener serves one port number, on TCP and UDP.
 type Listener struct {
-	timers cores.Timers
+	timers *cores.Timers
 	cfg    Config
 	ctx    context.Context // done once Close is called
 	cancel context.CancelFunc
@@ -118,7 +118,7 @@ func Listen(addr string, cfg Config) (*Listener, error) {
 	if err := socket.CheckBBR(); err != nil && !cfg.Dev {
 		cfg.Log.Warn(err.Error())
 	}
-	l := &Listener{cfg: cfg, complaints: rate.NewLimiter(1, 20), sessions: map[Session]struct{}{}}
+	l := &Listener{cfg: cfg, timers: cores.SharedTimers(), complaints: rate.NewLimiter(1, 20), sessions: map[Session]struct{}{}}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.tcp = serveTCP(l, tcp)
 	if l.udp, err = serveUDP(l, udp); err != nil {

@@ -159,7 +159,7 @@ func (t *tcpServer) serve(sock *socket.Conn, c *caller) {
 		t.cfg.OnMesh(secure)
 	case slices.Contains(servedOnTLS, alpn):
 		info := mux.Info{Over: TLS, Speaks: withoutDraft(alpn)}
-		cfg := qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits, Gathers: true, Timers: &t.timers}
+		cfg := qmux.Config{Info: info, Socket: sock, Conn: secure, Limits: relayLimits, Gathers: true, Timers: t.timers}
 		if c.purpose.watches() {
 			cfg.Limits.Idle = viewerIdle
 		}

@@ -76,7 +76,7 @@ func (l *Listener) acceptWebSocket(w http.ResponseWriter, r *http.Request) (Sess
 		return nil, err
 	}
 	cfg := webSocketConfig(conn, rw.Reader, chosen)
-	cfg.Request, cfg.Limits, cfg.Gathers, cfg.Timers = r.URL, relayLimits, true, &l.timers
+	cfg.Request, cfg.Limits, cfg.Gathers, cfg.Timers = r.URL, relayLimits, true, l.timers
 	return qmux.Start(cfg), nil
 }
 
