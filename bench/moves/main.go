@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command moves measures what it costs to bring a viewer to a relay, from the dial
-// to the first group: CPU at both ends, round trips, packets and bytes. The relay
+// to the first group: CPU at both ends, round trips, packets and bytes; and what a spare connection holds. The relay
 // is a process of its own, with certificates and tokens. Linux only.
 //
 //	go run ./bench/moves [-viewers N] [-schemes tls,wss,moql,https] [-resume] [-profile DIR]
@@ -58,6 +58,7 @@ func main() {
 		fmt.Printf("%-5s", scheme)
 		measureLine(r, scheme)
 		measureCPU(r, scheme)
+		measureParked(r, scheme)
 	}
 }
 
@@ -111,7 +112,7 @@ func measureCPU(r *relay, scheme string) {
 	}
 	slices.Sort(here)
 	slices.Sort(there)
-	fmt.Printf(" CPU µs %d relay %d viewer, relay allocates %d KB\n",
+	fmt.Printf(" CPU µs %d relay %d viewer, relay allocates %d KB",
 		there[len(there)/2].Microseconds(), here[len(here)/2].Microseconds(), allocated>>10)
 }
 

@@ -12,6 +12,9 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
+	"runtime/pprof"
 	"time"
 
 	"github.com/hitless/hitless/client"
@@ -34,9 +37,23 @@ func runRelay(dir string) {
 	r := must(hitless.Start(hitless.Config{Name: name, Listen: "127.0.0.1:0", Auth: store, Log: slog.New(slog.DiscardHandler)}))
 	fmt.Println(r.Addr())
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
+		if in.Text() == "held" {
+			fmt.Println(held())
+			continue
+		}
 		u := usage()
 		fmt.Println(int64(u.CPU), u.Allocated)
 	}
+}
+
+func held() uint64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // which empties the pools
+	if runtime.ReadMemStats(&m); *profile != "" {
+		check(pprof.WriteHeapProfile(must(os.Create(filepath.Join(*profile, "heap.pprof")))))
+	}
+	return m.HeapAlloc + m.StackInuse
 }
 
 // relay is the process that runs runRelay, and a source that publishes to it.
@@ -105,6 +122,12 @@ func (r *relay) usage() (u used) {
 	must(fmt.Fprintln(r.in))
 	must(fmt.Fscanln(r.out, &u.CPU, &u.Allocated))
 	return u
+}
+
+func (r *relay) held() (bytes int64) {
+	must(fmt.Fprintln(r.in, "held"))
+	must(fmt.Fscanln(r.out, &bytes))
+	return bytes
 }
 
 func (r *relay) stop() {
