@@ -73,7 +73,6 @@ type Action struct {
 	InParts bool
 	At      time.Time // for Write and Pad, the deadline
 	Frames  []media.Frame
-	Joined  func() []media.Frame // unless nil, returns Frames in one buffer
 	Size    int
 	Code    lite.Code
 	Text    string

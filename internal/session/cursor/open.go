@@ -100,7 +100,7 @@ func (t *Turn) planBatch() bool {
 	if t.HoldsEnds && !t.resumes() && (untimed || !t.writing && line > slowLine/2 && o.CutAt.IsZero()) {
 		p.then, p.timed = Confirm, true
 	}
-	p.frames, p.joined, t.Result.More = o.Frames[:b.End], b.Joined, b.End < o.Batches[len(o.Batches)-1].End
+	p.frames, t.Result.More = o.Frames[:b.End], b.End < o.Batches[len(o.Batches)-1].End
 	return true
 }
 

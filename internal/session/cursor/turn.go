@@ -20,8 +20,7 @@ type Parcel struct {
 	NextDue time.Time     // when the viewer should expect the next
 
 	frames []media.Frame // up to the last that this turn sends
-	joined func() []media.Frame
-	size   int // of the whole group, or a guess, less any trial's frames
+	size   int           // of the whole group, or a guess, less any trial's frames
 	then   Then
 	timed  bool // its last write shows the line's pace
 
@@ -158,7 +157,7 @@ func (t *Turn) write(end int, then Then, awaits step) {
 		a.Size += len(f)
 	}
 	if awaits == sending {
-		a.Joined, a.InParts = p.joined, p.Group != nil && !t.Line.Revocable && a.At.Before(t.deadline(p.Born))
+		a.InParts = p.Group != nil && !t.Line.Revocable && a.At.Before(t.deadline(p.Born))
 	}
 	if !t.joined {
 		t.first = p.Seq
@@ -166,7 +165,7 @@ func (t *Turn) write(end int, then Then, awaits step) {
 	if !t.writing {
 		t.writing, t.joined, t.placed, t.next, t.seq, t.since = true, true, true, p.Seq, p.Seq, t.now
 	}
-	t.sent, t.awaits, p.joined = end, awaits, nil
+	t.sent, t.awaits = end, awaits
 	if t.Line.write(a.Size, groupSize(&t.View), t.now); t.onSlowLine() && t.Line.free.After(t.heldUntil) {
 		t.release() // behind these bytes it could be stale
 	}

@@ -34,9 +34,7 @@ func (t *Turn) sendWhole(g *media.Group) {
 		t.doubt = t.margin(g.Slip, 0)
 	}
 	if !t.writing {
-		if t.planTrial(); g == t.View.Latest() {
-			p.joined = t.View.Joined
-		}
+		t.planTrial()
 	}
 	if t.brokeOff = (time.Time{}); t.takesFramesBack() { // the notice goes before any trial
 		t.planEnd()

@@ -2,7 +2,6 @@ package fanout
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -32,15 +31,8 @@ const (
 // Batch is a run of an open group's frames that is sent ahead in one write. All viewers
 // of a track get the same batches.
 type Batch struct {
-	End    int // the index after its last frame
-	Size   int
-	Joined func() []media.Frame
-}
-
-// joinOnce returns frames in one buffer, which is made when it is first needed. A QUIC stream
-// keeps a list of the buffers that it sends from, which for a thin group's frames would be as large as they are.
-func joinOnce(frames []media.Frame) func() []media.Frame {
-	return sync.OnceValue(func() []media.Frame { return []media.Frame{slices.Concat(frames...)} })
+	End  int // the index after its last frame
+	Size int
 }
 
 // add appends a frame, and closes a batch if another frame like it would not fit in limit bytes.
@@ -50,11 +42,7 @@ func (o *Opening) add(f media.Frame, limit int) (closed bool) {
 	if o.unbatched += len(f); o.unbatched+min(len(f), limit/4) <= limit {
 		return false
 	}
-	start := 0
-	if len(o.Batches) > 0 {
-		start = o.Batches[len(o.Batches)-1].End
-	}
-	o.Batches, o.unbatched = append(o.Batches, Batch{len(o.Frames), o.unbatched, joinOnce(o.Frames[start:])}), 0
+	o.Batches, o.unbatched = append(o.Batches, Batch{len(o.Frames), o.unbatched}), 0
 	return true
 }
 

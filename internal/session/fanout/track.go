@@ -54,9 +54,8 @@ type Track struct {
 // View is a track at one moment. A copy stays valid: the slices in it are only
 // ever appended to or replaced.
 type View struct {
-	Info      media.Info           // Timescale is 0 until it is known
-	Groups    []*media.Group       // rising; those within the budget, and always the latest
-	Joined    func() []media.Frame // the latest one's frames in one buffer, made when first needed
+	Info      media.Info     // Timescale is 0 until it is known
+	Groups    []*media.Group // rising; those within the budget, and always the latest
 	Open      Opening
 	Condition port.Condition
 	Detail    string
@@ -235,7 +234,6 @@ func (t *Track) Deliver(g *media.Group) {
 	t.change(func(v *View) {
 		v.Open.LastWhole = v.Open.Attempt
 		v.Open.close()
-		v.Joined = joinOnce(g.Frames)
 		if t.IsState {
 			v.Groups = []*media.Group{g}
 			return
@@ -280,7 +278,7 @@ func (t *Track) Signal(c port.Condition, detail string) {
 		}
 		if c == port.Renumbered {
 			v.Epoch++
-			v.Groups, v.Joined, v.Info = nil, nil, t.source
+			v.Groups, v.Info = nil, t.source
 			v.Open.cut()
 			clear(t.gaps)
 			t.rhythm = rhythm{started: time.Now()}

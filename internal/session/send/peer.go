@@ -44,8 +44,8 @@ func (s *Sender) NewPeer(party *admit.Party, wishes Wishes) *Peer {
 type Request interface {
 	// AppendHeader appends what begins a group's stream.
 	AppendHeader(b []byte, seq media.Seq) []byte
-	// Encode returns frames as the viewer wants them, and reports false if that is as they are.
-	Encode(frames []media.Frame) (encoded []media.Frame, differs bool)
+	// Encode returns frames as the viewer wants them.
+	Encode(frames []media.Frame) []media.Frame
 	// Reply tells the viewer where its groups start or end, or which it will not get.
 	Reply(lite.Reply) error
 	// Finish tells the viewer that there will be no more groups.

@@ -25,11 +25,7 @@ func (s *Subscription) write(a *cursor.Action, t *cursor.Turn) error {
 	if s.stream == nil {
 		head = s.begin(t.Parcel.Seq)
 	}
-	frames, differs := s.request.Encode(a.Frames)
-	if !differs && a.Joined != nil && s.cursor.Line.Revocable {
-		frames = a.Joined() // QUIC then copies nothing
-	}
-	p := part{head: head, frames: frames, size: a.Size, then: a.Then, by: a.At, inOrder: t.KeepsOrder()}
+	p := part{head: head, frames: s.request.Encode(a.Frames), size: a.Size, then: a.Then, by: a.At, inOrder: t.KeepsOrder()}
 	if a.InParts {
 		return s.writeInParts(p)
 	}

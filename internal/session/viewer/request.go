@@ -28,15 +28,15 @@ func (r *request) AppendHeader(b []byte, seq media.Seq) []byte {
 	return lite.GroupHeader{Subscription: r.id, Seq: seq}.Append(b)
 }
 
-func (r *request) Encode(frames []media.Frame) ([]media.Frame, bool) {
+func (r *request) Encode(frames []media.Frame) []media.Frame {
 	if r.viewer.Version >= lite.V05 {
-		return frames, false
+		return frames
 	}
 	legacy := make([]media.Frame, len(frames))
 	for i, f := range frames {
 		legacy[i] = lite.FrameBytes(f, r.viewer.Version)
 	}
-	return legacy, true
+	return legacy
 }
 
 func (r *request) Reply(m lite.Reply) error {
