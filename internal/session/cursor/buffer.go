@@ -3,6 +3,7 @@ package cursor
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
@@ -34,13 +35,21 @@ func (t *Turn) joinOpen() {
 }
 
 // keepsUp reports whether such a viewer is owed only the newest frames, and no second copy or backlog.
-func (c *Cursor) keepsUp(v *fanout.View) bool {
-	switch o := &v.Open; {
-	case c.Buffer == 0 || !c.joined:
-		return false
-	case c.writing:
-		return c.attempt == o.Attempt || c.attempt == o.LastWhole
-	default:
-		return o.CutAt.IsZero() && len(v.From(c.next)) == 0
+func (c *Cursor) keepsUp(v *fanout.View, now time.Time) bool {
+	const newest = MostGathering + 100*time.Millisecond
+	o, latest, rest := &v.Open, v.Latest(), v.From(c.next)
+	if latest == nil {
+		return true
 	}
+	frameTime := v.Period / time.Duration(max(len(latest.Frames), 1))
+	owed := len(o.Frames) - c.sent
+	switch {
+	case c.writing && c.attempt == o.LastWhole && len(rest) == 1:
+		owed += len(latest.Frames)
+	case len(rest) > 0, c.writing && c.attempt != o.Attempt:
+		return false
+	case !o.CutAt.IsZero() && now.Sub(o.Born)-time.Duration(c.sent)*frameTime > newest+media.MaxSkew:
+		return false // a second copy may come a few frames at a time
+	}
+	return time.Duration(owed-1)*frameTime <= newest
 }

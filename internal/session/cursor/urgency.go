@@ -50,8 +50,13 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		return now, -moverLead
 	case !c.joined && !c.State:
 		return now, JoinPatience
-	case c.keepsUp(v):
+	case c.Buffer > 0 && c.keepsUp(v, now):
+		if !v.Open.CutAt.IsZero() {
+			return now, -liveLead / 2 // a short second copy passes for keeping up, and must not delay a bridge
+		}
 		return now, -liveLead
+	case c.Buffer > 0: // its second copy goes after those of whole groups, since its frames overtake them once it has caught up
+		return now, catchUpPatience
 	case latest == nil, c.State:
 		return now, 0
 	case len(rest) > 0:

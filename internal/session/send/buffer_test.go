@@ -1,6 +1,7 @@
 package send_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -115,5 +116,46 @@ func TestViewersOfWholeGroupsGetNoMoreWritesBesideOneWithABuffer(t *testing.T) {
 	}
 	if alone, beside := writes(false), writes(true); alone == 0 || beside != alone {
 		t.Errorf("%d writes alone, and %d beside it", alone, beside)
+	}
+}
+
+func TestOnAFullPortAFailoverCostsWholeGroupsNothingMoreBesideViewersWithABuffer(t *testing.T) {
+	const viewers = 120
+	for had := 1; had < hubtest.Frames; had += 2 {
+		latest := func(mixed bool) (worst time.Duration) {
+			hubtest.Run(t, viewer.Options{Cores: 4, Egress: hubtest.EgressFor(viewers * hubtest.Bitrate / 0.75)}, func(r *hubtest.Rig) {
+				sink := r.SinkWith("video", hubtest.Period)
+				hubtest.Play(sink, 0, 0)
+				var whole, low []*hubtest.Client
+				for i := range viewers {
+					if mixed && i%2 == 0 {
+						c, _ := watchWithBuffer(r, 300*time.Millisecond)
+						low = append(low, c)
+					} else {
+						whole = append(whole, r.WatchAhead(0, lite.Terms{}))
+					}
+				}
+				hubtest.Play(sink, 1, 5)
+				fault := time.Since(r.Start) + time.Duration(had)*hubtest.Period/hubtest.Frames
+				hubtest.FailOver(sink, 6, had, 500*time.Millisecond)
+				for _, c := range whole {
+					if late := c.Lateness(6); len(late) != 3 {
+						r.Fatalf("after %d frames, a viewer of whole groups has %v", had, c.Finished(6))
+					} else {
+						worst = max(worst, late[0])
+					}
+				}
+				for _, c := range low {
+					groups := slices.DeleteFunc(c.Records(1), func(g hubtest.Record) bool { return g.Seq < 6 || g.End != "fin" })
+					if len(groups) < 2 || groups[0].At-fault > 3*time.Second {
+						r.Fatalf("after %d frames, a viewer with a buffer has %v, late by %v", had, c.Finished(6), c.Lateness(6))
+					}
+				}
+			})
+			return worst
+		}
+		if alone, mixed := latest(false), latest(true); mixed > alone+50*time.Millisecond {
+			t.Errorf("after %d frames, the last second copy is late by %v, and with no such viewers by %v", had, mixed, alone)
+		}
 	}
 }
