@@ -29,3 +29,12 @@ func TestAGroupThatWasCutDoesNotHoldUpTheNext(t *testing.T) {
 		v.expect(5600*time.Millisecond, "100@a, 102@a")
 	})
 }
+
+func TestAGroupThatWasCutDoesNotHoldUpEarlyFramesOfTheNext(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		v, r := w.view(client.WatcherConfig{Buffer: 300 * time.Millisecond}, "video", client.SubscribeOptions{Early: true}), w.relays[0]
+		w.until(2200 * time.Millisecond)
+		r.signal(port.Flowing) // which cuts the open group
+		v.expect(4200*time.Millisecond, "early 100, 100@a, early 101, cut 101, early 102")
+	})
+}

@@ -121,8 +121,10 @@ func (r *request) settle(now time.Time) time.Time {
 		if f.seq < r.floor || len(f.attempts) == 0 && (!f.finished || slices.ContainsFunc(r.flights, isVouched)) {
 			limit = earlier(limit, r.flights[min(1, len(r.flights)-1)].seen.Add(streamWait))
 		}
-		// Notices keep their order. One that was opened and has no stream left was given up if a later one has been vouched for.
-		if f.dated && !f.vouched && !f.finished && len(f.attempts) == 0 && slices.ContainsFunc(r.flights, isVouched) {
+		// Notices keep their order. One that was opened and has no stream left was given up if a later one has been vouched for,
+		// or in stream delivery, where groups don't overlap, has been opened.
+		passed := slices.ContainsFunc(r.flights[1:], func(next *flight) bool { return next.vouched || next.dated && s.early })
+		if f.dated && !f.vouched && !f.finished && len(f.attempts) == 0 && passed {
 			limit = now
 		}
 		if limit = later(limit, s.w.time(s.w.policy.Awake())); now.Before(limit) {

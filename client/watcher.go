@@ -80,7 +80,8 @@ type SubscribeOptions struct {
 	// application can take them back. See journal/whole-or-stream.md.
 	Early bool
 	// Avoid makes the subscription a bridge: it comes from any other source than this one, while another works. Give the
-	// source of the track that is being shown, and subscribe anew when that changes. See Subscription.Bridges.
+	// source of the track that is being shown, and subscribe anew when that changes. Keep the old bridge until the new
+	// one has frames. See Subscription.Bridges.
 	Avoid string
 	// Sparse is for a track of events, such as captions or cues. Only a relay can then say that it is
 	// unavailable, where 8 s without a group would otherwise do. It is off because media needs that

@@ -57,6 +57,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
 | [leaving](leaving.md) | Drains run between bursts, and a relay on a slow host hands over its excess early |
 | [short-of-cpu](short-of-cpu.md) | A relay that loses cores spends the rest on groups; what a thin group costs |
+| [low-latency](low-latency.md) | A stated buffer, and the bridge, in the relay |
 | [cursor](cursor.md) | What a viewer is sent, as a pure state machine |
 | [thin-viewers](thin-viewers.md) | The garbage and packets of a crowd on thin channels, and of its handshakes |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
