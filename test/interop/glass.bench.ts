@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { startBrowser } from "./harness/browser.ts";
 import { type Relay, startMesh, untilRoutes } from "./harness/mesh.ts";
+import { startDelay } from "./harness/network.ts";
 import { hitless, start, until, within } from "./harness/process.ts";
 import { channel, frameRate } from "./harness/studio.ts";
 
@@ -17,7 +18,8 @@ const players = (relay: Relay): Record<string, string> => {
   const stock = (query: string): string => `test/interop/pages/watch.html?name=${channel}&url=http://${relay.listen}/${encodeURIComponent(query)}`;
   return {
     "moq-watch, whole": stock(""),
-    "moq-watch, stream": stock("?delivery=stream"),
+    "moq-watch, lowest": `${stock("?buffer=100")}&latency=real-time&hint=34`,
+    "hitless-player, low": `web/example/?channel=${channel}&relays=http://${relay.listen}&latency=low`,
     "hitless-player": `web/example/?channel=${channel}&relays=http://${relay.listen}`,
     "hls.js": `test/interop/pages/hls.html?url=http://${relay.listen}/hls/${channel}/index.m3u8`,
   };
@@ -68,10 +70,10 @@ async function medianAge(page: Page): Promise<number> {
   return ages.sort((a, b) => a - b)[ages.length >> 1] ?? NaN;
 }
 
-for (const group of [2, 0.5]) {
-  test(`glass to glass with groups of ${group} s`, async (t) => {
+for (const [group, roundTrip] of [[2, 0], [2, 80], [0.5, 0]] as const) {
+  test(`glass to glass with groups of ${group} s and links of ${roundTrip} ms`, async (t) => {
     const open = await startBrowser(t, ["test/interop/pages/watch.ts", "test/interop/pages/hls.ts", "web/example/main.ts"]);
-    const mesh = await startMesh(t);
+    const mesh = await startMesh(t, [], roundTrip ? (address) => startDelay(t, address, roundTrip) : undefined);
     startCamera(t, mesh.ingressA, group);
     await untilRoutes(mesh.edge, channel, 1);
     const delays = new Map<string, number[]>();

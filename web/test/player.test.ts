@@ -171,7 +171,9 @@ for (const [mode, early] of modes) {
     const joined = theatre.now;
     await theatre.run(8000);
     assert.equal(theatre.status?.rendition, "video");
-    await theatre.run(120_000);
+    await theatre.run(12_000);
+    assertBetween(delay(theatre, theatre.shown), usual - 30, usual + 40, "the delay");
+    await theatre.run(108_000);
     assertUnbroken(theatre, joined + 1600);
     theatre.line = 4e6;
     await theatre.run(15_000);

@@ -47,11 +47,11 @@ export function withBridge(t: TestContext, tracks: string[]): string[] {
   return ["--config", artifact(t, "mesh.yaml")];
 }
 
-/** Starts six relays, and waits until all are ready. */
-export async function startMesh(t: TestContext, settings: string[] = []): Promise<Mesh> {
+/** Starts six relays, and waits until all are ready. `reach` gives the address at which a relay dials a peer. */
+export async function startMesh(t: TestContext, settings: string[] = [], reach = (address: string) => Promise.resolve(address)): Promise<Mesh> {
   const relays = new Map<string, Relay>();
   for (const [name, peers] of Object.entries(topology)) {
-    const links = Object.entries<number>(peers).map(([peer, cost]) => `${relays.get(peer)?.listen ?? ""}?cost=${cost}`);
+    const links = await Promise.all(Object.entries<number>(peers).map(async ([peer, cost]) => `${await reach(relays.get(peer)?.listen ?? "")}?cost=${cost}`));
     relays.set(name, await startRelay(t, name, links, settings));
   }
   return Object.fromEntries(relays) as Mesh;
@@ -72,8 +72,7 @@ export async function launchRelay(t: TestContext, name: string, listen: string, 
     admin,
     process: launch(name),
     async restart() {
-      relay.process.kill("SIGKILL");
-      await once(relay.process, "exit");
+      if (relay.process.kill("SIGKILL")) await once(relay.process, "exit");
       relay.process = launch(`${name}-restarted`);
     },
   };

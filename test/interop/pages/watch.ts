@@ -94,4 +94,7 @@ player.video.out.timestamp.subscribe((video) => {
   const audio = player.audio.out.timestamp.peek();
   if (video !== undefined) observed.shown.push({ at: performance.now(), video, audio: audio && audio + uncounted, lag: soundLag(video) });
 });
+// `hint` replaces the buffer that a catalog asks for, to which the player adds its own.
+const [hint, parse] = [new URLSearchParams(location.search).get("hint"), JSON.parse];
+if (hint) JSON.parse = (text: string): unknown => parse(text, (key, value: unknown) => (key === "jitter" ? Number(hint) : value));
 for (const [name, value] of new URLSearchParams(location.search)) player.setAttribute(name, value);

@@ -3,6 +3,7 @@ import { millis } from "../../stretch.ts";
 import type { Watch, WatchOptions } from "../../watch.ts";
 import type { Rendition } from "../media/catalog.ts";
 import { type Reader, readerOf } from "../media/container.ts";
+import type { Sample } from "../media/format.ts";
 import type { Playback } from "./playback.ts";
 import type { Pace } from "./playhead.ts";
 import { Copy } from "./reel.ts";
@@ -113,7 +114,11 @@ export class Intake {
         const reader = readerOf(this.rendition, frames[0]);
         this.#readings.set(frames, (reading = { reader, copy: new Copy(sequence, this.rendition.name, reader.format), read: 0, shift: 0 }));
       }
-      this.#grow(reading, frames, this.#context.now() - age);
+      const { reader } = reading;
+      const gained = frames.slice(reading.read).map((frame) => reader.read(frame));
+      reading.read = frames.length;
+      // Early frames that are read together were still made one by one.
+      for (const samples of this.#context.pace.early ? gained : [gained.flat()]) this.#grow(reading, samples, this.#context.now() - age);
       this.failure = undefined;
       return reading;
     } catch (error) {
@@ -124,10 +129,8 @@ export class Intake {
     }
   }
 
-  #grow(reading: Reading, frames: readonly Frame[], born: number): void {
-    const [{ playback }, { kind }, { copy, reader }] = [this.#context, this.rendition, reading];
-    const samples = frames.slice(reading.read).flatMap((frame) => reader.read(frame));
-    reading.read = frames.length;
+  #grow(reading: Reading, samples: Sample[], born: number): void {
+    const [{ playback }, { kind }, { copy }] = [this.#context, this.rendition, reading];
     if (!samples[0]) return;
     const isNew = copy.samples.length === 0;
     if (isNew) reading.shift = playback.timeline.shift(samples[0].at, born);
