@@ -280,6 +280,14 @@ for (const phase of [300, 1700]) {
   }
 }
 
+test("early frames are live within a second, though a joiner is first sent a whole group", async () => {
+  const theatre = Object.assign(new Theatre(), { cold: true, now: 100_700 }).open(true);
+  await theatre.run(1000);
+  assertBetween(delay(theatre, theatre.shown), 300, 340, "the delay");
+  assertInStep(theatre);
+  finish(theatre);
+});
+
 test("early frames wait for a standby that lags by more than the buffer", async () => {
   const theatre = Object.assign(new Theatre(), { lag: { a: 0, b: 500 } }).open(true);
   await theatre.run(7000);

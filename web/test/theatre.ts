@@ -47,6 +47,8 @@ export class Theatre {
   line = 100e6;
   /** Sources and relays that send nothing. */
   readonly silent = new Set<string>();
+  /** The relay has no open group for a joiner, and sends the last whole one, which it dates only at its end. */
+  cold = false;
   visible = true;
   /** Milliseconds to decode a picture, for each Mbit/s. */
   decoding = 1;
@@ -126,7 +128,7 @@ export class Theatre {
     this.held++;
     const watch: Mesh["watch"] = (_, track, options) => {
       const inbox = new Inbox(() => this.now, budget, () => undefined);
-      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.camera() / period) - Number(!early), frames: [], sent: 0 };
+      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.camera() / period) - Number(!early || this.cold), frames: [], sent: 0 };
       this.subscriptions.add(subscription);
       if (track === "catalog.json") this.publishCatalog();
       return {
@@ -154,7 +156,7 @@ export class Theatre {
         const payload = Buffer.concat([Buffer.alloc(8), Buffer.from(JSON.stringify(mark))]);
         payload.writeBigUInt64BE((3n << 62n) | BigInt(1000 * stamp));
         sub.frames.push({ payload, timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
-        sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age, withdrawn: false });
+        sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: this.cold && age > period ? Infinity : age, withdrawn: false });
         if (sub.frames.length < count) continue;
         sub.inbox.push({ type: "group", sequence: sub.sequence++, frames: sub.frames, source: sub.source, relay: sub.relay, born: this.now - age });
         sub.frames = [];

@@ -41,12 +41,19 @@ export async function startBrowser(t: TestContext, scripts: string[], options: B
 
 /** Starts a browser that ends with the test. Without `autoplay` it allows no sound before a click, as users' browsers do. */
 export async function launch(t: TestContext, autoplay = true): Promise<Browser> {
-  const browser = await chromium.launch({
+  const browser = process.env.FIREFOX ? await launchFirefox(process.env.FIREFOX, autoplay) : await chromium.launch({
     executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
     args: [`--autoplay-policy=${autoplay ? "no-user-gesture" : "document-user-activation"}-required`, "--use-fake-device-for-media-stream", "--use-fake-ui-for-media-stream"],
   });
   t.after(() => within("the browser to close", browser.close()));
   return browser;
+}
+
+/** The newest Playwright sends a stock Firefox a command that version 157 lacks, so an older one drives it. */
+async function launchFirefox(executablePath: string, autoplay: boolean): Promise<Browser> {
+  const { firefox } = await import("playwright-for-firefox");
+  const firefoxUserPrefs = { "media.autoplay.default": Number(!autoplay), "media.navigator.streams.fake": true, "media.navigator.permission.disabled": true };
+  return (await firefox.launch({ channel: "moz-firefox", executablePath, firefoxUserPrefs })) as unknown as Browser;
 }
 
 /** Runs a function in a page. Playwright would wait for a frozen one for ever. */

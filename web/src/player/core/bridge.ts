@@ -25,7 +25,7 @@ export class Bridge {
   readonly #context: Context;
   readonly #connect: (avoid: string) => Mesh;
   #span: Span | undefined;
-  /** The span before, which is kept until the new one has brought a group. */
+  /** The span before, which is kept until the new one has brought two groups. Its first may be from a cache. */
   #old: Span | undefined;
   #wait = firstWait;
   #nextMove = -Infinity;
@@ -53,8 +53,8 @@ export class Bridge {
     if (moves) [this.#nextMove, this.#wait] = [now + this.#wait, Math.min(2 * this.#wait, longestWait)];
     const next: Span = { mesh: moves ? this.#connect(relay) : span.mesh, source, intakes: [] };
     const group = (_: Intake, whole: Supplier): void => {
+      if (next === this.#span && next.relay !== undefined) this.#retire(undefined);
       next.relay = whole.relay;
-      if (next === this.#span) this.#retire(undefined);
     };
     this.#span = next;
     this.#retire(span);
