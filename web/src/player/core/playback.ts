@@ -3,15 +3,13 @@ import { type Devices, Lane } from "./lane.ts";
 import { type Arrival, type Pace, Playhead } from "./playhead.ts";
 import type { Copy } from "./reel.ts";
 import { Screen } from "./screen.ts";
-import { soundAhead, Soundtrack } from "./soundtrack.ts";
+import { type Block, soundAhead, Soundtrack } from "./soundtrack.ts";
 import { Timeline } from "./timeline.ts";
 
 /** Pictures are decoded until this many milliseconds of them are ready. A decoder that reorders may be fed much further ahead. */
 const [picturesAhead, reordering] = [200, 2000];
 /** The playhead may run this far past the media before the player says that it waits. */
 const noticeable = 150;
-/** The buffer allows for this much delay in the sound card. Wireless headphones have more. */
-const usualCardDelay = 100;
 
 /** Counts since the player began. */
 export interface Counts {
@@ -53,6 +51,10 @@ export class Playback {
     return this.#playhead.position(this.#devices.now());
   }
 
+  get #cardDelay(): number {
+    return this.#devices.speaker.next()?.delay ?? 0;
+  }
+
   /** Takes a new copy. */
   add(kind: Kind, copy: Copy, bridge: boolean): void {
     const { reel } = (bridge ? this.#bridge : this.#own)[kind];
@@ -66,8 +68,7 @@ export class Playback {
     const [{ kind, last, live }, now] = [arrival, this.#devices.now()];
     if (!bridge && last >= this.#reached[kind]) {
       [this.#reached[kind], this.#live, this.#began] = [last, live, Math.min(this.#began, now)];
-      const card = kind === "audio" && this.#pace.early ? Math.max((this.#devices.speaker.next()?.delay ?? 0) - usualCardDelay, 0) : 0;
-      this.#playhead.arrived(now, { ...arrival, first: arrival.first - card });
+      this.#playhead.arrived(now, arrival, kind === "audio" ? this.#cardDelay : 0);
     }
     this.#pump(kind, bridge);
   }
@@ -93,6 +94,10 @@ export class Playback {
 
   tick(): void {
     for (const kind of kinds) for (const bridge of [false, true]) this.#pump(kind, bridge);
+    this.#sound();
+  }
+
+  #sound(): void {
     // A joiner's backlog of early frames moves the playhead on, and sound that has been handed over can't be taken back.
     const now = this.#devices.now();
     if (this.#pace.early && now - this.#began < this.#pace.budget && now - this.#playhead.jumped < noticeable) return;
@@ -115,15 +120,19 @@ export class Playback {
 
   #lanes(bridge: boolean): Record<Kind, Lane> {
     const { video, audio } = this.#devices;
+    const hear = (block: Block): void => {
+      this.#soundtrack.offer(block, bridge);
+      this.#sound();
+    };
     return {
       video: new Lane((fail) => video({ fail, ready: () => this.#pump("video", bridge), output: (picture) => this.#screen.offer(picture, bridge, this.#position) })),
-      audio: new Lane((fail) => audio({ fail, ready: () => this.#pump("audio", bridge), output: (block) => this.#soundtrack.offer(block, bridge) })),
+      audio: new Lane((fail) => audio({ fail, ready: () => this.#pump("audio", bridge), output: hear })),
     };
   }
 
   #pump(kind: Kind, bridge: boolean): void {
     const [lane, position] = [(bridge ? this.#bridge : this.#own)[kind], this.#position];
-    if (kind === "audio") lane.pump(position, position + (this.#devices.speaker.next()?.delay ?? 0) + 1.5 * soundAhead, () => true);
+    if (kind === "audio") lane.pump(position, position + this.#cardDelay + 1.5 * soundAhead, () => true);
     else lane.pump(position, position + reordering, () => this.#devices.visible() && this.#screen.ready(bridge) < position + picturesAhead);
   }
 }

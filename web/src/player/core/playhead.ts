@@ -26,7 +26,7 @@ export interface Arrival {
 const memory = 20_000;
 /** It gains or loses at most 0.5%, which is a twelfth of a semitone, and closes small gaps over this long. */
 const [slew, easing] = [0.005, 5000];
-/** What decoding takes, and the wait for the screen or the sound card. */
+/** What decoding takes, and the wait for the page's next turn. */
 const headroom = 80;
 /** By how much a relay may overstate an age while it doesn't know its sources' skew. */
 const ageSlack = 500;
@@ -42,6 +42,7 @@ interface Observation {
   /** The lags at which its last and its first time would have been due as it came. */
   least: number;
   most: number;
+  lead: number;
 }
 
 /** Says what time of the media is due. That is the page's clock less a lag, which follows the source's clock. */
@@ -70,17 +71,18 @@ export class Playhead {
     return now - this.#lag - Math.min(Math.max(eased, -slew * elapsed), slew * elapsed);
   }
 
-  arrived(now: number, arrival: Arrival): void {
+  /** `lead` is how long before its time the output must have it, as a sound card does. */
+  arrived(now: number, arrival: Arrival, lead: number): void {
     const [{ early, buffer, budget }, { kind, first, live, joining }] = [this.#pace, arrival];
     const known = this.#recall(now, kind);
     if (joining && known) return;
     [this.#lag, this.#since] = [now - this.position(now), now];
     const late = now - first > this.#lag;
     const fresh = !known || (early && this.#starved(now, kind, late));
-    this.#observe(now, arrival, fresh);
+    this.#observe(now, arrival, lead, fresh);
 
     const tracks = [...this.#seen.values()];
-    const needed = Math.max(...tracks.map((seen) => chronic(seen, now))) + headroom;
+    const needed = Math.max(...tracks.map((seen) => Math.max(chronic(seen, now), punctual(seen)) + (seen.at(-1)?.lead ?? 0))) + headroom;
     const longest = live + budget;
     this.#target = Math.min(Math.max(needed, ...tracks.map((seen) => punctual(seen) + buffer)), longest);
     const spare = this.#lag - this.#target;
@@ -111,10 +113,10 @@ export class Playhead {
     return starved;
   }
 
-  #observe(now: number, { kind, first, last, live, joining }: Arrival, fresh: boolean): void {
+  #observe(now: number, { kind, first, last, live, joining }: Arrival, lead: number, fresh: boolean): void {
     const seen = this.#estimated.delete(kind) || fresh ? [] : (this.#seen.get(kind) ?? []);
     const least = joining ? Math.min(now - last, live + ageSlack) : now - last;
-    seen.push({ at: now, least, most: least + last - first });
+    seen.push({ at: now, least, most: least + last - first, lead });
     this.#seen.set(kind, seen);
     if (joining) this.#estimated.add(kind);
   }

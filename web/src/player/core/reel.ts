@@ -23,11 +23,6 @@ export class Copy {
     [this.sequence, this.rendition, this.format] = [sequence, rendition, format];
   }
 
-  /** The mean time between its samples. */
-  get step(): number {
-    return (this.reach - this.start) / Math.max(this.samples.length - 1, 1);
-  }
-
   add(sample: Sample): void {
     this.samples.push(sample);
     [this.start, this.reach] = [Math.min(this.start, sample.at), Math.max(this.reach, sample.at)];
@@ -45,6 +40,8 @@ export class Reel {
   #index = 0;
   /** The latest time that has been fed. */
   #fed = -Infinity;
+  /** The mean time between the samples of the last whole group. */
+  #step: number | undefined;
 
   /** Whether all that has come has been fed. */
   get spent(): boolean {
@@ -53,6 +50,8 @@ export class Reel {
 
   /** Takes a copy that has a sample. */
   add(copy: Copy): void {
+    const before = this.#copies.at(-1);
+    if (before?.state === "whole" && before.sequence === copy.sequence - 1) this.#step = Math.max(copy.start - before.start, 0) / before.samples.length;
     this.#copies.push(copy);
   }
 
@@ -71,7 +70,7 @@ export class Reel {
 
   /** The newest copy that has media for a time, or had until `slack` before it. */
   at(position: number, slack: number): Copy | undefined {
-    return this.#copies.findLast(({ start, reach, step }) => start <= position && position <= reach + step + slack);
+    return this.#copies.findLast(({ start, reach, samples }) => start <= position && position <= reach + slack + (this.#step ?? (reach - start) / Math.max(samples.length - 1, 1)));
   }
 
   /** Whether anything is still to be played. */

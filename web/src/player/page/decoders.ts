@@ -7,9 +7,12 @@ import type { Format, Kind } from "../media/format.ts";
 /** So many samples may wait in a decoder. */
 const backlog = 4;
 
+/** Firefox knows MPEG's layers by only one name. */
+const spelt = (format: Format): Format => (format.codec === "mp4a.6B" ? { ...format, codec: "mp3" } : format);
+
 export async function supports(kind: Kind, format: Format): Promise<boolean> {
   try {
-    return (await (kind === "video" ? VideoDecoder : AudioDecoder).isConfigSupported(format)).supported === true;
+    return (await (kind === "video" ? VideoDecoder : AudioDecoder).isConfigSupported(spelt(format))).supported === true;
   } catch {
     return false; // The format is malformed, or the browser has no such decoder at all.
   }
@@ -80,6 +83,6 @@ export function audioDecoder({ output, ready, fail }: DecoderListener<Block>): D
       times.push(at);
       codec.decode(new EncodedAudioChunk({ type: "key", timestamp: Math.round(1000 * at), data }));
     },
-    (format) => codec.configure(format),
+    (format) => codec.configure(spelt(format)),
   );
 }
