@@ -280,6 +280,15 @@ for (const phase of [300, 1700]) {
   }
 }
 
+test("the bridge plays on while a narrow line is slow to catch up", async () => {
+  const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], line: 12e6 }).open(true);
+  await theatre.run(11_700);
+  await theatre.failOver(740);
+  await theatre.run(10_000);
+  assertUnbroken(theatre, theatre.now - 12_000);
+  finish(theatre);
+});
+
 test("early frames are live within a second, though a joiner is first sent a whole group", async () => {
   const theatre = Object.assign(new Theatre(), { cold: true, now: 100_700 }).open(true);
   await theatre.run(1000);

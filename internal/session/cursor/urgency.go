@@ -17,8 +17,9 @@ const (
 	// batchGrain rounds the turns of batches that are in no hurry, so that many viewers in a row
 	// get the same one, from the core's cache. Fetching it anew was a twelfth of a send.
 	batchGrain = 400 * time.Millisecond
-	// liveLead puts the newest frames of a viewer with a stated buffer before any burst of whole groups. Its seat pays for that.
-	liveLead = moverLead
+	// liveLead puts the newest frames of a viewer with a stated buffer before any burst of whole groups, and before
+	// a dead neighbour's movers however long they have waited. Its seat pays for that.
+	liveLead = moverLead + media.DefaultBudget
 	// earlyPatience puts other early frames behind a burst of whole groups, but not behind two.
 	earlyPatience = 800 * time.Millisecond
 	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
@@ -52,7 +53,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		return now, JoinPatience
 	case c.Buffer > 0 && c.keepsUp(v, now):
 		if !v.Open.CutAt.IsZero() {
-			return now, -liveLead / 2 // a short second copy passes for keeping up, and must not delay a bridge
+			return now, -moverLead / 2 // a short second copy passes for keeping up, and must not delay a bridge
 		}
 		return now, -liveLead
 	case c.Buffer > 0: // its second copy goes after those of whole groups, since its frames overtake them once it has caught up

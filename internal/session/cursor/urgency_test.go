@@ -7,6 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/cursor"
+	"github.com/hitless/hitless/internal/session/fanout"
 )
 
 // deadlineAfter returns when the next group is owed, from when it is whole, to a viewer of whole groups who has waited so long for each earlier one.
@@ -78,5 +79,24 @@ func TestAMoverKeepsItsPlayersPace(t *testing.T) {
 			r.now = r.now.Add(max(want, 0))
 			r.turn(new(cursor.Turn))
 		}
+	}
+}
+
+// A bridge is wanted at one relay just when another's crowd arrives there.
+func TestLiveFramesGoBeforeMoversWhoHaveWaited(t *testing.T) {
+	terms := lite.Terms{MaxLatency: media.DefaultBudget}
+	r := run{Cursor: cursor.New(cursor.Contract{Terms: terms, Notices: true, Delivery: fanout.Early, Buffer: 300 * time.Millisecond}, start, start), now: start}
+	for i := range r.lines {
+		r.lines[i] = 1e6
+	}
+	for r.now.Before(start.Add(2 * period)) {
+		r.turn(new(cursor.Turn))
+		r.now = r.nextTick()
+		r.play()
+	}
+	mover := cursor.New(cursor.Contract{Terms: terms, Notices: true, Mover: true}, start, start)
+	asked, lead := mover.Urgency(&r.track, r.now.Add(-period))
+	if from, offset := r.Urgency(&r.track, r.now); !from.Add(offset).Before(asked.Add(lead)) {
+		t.Errorf("a live frame is owed %v after the first group of a mover who came a period ago", from.Add(offset).Sub(asked.Add(lead)))
 	}
 }

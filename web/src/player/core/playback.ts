@@ -68,7 +68,7 @@ export class Playback {
     const [{ kind, last, live }, now] = [arrival, this.#devices.now()];
     if (!bridge && last >= this.#reached[kind]) {
       [this.#reached[kind], this.#live, this.#began] = [last, live, Math.min(this.#began, now)];
-      this.#playhead.arrived(now, arrival, kind === "audio" ? this.#cardDelay : 0);
+      this.#playhead.arrived(now, arrival, kind === "audio" ? this.#cardDelay : 0, this.bridges(kind));
     }
     this.#pump(kind, bridge);
   }

@@ -71,13 +71,13 @@ export class Playhead {
     return now - this.#lag - Math.min(Math.max(eased, -slew * elapsed), slew * elapsed);
   }
 
-  /** `lead` is how long before its time the output must have it, as a sound card does. */
-  arrived(now: number, arrival: Arrival, lead: number): void {
+  /** `lead` is how long before its time the output must have it, as a sound card does. `bridged` says that nobody sees it if it is late. */
+  arrived(now: number, arrival: Arrival, lead: number, bridged: boolean): void {
     const [{ early, buffer, budget }, { kind, first, live, joining }] = [this.#pace, arrival];
     const known = this.#recall(now, kind);
     if (joining && known) return;
     [this.#lag, this.#since] = [now - this.position(now), now];
-    const late = now - first > this.#lag;
+    const late = now - first > this.#lag && !bridged;
     const fresh = !known || (early && this.#starved(now, kind, late));
     this.#observe(now, arrival, lead, fresh);
 
