@@ -87,7 +87,8 @@ export class Playhead {
     this.#target = Math.min(Math.max(needed, ...tracks.map((seen) => punctual(seen) + buffer)), longest);
     const spare = this.#lag - this.#target;
     const tolerated = !early ? buffer : now - this.jumped < settling ? 10 : buffer / 2;
-    if (spare > tolerated || (fresh && -spare > (early ? 10 : buffer / 2)) || (spare < 0 && needed - this.#lag > headroom / 2)) this.#jump(now, this.#target);
+    const tooShort = fresh ? -spare > (early ? 10 : buffer / 2) : spare < 0 && needed - this.#lag > headroom / 2 && !bridged;
+    if (spare > tolerated || tooShort) this.#jump(now, this.#target);
     // A whole group is shown whole, so the playhead goes back for one that is late.
     if (!early && !joining && now - first > this.#lag) this.#jump(now, Math.min(now - first + headroom, longest));
   }
