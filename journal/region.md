@@ -11,6 +11,7 @@
 4. Was run J's collapse the build's or the hosts'? Run b1cbac16, and H's build after it on the same machines if it collapses. Who still freezes, now that the order of sends has changed?
    A smaller site won't do, since a crash would add a third to each neighbour, not a tenth.
 5. With slower probes on QUIC, a slowed relay that hands over, and resets that ride with the second copy: are whole groups at 1,000 Mbit/s or cut ones at 850 the sounder?
+6. With whole groups, and a crowd that stays while its site has no room: does the region recover from a pause of half its relays? Its relays' machines also give quiet cores for the capacity drill.
 
 ## Runs
 
