@@ -11,7 +11,7 @@ import (
 
 // Bounds on a lane's queue. The frames in it are shared with the relay's cache.
 const (
-	MaxWait        = media.DefaultBudget // a feed that has waited longer takes no more frames
+	MaxWait        = media.DefaultBudget // a feed that has waited longer takes no more frames, unless its budget is longer
 	maxFeedBytes   = 2 * media.MaxGroup
 	fullBytes      = 256 << 20 // past this, only feeds with less than an even share take frames
 	maxQueueBytes  = 512 << 20
@@ -54,7 +54,8 @@ type backlog struct {
 	entries       fifo[Entry]
 	frames, bytes int
 	burst         bool
-	refused       bool // its next Abort drops frames
+	refused       bool          // its next Abort drops frames
+	life          time.Duration // the longest that one of its frames could wait and still be of use
 }
 
 // Len counts the messages that wait.
@@ -99,6 +100,7 @@ func (c *Class) Add(id wire.FeedID, e Entry) {
 		b = c.open(id)
 	}
 	b.entries.push(e)
+	b.life = max(b.life, time.Duration(e.expires)-e.at)
 	c.count(b, e, 1)
 	waited := (e.at - b.entries.first().at).Seconds()
 	if !b.burst && (b.frames > LiveFrames+int(waited*liveFrameRate) || b.bytes > liveBytes+int(waited*liveByteRate)) {
@@ -136,7 +138,7 @@ func (c *Class) over(b *backlog, now time.Duration) bool {
 		return total >= maxQueueBytes
 	}
 	own := b.bytes + b.entries.len()*entryBytes
-	return now-b.entries.first().at > MaxWait || own >= maxFeedBytes ||
+	return now-b.entries.first().at > max(MaxWait, b.life) || own >= maxFeedBytes ||
 		total >= fullBytes && own >= total/len(c.feeds)
 }
 
@@ -150,7 +152,7 @@ func (c *Class) open(id wire.FeedID) *backlog {
 	if c.feeds == nil {
 		c.feeds = map[wire.FeedID]*backlog{}
 	}
-	b.id, b.refused = id, false
+	b.id, b.refused, b.life = id, false, 0
 	c.feeds[id] = b
 	c.live.push(b)
 	return b
