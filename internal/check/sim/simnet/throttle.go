@@ -26,16 +26,18 @@ type throttle struct {
 	data  []byte     // and those so far
 }
 
+// HeaderSize is the bytes that each message takes of a slow link, besides a frame.
+const HeaderSize = 8
+
 // sizeOf returns roughly what a message takes of the line.
 func sizeOf(m wire.Message) int {
-	const header = 8
 	switch m := m.(type) {
 	case wire.Frame:
-		return header + len(m.Data)
+		return HeaderSize + len(m.Data)
 	case wire.Piece:
 		return len(m.Data) // real ones are large, so their headers don't count
 	}
-	return header
+	return HeaderSize
 }
 
 func (t *throttle) push(m wire.Message, expires time.Time) bool {
