@@ -8,7 +8,17 @@ import (
 
 func TestAWokenEdgeDoesNotSpinWhileItsIngressIsPaused(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `spin at .*requests in a second`)
+	wakeBesideAPausedIngress(t, "3.631s")
+}
+
+// Its links come back in the second in which its neighbours give the ingress up.
+func TestAnEdgeThatWakesLaterAsksLittleToo(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `spin at .*requests in a second`)
+	wakeBesideAPausedIngress(t, "4.292s")
+}
+
+func wakeBesideAPausedIngress(t *testing.T, after string) {
 	if r, err := Run("scenario", `
 mesh:
   links:
@@ -40,7 +50,7 @@ viewers:
   - {at: [r1], join: 20.896s}
   - {at: [r6], join: 18.505s}
 faults:
-  - {do: pause, relays: [r6], at: 17.286s, for: 3.631s}
+  - {do: pause, relays: [r6], at: 17.286s, for: `+after+`}
   - {do: pause, relays: [r0], at: 20.93s, for: 7.658s}
 `, nil); err != nil || r.Breach != nil {
 		t.Error(err, r.Breach)

@@ -22,9 +22,6 @@ const (
 	backlogLasts = 100 * time.Millisecond
 	backlogFades = 400 * time.Millisecond
 
-	// It is none if they come at this many times the bitrate, which leaves room for a second copy.
-	roomyCopies = 2.5
-
 	// The rate is the better of two, each taken over one to two of these. The
 	// short one sees a link recover, and the long one overlooks another feed's burst.
 	shortWindow, longWindow = 500 * time.Millisecond, 2 * time.Second
@@ -39,6 +36,9 @@ const (
 	// link that is losing ground must have losingMargin more, for the viewers' lines: leaving out the next instead would gain nothing.
 	leastMargin, losingMargin = 30 * time.Millisecond, 550 * time.Millisecond
 )
+
+// RoomyCopies is how many times the bitrate leaves room for a second copy. Frames that wait but come that fast are no backlog.
+const RoomyCopies = 2.5
 
 // SparseGap is the gap above which a track's frames are always timed. That costs little, and a whole batch could be waiting before the request came.
 const SparseGap = 200 * time.Millisecond
@@ -131,7 +131,7 @@ func (f *Feed) measure(now time.Time, c *Copy, frame wire.Frame) {
 		b.short.advance(here, shortWindow)
 		b.long.advance(here, longWindow)
 		from := b.short[0]
-		if b.roomy = b.mark.Size > 0 && now.Sub(from.at).Seconds()*float64(b.mark.Size)*roomyCopies < f.upstream.Period.Seconds()*float64(b.own-from.own); b.roomy {
+		if b.roomy = b.mark.Size > 0 && now.Sub(from.at).Seconds()*float64(b.mark.Size)*RoomyCopies < f.upstream.Period.Seconds()*float64(b.own-from.own); b.roomy {
 			b.wait = 0
 		} else if (wait - b.wait).Abs() >= leastWait { // each change is reported
 			b.wait = wait.Truncate(time.Millisecond)
@@ -155,7 +155,7 @@ func (f *Feed) measure(now time.Time, c *Copy, frame wire.Frame) {
 // time on the line counts as a wait, if two running show that it has no room for a second copy. One may have met a lost packet.
 func (f *Feed) noteLineTime(now time.Time, size int) {
 	b, took := &f.backlog, now.Sub(f.backlog.arrived)
-	if f.gap() <= SparseGap || took < leastWait || took.Seconds()*roomyCopies*float64(b.mark.Size) <= f.upstream.Period.Seconds()*float64(size) {
+	if f.gap() <= SparseGap || took < leastWait || took.Seconds()*RoomyCopies*float64(b.mark.Size) <= f.upstream.Period.Seconds()*float64(size) {
 		took = 0
 	}
 	b.onLine, b.lastTook = min(took, b.lastTook).Round(leastWait), took

@@ -132,7 +132,7 @@ func (f *Feed) request(now time.Time) {
 	if f.holdsBack(now, l, want) {
 		want.Carry, want.Timed, want.Spare = false, false, false
 	}
-	want.Timed = want.Timed || want.Carry && f.staysTimed(now)
+	want.Timed = f.needsMarks(now, want)
 	if !f.asked.Carry {
 		f.carried = now
 	} else if now.Sub(f.carried) < shortestCarry && !want.Carry {
@@ -174,13 +174,13 @@ func (f *Feed) request(now time.Time) {
 	f.publish()
 }
 
-// asksTooMuch reports whether the request has frames or marks in it that nobody needs any more.
-func (f *Feed) asksTooMuch(now time.Time) bool {
+// asksAmiss reports whether the request has frames in it that nobody needs any more, or is wrong about marks.
+func (f *Feed) asksAmiss(now time.Time) bool {
 	if !f.asked.Carry {
 		return false
 	}
 	want := f.merged()
-	return !want.Carry || f.asked.Timed && !want.Timed && !f.staysTimed(now)
+	return !want.Carry || !f.local() && f.asked.Timed != f.needsMarks(now, want)
 }
 
 const maxSeq = media.Seq(1<<62 - 1)

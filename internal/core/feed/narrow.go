@@ -1,6 +1,10 @@
 package feed
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
+)
 
 // A link is narrow once a backlog has shown no room for a second copy. A narrow link that carries one copy has no
 // backlog, so its feeds stay timed, and it stays narrow for as long as their frames are slow to cross.
@@ -28,6 +32,12 @@ func (f *Feed) staysTimed(now time.Time) bool {
 	return f.asked.Timed && f.link != nil && f.link.narrow(now)
 }
 
+// needsMarks reports whether to have the feed's frames marked, given what its requesters want. Once a long backlog has been found
+// upstream, that link stays timed by itself. Marks below it would only load a relay that may be the cause.
+func (f *Feed) needsMarks(now time.Time, want wire.Want) bool {
+	return want.Timed && f.upstream.Backlog.Wait < backlogFades || want.Carry && f.staysTimed(now)
+}
+
 // timeCrossing takes a frame's size.
 func (b *backlog) timeCrossing(now time.Time, size int) {
 	if b.markLeads {
@@ -40,7 +50,7 @@ func (b *backlog) timeCrossing(now time.Time, size int) {
 func (f *Feed) judgeCrossings(now time.Time, c *Copy) {
 	x := f.backlog.crossings
 	f.backlog.crossings = crossings{}
-	if f.staysTimed(now) && x.took.Seconds()*roomyCopies*float64(c.Size) > f.upstream.Period.Seconds()*float64(x.bytes) {
+	if f.staysTimed(now) && x.took.Seconds()*RoomyCopies*float64(c.Size) > f.upstream.Period.Seconds()*float64(x.bytes) {
 		f.link.setNarrow(now, true)
 	}
 }

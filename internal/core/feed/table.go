@@ -301,7 +301,7 @@ func (t *Table) Tick(now time.Time) {
 		for _, r := range f.requesters {
 			r.retry(now)
 		}
-		if len(f.requesters) > 0 && (f.crowdedOut || f.asksTooMuch(now)) {
+		if len(f.requesters) > 0 && (f.crowdedOut || f.asksAmiss(now)) {
 			t.touch(f)
 		}
 		if len(f.requesters) == 0 && !f.dirty && now.Sub(f.idle) > sourceLinger {

@@ -64,7 +64,7 @@ func (s *Splicer) noteBacklogs(now time.Time) {
 		if l := c.link(b.Link); l != f.bottleneck.link {
 			f.bottleneck = bottleneck{link: l}
 		}
-		if f.bottleneck.queuedAt = now; b.Shed {
+		if f.bottleneck.queuedAt = now; b.Shed && s.playing() && s.slowLink(now, a) != "" { // a link that has room sheds an old backlog too
 			f.bottleneck.shedAt = now
 		}
 	}
@@ -140,16 +140,13 @@ func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 }
 
 // needsFrom returns the first group that a carrying route should go on bringing. Those before it would only hold it up on a narrow link.
-func (s *Splicer) needsFrom(c *candidate) media.Seq {
+func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
 	o, r, from := &s.output, &c.Report, c.Want.From
 	switch {
-	case c == s.failback.successor, !o.Started && (s.resumesAt != nil || from > r.Head), o.Started && from > o.Floor():
+	case c == s.failback.successor, !o.Started && s.resumesAt != nil, s.playing() && from > o.Floor(), from > s.edge.Stride.Next(r.Head):
 		return min(from, o.Floor())
-	case !o.Started && from == 0 && s.edge.Steady && c.Live() && c.queues(): // a joiner who started on an old group would be behind for long
-		if r.Whole {
-			return r.Head
-		}
-		return r.Head - min(r.Head, s.edge.Stride.Step())
+	case !s.playing() && c.Live():
+		return s.firstInReach(now, c)
 	case !o.Started:
 		return from
 	}
@@ -158,6 +155,29 @@ func (s *Splicer) needsFrom(c *candidate) media.Seq {
 		return max(from, o.Floor())
 	}
 	return from
+}
+
+// firstInReach returns the group to start viewers on, or to start them again on, if c's cached groups are slow to come. Whoever starts
+// on an old group stays behind for long, and loses later ones. So it is the first that would be in time over the narrowest link that works.
+func (s *Splicer) firstInReach(now time.Time, c *candidate) media.Seq {
+	newest := c.Done
+	if !s.settledAtStart || !s.edge.Steady || c.Clock == nil || !c.Finished(c.Want.From) || !c.queues() && !s.cacheIsSlow(now, c) {
+		return c.Want.From
+	}
+	here := now.Add(time.Duration(float64(s.lacks(c, c.Hold.Copy(newest))) / leastSpeed))
+	waited := s.reported(c, newest).Add(c.Report.Gap - s.edge.Cover).Before(c.CouldSend) // or else the next would do no better
+	if waited && s.nearlyStale(here, s.reportedBirth(c, newest)) {
+		return s.edge.Stride.Next(newest)
+	}
+	return newest
+}
+
+// cacheIsSlow reports whether a group that c's source has finished is long on its way. Frames that are few take seconds to show a backlog.
+func (s *Splicer) cacheIsSlow(now time.Time, c *candidate) bool {
+	return slices.ContainsFunc(c.Hold.Since(c.Want.From), func(g *feed.Copy) bool {
+		return !g.Whole && !g.Dead && g.Life == c.Report.Life && c.Finished(g.Seq) &&
+			s.passed(now, latest(c.Clock.Appeared, c.CouldSend, s.finishedAt(c, g.Seq)).Add(settleLimit))
+	})
 }
 
 // margin returns what c's links must leave of the budget. It goes up in steps, so that it is seldom sent.

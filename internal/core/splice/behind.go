@@ -41,9 +41,9 @@ func (s *Splicer) noteBehind(now time.Time) {
 		b.since = time.Time{}
 	case b.since.IsZero():
 		b.since, b.frames = now, a.frames
-	case s.passed(now, b.since.Add(behindAfter)) && (backlog.Blind || backlog.Wait >= behindWait):
+	case s.passed(now, b.since.Add(max(behindAfter, 2*a.Report.Gap))) && (backlog.Blind || backlog.Wait >= behindWait):
 		frames, each := a.frames-b.frames, cmp.Or(s.frameTime(), a.Report.Gap)
-		if flows := backlog.Wait > 0 || frames > 0 && a.heard.Sub(b.since) > answerWithin; flows && each > 0 && time.Duration(frames+1)*each < now.Sub(b.since) {
+		if flows := frames > 0 && a.heard.Sub(b.since) > answerWithin; flows && each > 0 && time.Duration(frames+1)*each < now.Sub(b.since) {
 			l := a.link(backlog.Link)
 			b.link, b.at = l[1]+">"+l[0], now
 		}

@@ -237,7 +237,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		}
 		want.Spare, want.Behind = s.contest.primary != nil && c != s.contest.primary, s.slowLink(now, c)
 		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
-			want.From, want.Margin = s.needsFrom(c), s.margin(c)
+			want.From, want.Margin = s.needsFrom(now, c), s.margin(c)
 		}
 	}
 	return want

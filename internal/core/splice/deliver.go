@@ -70,14 +70,19 @@ func (s *Splicer) bornOf(c *candidate, g *feed.Copy) time.Time {
 	return born.Add(-media.Margin(doubt, s.budget, s.edge.LikelyPeriod()))
 }
 
+// reportedBirth is bornOf for a group of which nothing may have come, going by c's latest report.
+func (s *Splicer) reportedBirth(c *candidate, seq media.Seq) time.Time {
+	return s.bornOf(c, &feed.Copy{Seq: seq, Born: s.reported(c, seq).Add(c.Shift)})
+}
+
 func (s *Splicer) playing() bool { return s.output.Started && s.condition.now != port.Unavailable }
 
 // lineMargin is what a group must have left of the budget, to reach the viewers.
 func (s *Splicer) lineMargin() time.Duration {
-	if s.playing() {
+	// Long groups and narrow links leave little of the budget, and no fresher group will come.
+	if s.playing() || s.active != nil && s.active.queues() {
 		return sendMargin
 	}
-	// Long groups leave little of the budget, and no fresher one will come.
 	return min(max((s.budget-s.edge.LikelyPeriod())/10, sendMargin), joinMargin)
 }
 

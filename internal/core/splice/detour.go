@@ -34,7 +34,9 @@ type search struct {
 // replanned takes note that other paths may now be the right ones to try.
 func (s *Splicer) replanned(now time.Time) {
 	f := &s.failover
-	f.search = search{on: f.search.on}
+	if f.search.rounds = 0; s.active == nil || !s.active.Report.Doubt {
+		f.search.last = time.Time{} // behind a quiet link, routes change many times before any of them can work
+	}
 	if f.witnessAt.IsZero() {
 		f.witnessAt = now.Add(witnessAfter + time.Duration(crc32.ChecksumIEEE([]byte(s.path)))%witnessAfter)
 	}

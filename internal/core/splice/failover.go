@@ -59,7 +59,7 @@ func (s *Splicer) trouble(now time.Time, c *candidate) string {
 		return ""
 	case g != nil && (g.Dead || s.edge.Short(c.Feed, g)), s.leavesJoinerOut(now, c), c.answered && s.mayLack(c), !s.output.gap.IsZero() && now.Sub(s.output.gap) > gapAllowance:
 		return causeIncomplete
-	case s.silent(read, c), s.missesFirstBatch(read, c):
+	case s.silent(read, c), s.missesFirstBatch(read, c), s.missesBatch(read, c):
 		return causeSilent
 	case s.late(now, c):
 		return causeLate
@@ -94,6 +94,19 @@ func (s *Splicer) silent(now time.Time, c *candidate) bool {
 func (s *Splicer) missesFirstBatch(now time.Time, c *candidate) bool {
 	return c == s.active && s.output.Started && s.edge.Steady && s.edge.Period >= longGroup && c.Live() && s.awaited(c) == nil &&
 		(c.Report.Gap == 0 || c.DoneAt.Before(c.CouldSend)) && s.passed(now, s.lastFrame(c).Add(gapAllowance)) && s.passed(now, c.heard.Add(gapAllowance))
+}
+
+// missesBatch reports whether a source's next batch is overdue by its timestamps. The last one was slow to cross a link, so
+// the silence since its arrival would show that much later.
+func (s *Splicer) missesBatch(now time.Time, c *candidate) bool {
+	if !s.output.Started || !s.edge.Steady || !c.queues() || c.Report.Gap <= feed.SparseGap || c.Clock == nil {
+		return false
+	}
+	due := s.edge.Project(c.Clock.Mark, s.output.Next).Add(c.Clock.Shift + c.Report.Gap - s.frameTime())
+	if g := s.awaited(c); g != nil && len(g.Frames) > 0 {
+		due = due.Add(c.PlayTime(g) + s.frameTime())
+	}
+	return s.passed(now, latest(due, c.heard).Add(s.frameTime()+gapAllowance+min(c.transit, firstTransit)))
 }
 
 // wasBehind reports whether the latest frame of the next group was already late when it came. An older group may have come since, for a joiner.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -93,9 +92,9 @@ func (s *Splicer) byFrames(c *candidate, f *forecast) {
 		if g != nil {
 			f.lateAt(limit.Add(max(c.CouldSend.Sub(c.Birth(g)), 0)))
 		}
-	case s.wasBehind(c): // the next batch need not be waited for
+	case s.wasBehind(c): // the next batch need not be waited for, but the rest of this one may be crossing a narrow link
 		f.lateAt(limit)
-		f.lateAt(c.heard.Add(gapAllowance))
+		f.lateAt(c.heard.Add(gapAllowance + min(s.frameTime(), slipsAfter)))
 	default:
 		f.lateAt(s.patientUntil(c, limit))
 	}
@@ -106,6 +105,8 @@ func (s *Splicer) bySchedule(now time.Time, c *candidate, f *forecast) {
 	o := &s.output
 	switch born, known := s.began(c, s.awaited(c)); {
 	case !known:
+	case !o.Started && c.Want.From > 0: // its link was too slow for the groups that it had
+		f.lateAt(c.CouldSend)
 	case s.edge.Steady || !o.Started && s.edge.Period > 0:
 		f.lateAt(s.dueBy(c, born).Add(overdueAfter))
 	case !o.Started: // a first group, which is older than its Born yet shows
@@ -123,7 +124,7 @@ func (s *Splicer) byRivals(now time.Time, c *candidate, f *forecast) {
 		if other == c || !other.Finished(s.output.Next) || !other.Live() || !other.Aligned() {
 			continue
 		}
-		born := s.bornOf(other, &feed.Copy{Seq: other.Done, Born: s.reported(other, other.Done).Add(other.Shift)})
+		born := s.reportedBirth(other, other.Done)
 		seq, owed := s.owedBeside(now, c, other)
 		if !owed || !s.fresh(now, born) {
 			continue

@@ -48,10 +48,6 @@ func (s *Splicer) hedge(now time.Time) choice {
 	if i := slices.IndexFunc(s.candidates, func(c *candidate) bool { return s.crossesAnyway(now, c) }); i >= 0 && s.switchFrom == nil {
 		return choice{route: s.candidates[i], cause: causeLate}
 	}
-	// A hedge that has become primary and fills a link leaves the active route no room. One of protocol 4 would go on sending both.
-	if p := s.contest.primary; cause != "" && p != nil && s.duty(p) == hedging && s.switchFrom == nil && p.healthy() && p.queuesWith(s.active) {
-		return choice{route: p, cause: cause}
-	}
 	if cause == "" && s.cannotWaitToRead(now) {
 		cause = causeLate
 	}
@@ -177,7 +173,7 @@ func (s *Splicer) addsNothing(now time.Time, c, standby *candidate) bool {
 			return false
 		}
 		g := other.Hold.Copy(s.output.Next)
-		return s.mayLack(c) && s.mayLack(other) || g != nil && s.edge.Short(other.Feed, g) && g.Life == c.Report.Life
+		return c.Report.Doubt && other.Report.Doubt || s.mayLack(c) && s.mayLack(other) || g != nil && s.edge.Short(other.Feed, g) && g.Life == c.Report.Life
 	})
 }
 

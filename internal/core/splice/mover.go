@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -41,5 +40,5 @@ func (s *Splicer) mayHave(now time.Time, c *candidate, seq media.Seq) bool {
 		return !g.Dead && s.fresh(now, s.bornOf(c, g))
 	}
 	// Cached groups come in order, so any later one shows that this is not among them.
-	return len(c.Hold.Since(seq)) == 0 && s.fresh(now, s.bornOf(c, &feed.Copy{Seq: seq, Born: s.reported(c, seq).Add(c.Shift)}))
+	return len(c.Hold.Since(seq)) == 0 && s.fresh(now, s.reportedBirth(c, seq))
 }

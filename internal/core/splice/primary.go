@@ -2,7 +2,6 @@ package splice
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
@@ -14,9 +13,9 @@ import (
 // the one which will finish the next group soonest. It need not be the active route, which viewers are being sent.
 
 const (
-	// floorSpeed is the least that a link is taken to carry, in copies of the track.
-	floorSpeed = 1.5
-	// speedShows is how long frames must come to show their speed.
+	// A link that carries floorSpeed copies of the track has room for a failover, and one that carries leastSpeed still works.
+	floorSpeed, leastSpeed = 1.5, 1.1
+	// speedShows is how long frames must come to show their speed, unless their batches are further apart.
 	speedShows = 150 * time.Millisecond
 	// swapTakes is how long the former primary's frames go on coming. A spare must gain more than that.
 	swapTakes = 200 * time.Millisecond
@@ -96,13 +95,12 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 		return false
 	}
 	own, spare := s.speed(p), s.speed(c)
+	if s.output.Started && !p.longSilent(now) && s.arrival(now, p, feed.RoomyCopies).seq < s.arrival(now, c, feed.RoomyCopies).seq {
+		return false // only the primary can bring the next group, however wide the link turns out to be
+	}
 	if !c.answered || !c.heard.After(s.contest.since) || now.Sub(c.heard) > c.tolerated() {
 		// It gets no room, so nothing shows that the primary is slow for a reason of its own. That one may have lost the group, though.
 		return s.output.Started && c.healthy() && !p.Report.Backlog.Shed && s.arrival(now, c, floorSpeed).seq < s.arrival(now, p, floorSpeed).seq
-	}
-	// A silent primary takes no room, and may lack only a frame. But several spares would hold each other up.
-	if now.Sub(p.heard) > p.tolerated() && p == s.active && slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other != c && other.hedged() }) {
-		return true
 	}
 	link := max(own+spare, floorSpeed)
 	if own <= 0 || p.queuesWith(c) {
@@ -166,7 +164,7 @@ func (s *Splicer) speed(c *candidate) float64 {
 	if from.seq != g.Seq || from.at.Before(s.contest.since) {
 		*from = progress{g.Seq, g.Grew, lacks}
 	}
-	if took := g.Grew.Sub(from.at); took >= speedShows {
+	if took := g.Grew.Sub(from.at); took >= max(speedShows, c.Report.Gap) {
 		return float64(from.lacks-lacks) / float64(took)
 	}
 	return 0

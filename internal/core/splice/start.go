@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/hitless/hitless/internal/core/feed"
 )
 
 // A track that has yet to deliver a group chooses whose numbers to go by, and which route to start on.
@@ -79,7 +77,7 @@ func (s *Splicer) noteTooOld(now time.Time) {
 	for _, c := range s.candidates {
 		// A first report doesn't say when its group was finished.
 		seen := c.Live() && c.Clock != nil && c.DoneAt.After(c.Clock.Appeared)
-		if r := &c.Report; seen && c.Aligned() && r.Whole && c.tooOldAt.Before(c.DoneAt) && !s.fresh(c.DoneAt, s.bornOf(c, &feed.Copy{Seq: r.Head, Born: r.Born.Add(c.Shift)})) {
+		if r := &c.Report; seen && c.Aligned() && r.Whole && c.tooOldAt.Before(c.DoneAt) && !s.fresh(c.DoneAt, s.reportedBirth(c, r.Head)) {
 			c.tooOldAt = c.DoneAt
 			s.lookAgain(now) // another count may have a group that is still fresh
 		}

@@ -147,7 +147,7 @@ func (s *Splicer) passedOver(now time.Time, rival *candidate, theirs *feed.Copy)
 		// However long a newcomer's budget, it does not start on a source that is behind.
 		return theirs.Seq < own.Seq && !s.leavesMoverOut(now, c)
 	}
-	if s.isNoWider(now, rival) {
+	if s.switchFrom == nil && s.isNoWider(now, rival) {
 		return true
 	}
 	if s.switchFrom != nil || own == nil && !s.playing() {
