@@ -43,7 +43,7 @@ func echoLater(s transport.Stream) {
 }
 
 func countPackets(t *testing.T, scheme string, test func(c *counted, dial func())) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble := func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		c := &counted{T: t, network: network.New(ctx, 0), up: &network.Line{Delay: time.Millisecond}, down: &network.Line{Delay: time.Millisecond}}
@@ -64,7 +64,8 @@ func countPackets(t *testing.T, scheme string, test func(c *counted, dial func()
 		c.viewer.Close(0, "")
 		_ = l.Close()
 		time.Sleep(time.Minute)
-	})
+	}
+	t.Run(scheme, func(t *testing.T) { synctest.Test(t, bubble) })
 }
 
 func TestAViewersRequestsShareAPacketEachWay(t *testing.T) {
@@ -109,7 +110,8 @@ func TestThinGroupsAndTheViewersQuestionsAreAllThatCrossesALine(t *testing.T) {
 					time.Sleep(groups * 10 * time.Millisecond)
 				}
 			})
-			if want := rounds * (groups*perGroup + 1); down != want {
+			const gaps = 3 // quic-go leaves out a packet number at random, and a gap is acknowledged at once
+			if want := rounds * (groups*perGroup + 1); down < want || down > want+gaps {
 				c.Errorf("%s: the relay sent %d packets, want %d", scheme, down, want)
 			}
 		})
