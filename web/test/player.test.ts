@@ -213,6 +213,15 @@ for (const [mode, early] of modes) {
   });
 }
 
+test("no climb stops the picture, whatever the line", async () => {
+  for (let line = 2e6; line < 12e6; line *= 1.05) {
+    const theatre = Object.assign(withLadder(), { line }).open();
+    await theatre.run(40_000);
+    assertUnbroken(theatre, theatre.now - 37_000);
+    finish(theatre);
+  }
+});
+
 test("a rendition that the viewer has chosen is played whatever the line, from a group's start", async () => {
   const theatre = withLadder().open();
   await theatre.run(10_500);

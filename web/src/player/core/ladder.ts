@@ -100,8 +100,9 @@ export class Ladder {
     if (rung === top && now - this.#nextTrial > longestWait) this.#wait = firstWait;
     if (!timely || rung === top || this.trial !== undefined || now < this.#nextTrial) return;
     this.trial = this.#rungs[Math.min(Math.ceil((rung + this.#ceiling) / 2), top)];
-    // It is sent the newest whole group at once, or else the open one as that is made.
-    this.#trialEnds = now + (this.#pace.early ? length + this.#pace.buffer / 3 : length / room);
+    // It is sent the open group as that is made, or else the newest whole one at once. The next then takes as long again, and must not be late.
+    const { early, buffer } = this.#pace;
+    this.#trialEnds = now + (early ? length + buffer / 3 : Math.min(length / room, length / 2 + buffer / 3));
   }
 
   tick(now: number): void {
