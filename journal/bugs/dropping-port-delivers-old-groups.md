@@ -7,22 +7,24 @@ Going by each recorder's first case, four fifths were on library viewers' wires,
 Also, only the oldest and the newest end on a connection were watched, and a held end was watched before it was written.
 
 **Fix.** Every end must have left the kernel by its time, and be acknowledged a round trip later, or the connection is aborted. A viewer whose window is closed is left alone.
-A library checks ages itself, so it gets 300 ms more, and never less than the default budget.
+A library checks ages itself, so it gets 150 ms more, and never less than the default budget. With 300 ms, four groups in ten runs were too old on the wire.
+On QUIC, an end now allows for any queue that the frames met, and not only for its own connection's.
 
 `bench/dropping-port` has 1,000 viewers, half of them stock, behind a queue that carries a sixth of their traffic for 5 s at a time. The builds ran alternately on a busy machine.
 
 | | Groups over the budget | Groups delivered, of 23,900 |
 |---|---|---|
 | Before | 261, 437, 427 | 18,362, 18,825, 18,639 |
-| After | 0, 1, 1 | 17,859, 17,651, 18,057 |
+| TCP's rule | 0, 1, 1 | 17,859, 17,651, 18,057 |
+| And QUIC's, run later | 0, 1, 1 | 17,979, 18,309, 17,651 |
 
-**Cost.** An aborted viewer must dial again through the same port, so 2% fewer fresh groups came.
+**Cost.** An aborted viewer must dial again through the same port, so 2% fewer fresh groups came. It also loses its seat. In two of thirteen runs a viewer was out for 25 and 36 s; in the one that was read, the relay, which had no `egress`, refused hundreds.
 
-**Left.** The two remaining groups went to stock viewers on QUIC, 19 and 27 ms over the budget. That queue holds 85 ms, and the relay allows 50 ms for a packet that has left it. On TCP, an end that is lost at its last moment can be a round trip late.
+**Left.** The remaining groups went to stock viewers on QUIC, up to 27 ms over the budget: two in nine runs with QUIC's rule, and four in four without. That queue holds 85 ms, and the relay allows 50 ms for a packet that has left it. On TCP, an end that is lost at its last moment can be a round trip late.
 
 **Not chosen.** Aborting whenever TCP is repairing a loss at the deadline: at 3 Mbit/s, 80 ms and 1% loss it is a fifth of the time, and most of those groups are on time. `TCP_USER_TIMEOUT` is one time for all bytes, and also ends a paused viewer's connection.
 
-**Tests.** `TestAConnectionIsAbortedIfExpiredBytesAreHeldUp` and `TestEachEndExpiresAtItsOwnTime`, in `internal/transport/qmux`.
+**Tests.** `TestAConnectionIsAbortedIfExpiredBytesAreHeldUp` and `TestEachEndExpiresAtItsOwnTime`, in `internal/transport/qmux`; `TestAFinIsNotSentIntoAQueueThatWouldMakeItLate`, in `internal/transport/quic/server`.
 
 ## A starved relay and a slow reader
 

@@ -27,7 +27,7 @@ func (c *Cursor) Deadline(born, now time.Time) time.Time {
 // Expiry returns the last moment at which TCP may send a group's end. Only aborting the connection can stop it then.
 // A library checks ages itself, so it is spared that until it has surely run out of media.
 func (c *Cursor) Expiry(born time.Time) time.Time {
-	const grace = 300 * time.Millisecond
+	const grace = 150 * time.Millisecond
 	if c.Notices {
 		return born.Add(max(c.Terms.MaxLatency, media.DefaultBudget) + grace)
 	}

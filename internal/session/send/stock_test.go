@@ -104,7 +104,7 @@ func TestAGroupsEndOnTCPExpiresWithItsBudget(t *testing.T) {
 		sink, stock, library := r.Sink("video"), r.Connect(0, false), r.WatchAhead(0, lite.Terms{})
 		stock.Watch("video", lite.Terms{})
 		const stale = hubtest.Period + 4*time.Second
-		if hubtest.Play(sink, 0, 1); stock.Expiry != stale-25*time.Millisecond || library.Expiry != stale+300*time.Millisecond {
+		if hubtest.Play(sink, 0, 1); stock.Expiry != stale-25*time.Millisecond || library.Expiry != stale+150*time.Millisecond {
 			r.Errorf("they expire at %v and %v", stock.Expiry, library.Expiry)
 		}
 	})

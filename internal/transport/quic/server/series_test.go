@@ -227,3 +227,21 @@ func TestASeriesFinishesNothingLate(t *testing.T) {
 		})
 	}
 }
+
+// The queue is of other connections' packets, as at a full port.
+func TestAFinIsNotSentIntoAQueueThatWouldMakeItLate(t *testing.T) {
+	onLine(t, 0, func(l *line) {
+		queue := func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.rate, l.free = 1e7, time.Now().Add(100*ms)
+		}
+		queue()
+		time.AfterFunc(175*ms, queue)
+		due := time.Now().Add(290 * ms)
+		l.send(0, 5000, due.Add(-rtt/2-50*ms))
+		if time.Sleep(time.Second); l.arrival(0).After(due) {
+			l.Errorf("it was finished %v late", l.arrival(0).Sub(due))
+		}
+	})
+}

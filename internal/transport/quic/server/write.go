@@ -138,8 +138,8 @@ func (s *Stream) FinishConfirmed(head []byte, frames []media.Frame) error {
 	if s.torn = s.writeConfirmed(head, frames); s.torn != nil {
 		return s.torn
 	}
-	// Other streams' bytes are a queue, which in slow start doubles with each round trip.
-	if _, all := c.state.Backlog(); s.inSeries && all > fewPackets && s.writeBy != 0 {
+	// The FIN must pass any queue that the frames met, which in slow start doubles with each round trip.
+	if s.inSeries && s.writeBy != 0 {
 		if stats := c.state.Stats(); s.writeBy-c.loop.server.now() < 2*(stats.LatestRTT-stats.MinRTT) {
 			s.torn = os.ErrDeadlineExceeded
 		}
