@@ -26,6 +26,11 @@ export function stretchOf({ frames, born }: Whole): Stretch | undefined {
   return { run: box.getUint32(4), at: millis(first) - shift, shift, reach, born };
 }
 
+/** Returns the run that a group's first frame states, if it does. */
+export function runOf({ payload }: Frame): number | undefined {
+  return runBox(payload)?.getUint32(4);
+}
+
 /** Whether a group would show pictures again that another publisher's group has shown, whatever their numbers. */
 export function repeats(next: Stretch | undefined, last: Stretch | undefined): boolean {
   if (!next || !last || next.run === last.run) return false;

@@ -289,6 +289,19 @@ for (const phase of [300, 1700]) {
   }
 }
 
+test("the bridge covers a source that fails in its first group after a failback", async () => {
+  const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], source: "b" }).open(true);
+  await theatre.run(11_992);
+  theatre.source = "a";
+  await theatre.run(400);
+  assert.equal(theatre.status?.source, "a");
+  assert.equal([...theatre.subscriptions].filter(({ options }) => options.standbyOf === "a").length, 2);
+  await theatre.failOver(740);
+  await theatre.run(5000);
+  assertUnbroken(theatre, theatre.now - 10_000);
+  finish(theatre);
+});
+
 test("the bridge plays on while a narrow line is slow to catch up", async () => {
   const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], line: 12e6 }).open(true);
   await theatre.run(11_700);

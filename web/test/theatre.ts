@@ -30,6 +30,21 @@ interface Subscription {
   sent: number;
 }
 
+function box(type: string, ...parts: (Buffer | number)[]): Buffer {
+  const word = (value: number): Buffer => Buffer.from(value.toString(16).padStart(8, "0"), "hex");
+  const body = Buffer.concat(parts.map((part) => (typeof part === "number" ? word(part) : part)));
+  return Buffer.concat([word(8 + body.length), Buffer.from(type), body]);
+}
+
+const container = { kind: "cmaf", init: box("moov", box("trak", box("mdia", box("mdhd", 0, 0, 0, 1000)))).toString("base64") };
+
+/** A group's first frame states its source's run. */
+function fragment(mark: Mark, stamp: number): Buffer {
+  const data = Buffer.from(JSON.stringify(mark));
+  const moof = box("moof", box("traf", box("tfhd", 0, 1), box("tfdt", 0, stamp), box("trun", 0x200, 1, data.length)));
+  return Buffer.concat([moof, box("mdat", data), ...(mark.index === 0 ? [box("skip", Buffer.from("hrun"), mark.source.charCodeAt(0), 0, 0, 0, 0)] : [])]);
+}
+
 type Entries = Record<string, { codec: string; bitrate: number; language?: string; role?: string }>;
 
 export class Theatre {
@@ -116,7 +131,8 @@ export class Theatre {
   }
 
   publishCatalog(): void {
-    const payload = Buffer.from(JSON.stringify({ video: { renditions: this.video }, audio: { renditions: this.audio } }));
+    const section = (entries: Entries) => ({ renditions: Object.fromEntries(Object.entries(entries).map(([name, entry]) => [name, { ...entry, container }])) });
+    const payload = Buffer.from(JSON.stringify({ video: section(this.video), audio: section(this.audio) }));
     for (const { track, relay, inbox, options } of this.subscriptions) {
       if (track !== "catalog.json" || this.silent.has(this.source)) continue;
       options.onBridge?.(this.bridge);
@@ -153,9 +169,7 @@ export class Theatre {
       sub.sent += (this.line * step) / 1000 / busy.length;
       for (let mark; (mark = this.#next(sub)) && sub.sent >= bits; sub.sent -= bits) {
         const [stamp, age] = [mark.time + (this.offset[mark.source] ?? 0), this.camera() - sub.sequence * period];
-        const payload = Buffer.concat([Buffer.alloc(8), Buffer.from(JSON.stringify(mark))]);
-        payload.writeBigUInt64BE((3n << 62n) | BigInt(1000 * stamp));
-        sub.frames.push({ payload, timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
+        sub.frames.push({ payload: fragment(mark, stamp), timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
         sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: this.cold && age > period ? Infinity : age, withdrawn: false });
         if (sub.frames.length < count) continue;
         sub.inbox.push({ type: "group", sequence: sub.sequence++, frames: sub.frames, source: sub.source, relay: sub.relay, born: this.now - age });

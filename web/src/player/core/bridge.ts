@@ -57,7 +57,10 @@ export class Bridge {
       next.relay = whole.relay;
     };
     this.#span = next;
-    this.#retire(span);
+    // One that has brought nothing, as at a full relay, must not displace one that works.
+    const kept = span?.relay === undefined ? this.#old : undefined;
+    if (kept) this.#old = span;
+    this.#retire(kept ?? span);
     // Only the sound differs, and a second watch of one track would need another connection.
     if (!moves && span.source === source) this.#retire(undefined);
     next.intakes = renditions.map((rendition) => new Intake(next.mesh, this.#context, rendition, { standbyOf: source }, { group }));

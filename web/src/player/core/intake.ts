@@ -1,5 +1,5 @@
 import type { Early, Frame, Group, Signal } from "../../event.ts";
-import { millis } from "../../stretch.ts";
+import { millis, runOf } from "../../stretch.ts";
 import type { Watch, WatchOptions } from "../../watch.ts";
 import type { Rendition } from "../media/catalog.ts";
 import { type Reader, readerOf } from "../media/container.ts";
@@ -20,15 +20,22 @@ export interface Context {
   pace: Pace;
   playback: Playback;
   now: () => number;
+  /** The run that each source's last whole group stated. A relay names a group's source only at its end, but the run tells at its start. */
+  runs: Map<string, number>;
 }
 
 export interface IntakeListener {
   /** With the frame's own timestamp. */
   frame?: (intake: Intake, at: number) => void;
+  /** A copy has begun. */
+  begun?: (intake: Intake, copy: Copy) => void;
   /** With the group's length. It is called before the group is played. */
   group: (intake: Intake, group: Group, length: number) => void;
   signal?: (intake: Intake, signal: Signal) => void;
 }
+
+/** A source with no fixed name has a new one at each start. */
+const mostSources = 64;
 
 interface Reading {
   copy: Copy;
@@ -36,6 +43,7 @@ interface Reading {
   /** How many frames have been read. */
   read: number;
   shift: number;
+  run: number | undefined;
 }
 
 /** Watches one rendition, and gives its groups to the playback. */
@@ -88,6 +96,7 @@ export class Intake {
     if (this.closed || this.onTrial) return;
     const reading = this.#read(group);
     if (reading) reading.copy.source = group.source;
+    if (reading?.run !== undefined) this.#learn(group.source, reading.run);
     [this.#joining, this.next] = [false, reading?.reader.ours ? group.sequence + 1 : undefined];
     for (const [frames, { copy }] of this.#readings) if (copy.sequence <= group.sequence) this.#end(frames, frames === group.frames ? "whole" : "withdrawn");
   }
@@ -109,13 +118,9 @@ export class Intake {
   #read({ sequence, frames, age }: Early | Group): Reading | undefined {
     if (!frames[0] || this.#unreadable.has(frames)) return undefined;
     try {
-      let reading = this.#readings.get(frames);
-      if (!reading) {
-        const reader = readerOf(this.rendition, frames[0]);
-        this.#readings.set(frames, (reading = { reader, copy: new Copy(sequence, this.rendition.name, reader.format), read: 0, shift: 0 }));
-      }
-      const { reader } = reading;
-      const gained = frames.slice(reading.read).map((frame) => reader.read(frame));
+      const reading = this.#readings.get(frames) ?? this.#begin(sequence, frames[0]);
+      this.#readings.set(frames, reading);
+      const gained = frames.slice(reading.read).map((frame) => reading.reader.read(frame));
       reading.read = frames.length;
       // Early frames that are read together were still made one by one.
       for (const samples of this.#context.pace.early ? gained : [gained.flat()]) this.#grow(reading, samples, this.#context.now() - age);
@@ -127,6 +132,20 @@ export class Intake {
       this.#end(frames, "withdrawn");
       return undefined;
     }
+  }
+
+  #begin(sequence: number, first: Frame): Reading {
+    const [reader, run] = [readerOf(this.rendition, first), runOf(first)];
+    const copy = new Copy(sequence, this.rendition.name, reader.format);
+    copy.source = [...this.#context.runs].find(([, known]) => known === run)?.[0];
+    this.#listener.begun?.(this, copy);
+    return { reader, copy, run, read: 0, shift: 0 };
+  }
+
+  #learn(source: string, run: number): void {
+    const { runs } = this.#context;
+    if (runs.size >= mostSources && !runs.has(source)) runs.clear();
+    runs.set(source, run);
   }
 
   #grow(reading: Reading, samples: Sample[], born: number): void {

@@ -108,7 +108,7 @@ export class Player {
 
   #start(): void {
     const playback = new Playback(this.#devices, this.#pace, this.#counts);
-    const context = { channel: this.#channel, pace: this.#pace, playback, now: this.#devices.now };
+    const context = { channel: this.#channel, pace: this.#pace, playback, now: this.#devices.now, runs: new Map<string, number>() };
     const catalog = this.#mesh.watch(this.#channel, "catalog.json", { budget: this.#pace.budget, onBridge: (tracks) => (this.#menu.bridge = tracks) });
     const programme = new Programme(this.#mesh, this.#network, context, { group: this.#listener.group, over: (signal) => this.#over(signal) });
     [this.#run, this.#nextRun] = [{ catalog, playback, programme }, Infinity];

@@ -5,6 +5,7 @@ import { Bridge, type Supplier } from "./bridge.ts";
 import { type Context, Intake, type Mesh } from "./intake.ts";
 import { Ladder } from "./ladder.ts";
 import { chooseSound } from "./language.ts";
+import type { Copy } from "./reel.ts";
 
 /** What there is to choose from, and what the viewer has chosen. */
 export interface Menu {
@@ -47,6 +48,8 @@ export class Programme {
   #menu: Menu = { catalog: { video: [], audio: [] }, bridge: [] };
   #sound: Rendition | undefined;
   #supplier: Supplier | undefined;
+  /** The first copy of the lead's newest group. */
+  #newest: Copy | undefined;
 
   constructor(mesh: Mesh, network: Network, context: Context, listener: Listener) {
     [this.#mesh, this.#network, this.#context, this.#listener] = [mesh, network, context, listener];
@@ -99,11 +102,19 @@ export class Programme {
     const from = role === "video" && !this.#context.pace.early && !this.signal ? old?.next : undefined;
     const intake = rendition && new Intake(this.#mesh, this.#context, rendition, { from }, {
       frame: ({ rendition: { name } }, at) => this.#ladder.frame(this.#context.now(), name, at),
+      begun: (...args) => this.#begun(...args),
       group: (...args) => this.#group(...args),
       signal: (...args) => this.#signal(...args),
     });
     if (intake) intake.onTrial = role === "trial";
     this.#intakes[role] = intake;
+  }
+
+  /** After a failback the bridge is from the source on the air, and covers nothing until it has changed. */
+  #begun({ rendition }: Intake, copy: Copy): void {
+    if (rendition.kind !== this.lead || copy.sequence === this.#newest?.sequence) return;
+    this.#newest = copy;
+    if (this.#supplier && copy.source !== undefined) this.#supplier = { ...this.#supplier, source: copy.source };
   }
 
   #group(intake: Intake, group: Group, length: number): void {
@@ -114,7 +125,8 @@ export class Programme {
       [this.#intakes.video, this.#intakes.trial, intake.onTrial] = [intake, undefined, false];
     }
     if (intake.onTrial) return;
-    if (kind === this.lead) [this.signal, this.#supplier] = [undefined, { source: group.source, relay: group.relay }];
+    const later = this.#newest?.sequence === group.sequence + 1 ? this.#newest.source : undefined;
+    if (kind === this.lead) [this.signal, this.#supplier] = [undefined, { source: later ?? group.source, relay: group.relay }];
     // The page may do anything in its listener, so that waits until the group has been taken in.
     queueMicrotask(() => this.#listener.group(name, group));
   }
