@@ -107,6 +107,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
+| [full-size](full-size.md) | The full-size drill, rehearsed on one machine |
 | [one-machine](one-machine.md) | The reference mesh on one machine, beside the last release and `baseline`, and what got worse |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
 | [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md), [seen-once](seen-once.md), [cost-of-the-fixes](cost-of-the-fixes.md) | The builds that later ones are measured against |

@@ -1,0 +1,41 @@
+# Full size, rehearsed on one machine
+
+A run of `scenarios/scale/full-size.yaml` takes 255 machines. What could one machine show first?
+
+## Rehearsals
+
+All have the scenario's own spacing of faults. Each row is one run, or one seed.
+
+| Where | Shape | What happened |
+|---|---|---|
+| Real processes | 60 relays, 80 channels, 2,400 viewers, no delay on links | Promises held, and nobody froze or skipped. Three earlier tries were void on a shared machine, and a fourth lacked a relay whose port was taken. |
+| The world | 60 relays, 20 channels, and one region at a fortieth of full density: r0 and r2 on two builds, and r1 for two faults | Nobody froze or skipped. On the later build **gateways refused 1 or 2 stock newcomers**, which breaches P4. |
+| The world | 12 relays in three regions, all 800 channels, 4,000 viewers | Promises held. The ingress's pause had a hit of 375 ms at p99, against a target of 250. That was not traced. |
+| The world | A site of three relays with 2,500 viewers each is cut off | Promises held. Its viewers' worst hit was 471 ms, and they made one dial each. |
+
+## Gateways are tighter than in one region
+
+A gateway also feeds four other regions. By calculation r0's forward 128 Mbit/s where a lone region's forward 90, and so are full for newcomers at 23,400 viewers.
+
+- One whose sibling had died kept room for that sibling's feeds while already forwarding them, and would have refused its own viewers' changes of channel. That room is now kept only from newcomers.
+- Sending newcomers on does not always keep the last seats free for stock viewers. With the real 85 s of joins, two seeds refused 1 and 3 of them. The scaled world overstates this, as its links' reports don't shrink: its gateways forward twice their share.
+
+## Packets
+
+Thousands a second, with 25,000 viewers. The first two rows are from the [region's](region.md) run H. The others add [the measured cost](link-packets.md) of sources and links. A machine carries 130 to 190 both ways.
+
+| Relay | Out | In |
+|---|---|---|
+| An edge: the mean, and in a burst | 31, 51 | 18, 29 |
+| An edge's worst half second, with a dead neighbour's viewers | 93 | 65 |
+| The ingress of 400 sources, in a burst | 60 | 44 |
+| The ingress of 200 standbys, with a dead neighbour's viewers | 98 | 73 |
+| A gateway's further links | under 1 more | under 1 more |
+
+## The load
+
+A process of 3,950 viewers takes 1.9 s of CPU to count the whole audience before the start, and 1.1 s in all to judge. A viewer with its spare holds 90 KB.
+Its profile is flat but for Go's scheduler, at 30%, and growing stacks, at 8%.
+
+With `GOMAXPROCS=2`, 2,000 viewers took 0.17 of a core in place of 0.26 with 5. **On real machines that gained nothing**: 1.6 to 1.7 cores a machine, against 1.4 to 1.6.
+The load was left as it is. Each relay's sources get a process of their own, so that 400 handshakes can't make the hottest source late.
