@@ -44,7 +44,7 @@ func (r *Room) SetSiteFull(full bool) { r.siteFull = full }
 
 // Struggles reports whether groups may be late though their turns are not: the port drops packets, or is busy with a crowd that doesn't fit.
 func (r *Room) Struggles(now time.Time) bool {
-	return r.overflows(now) || r.Stormed(now) && r.Full(false, now)
+	return now.Sub(r.brake.overflowedAt) < cycle || r.Stormed(now) && r.Full(false, now)
 }
 
 // Alarm books the telling of one, with its request if it fits, and returns how long that must wait.

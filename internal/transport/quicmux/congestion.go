@@ -33,6 +33,7 @@ type sendAlgorithm interface {
 type controller struct {
 	bbr     *bbr.Sender
 	session *session
+	backoff backoff
 	opensAt int64 // when the session's gathering lets packets go, or 0
 }
 
@@ -58,11 +59,13 @@ func (c *controller) CanSend(inFlight int64) bool { return c.bbr.CanSend(inFligh
 
 func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
 	if ackEliciting {
+		c.backoff.sent(now)
 		c.bbr.OnSent(time.Duration(now), number, size)
 	}
 }
 
 func (c *controller) OnPacketAcked(number, size, _, now int64) {
+	c.backoff.acked()
 	c.bbr.OnAcked(time.Duration(now), number, size)
 }
 
@@ -78,7 +81,7 @@ func (s *session) useBBR(str *quic.SendStream) {
 	// Any other error is reported again by the write that follows.
 	_, _ = str.WriteWithLimit([]byte{0}, func(int) int {
 		if path := s.conn.RemoteAddr(); s.bbrPath.Swap(path) != path {
-			install(s.conn, &controller{bbr: bbr.New(s.conn.ConnectionStats().MinRTT), session: s})
+			install(s.conn, &controller{bbr: bbr.New(s.conn.ConnectionStats().MinRTT), session: s, backoff: backoff{conn: s.conn}})
 		}
 		return 0
 	})

@@ -48,11 +48,15 @@ func TemperFirstTrip(conn *quic.Conn, inCrowd bool) {
 }
 
 func clampEstimate(conn *quic.Conn, name string, least, most time.Duration) {
-	f := field(conn, "rttStats", name)
-	if !f.IsValid() {
-		return
+	if e := estimate(conn, name); e != nil {
+		e.Store(min(max(e.Load(), int64(least)), int64(most)))
 	}
-	if estimate, ok := expose(f).Interface().(*atomic.Int64); ok {
-		estimate.Store(min(max(estimate.Load(), int64(least)), int64(most)))
+}
+
+// estimate returns one of the library's figures for the round trip, or nil.
+func estimate(conn *quic.Conn, name string) (e *atomic.Int64) {
+	if f := field(conn, "rttStats", name); f.IsValid() {
+		e, _ = expose(f).Interface().(*atomic.Int64)
 	}
+	return e
 }
