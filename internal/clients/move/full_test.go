@@ -37,3 +37,15 @@ func TestAnAlarmOutweighsTheWordThatTheSiteIsFull(t *testing.T) {
 	w.expectPlaying("b", 100)
 	w.share("stays-until-alarm")
 }
+
+func TestACrowdSitsOutTheLatenessThatItsRelayAllowsFor(t *testing.T) {
+	w := parked(t, 25_000)
+	w.relay("a").grace = 800
+	w.until(9000)
+	w.requests, w.relay("a").holds = 0, 800
+	if w.until(20_000); w.requests > 0 {
+		t.Errorf("%d requests", w.requests)
+	}
+	w.expectPlaying("a", 800)
+	w.share("stays-for-grace")
+}

@@ -167,6 +167,9 @@ func (l *leg) notice(e Event) {
 		}
 		l.owes, l.vouched, l.conn.crowded = l.owes || e.Seq >= l.floor, now, e.Spare
 		l.written = e.At
+		if l.conn.crowd >= leastCrowd && l.promise != Never { // the relay knows how much lateness its crowd should sit out
+			l.excused = max(l.excused, l.promise+silenceGrace/2)
+		}
 	case Alive:
 		l.excuse(e, promised)
 		l.proven = l.proven || s.sparse && l.verdict == ""

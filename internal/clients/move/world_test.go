@@ -63,6 +63,7 @@ type relay struct {
 	lag      move.Time // of its signs of life, after their promises
 	holds    move.Time // it sits on each whole group for this long
 	stutter  move.Time // it does nothing for this long whenever a group ends
+	grace    move.Time // is added to the promise that comes with a group
 	retry    move.Time // what its refusals say
 	near     []move.Neighbour
 	shed     bool
@@ -289,7 +290,7 @@ func (w *world) speak(c *conn, q *request) bool {
 	if q.next <= w.newest() && !q.vouched {
 		q.vouched = true
 		written := max(move.Time(q.next+1)*period, q.since+2*step+w.trip, r.thaw) // it may have waited behind other tracks since
-		say(move.Event{Kind: move.Vouched, Seq: q.next, At: written, Spare: r.crowded}, due)
+		say(move.Event{Kind: move.Vouched, Seq: q.next, At: written, Spare: r.crowded}, due+r.grace)
 	} else if w.now >= q.promise {
 		say(move.Event{Kind: move.Alive, Seq: w.newest(), At: w.now, Age: w.now % period}, due)
 	}

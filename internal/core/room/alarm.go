@@ -11,6 +11,7 @@ type alarms struct {
 	free       time.Time // when the next may be told
 	expected   int       // seats, once those have come
 	expectedAt time.Time
+	tooMany    bool // more have been told than fit
 	siteFull   bool
 	kept       int // those of the seats that were kept for movers, and are still to be offered
 }
@@ -20,14 +21,14 @@ type alarms struct {
 func (r *Room) Expect(movers int, now time.Time) (fit int) {
 	const telling, few = 0.5, 100
 	if now.Sub(r.expectedAt) > cycle {
-		r.expected, r.kept = r.viewers, int((kept-1)*float64(r.viewers))
+		r.expected, r.kept, r.tooMany = r.viewers, int((kept-1)*float64(r.viewers)), false
 	}
 	fit = movers
 	if used := max(r.portUsed(keptLimits, true), r.coresUsed(keptLimits)); used > telling {
 		seats := r.viewers + few + int(float64(r.viewers)*max(1/used-1, 0))
 		fit = min(max(seats-r.expected, 0), movers)
 	}
-	r.expected, r.expectedAt = r.expected+fit, now
+	r.expected, r.expectedAt, r.tooMany = r.expected+fit, now, r.tooMany || fit < movers
 	return fit
 }
 
@@ -35,7 +36,7 @@ func (r *Room) Expect(movers int, now time.Time) (fit int) {
 // beyond the kept seats must come slowly: their first groups and the refusals of the rest would cost the present viewers theirs.
 func (r *Room) Invite(now time.Time) bool {
 	r.kept--
-	return r.kept >= 0 || !r.siteFull && !r.overflows(now)
+	return r.kept >= 0 || !r.tooMany && !r.siteFull && !r.overflows(now)
 }
 
 // SetSiteFull says whether most neighbours are full, late or silent. More movers are then on their way than will fit,

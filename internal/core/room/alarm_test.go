@@ -34,7 +34,7 @@ func TestAFullSiteInvitesOnlyTheKeptSeats(t *testing.T) {
 	now := time.Unix(0, 0)
 	r := room.New(room.Config{Cores: 32, Egress: 20e9}, now)
 	viewers := len(fill(r, now, 0, 500*ms, time.Second, 1500*ms))
-	r.Expect(viewers, now)
+	r.Expect(1, now)
 	r.SetSiteFull(true)
 	invited := 0
 	for invited < viewers && r.Invite(now) {
@@ -42,5 +42,8 @@ func TestAFullSiteInvitesOnlyTheKeptSeats(t *testing.T) {
 	}
 	if r.SetSiteFull(false); invited != viewers/8 || !r.Invite(now) {
 		t.Errorf("a relay of %d viewers invited %d, or no more once the site had room", viewers, invited)
+	}
+	if r.Expect(viewers, now); r.Invite(now) {
+		t.Error("it invited more, though many would not fit")
 	}
 }

@@ -77,7 +77,7 @@ type errands struct {
 // portTime is how long the port needs for so many packets, or 0 if it has no known limit.
 func (r *Room) portTime(packets float64) time.Duration {
 	if rate := r.port().Pace(); rate > 0 {
-		return time.Duration(packets / max(rate/packetBits, leastPackets) * (1 + r.brake.stretch) * float64(time.Second))
+		return time.Duration(packets / max(rate/packetBits, leastPackets) * float64(time.Second))
 	}
 	return 0
 }
@@ -102,7 +102,7 @@ func (r *Room) Handshake(rank Rank, lag time.Duration, now time.Time) (wait time
 	if lag > contendedLag {
 		share = s.contended
 	}
-	step := over(r.portTime(handshakeErrand.packets), share)
+	step := over(r.portTime(handshakeErrand.packets), share/(1+r.brake.stretch))
 	if r.Late(lag) {
 		step = max(step, over(handshakeErrand.cpu, s.late*r.cores.count))
 	}

@@ -24,7 +24,7 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	// The brake is off again before the next burst. A port that stays slow is for the probes to find.
 	const step, most, recovery = 0.1, 0.9, 650 * time.Millisecond
 	// Drops that outlast a brake of overflow are an overflow, which ends with a lull. One that outlasts longest is not cured by braking.
-	const overflow, lull, longest = 0.25, time.Second, 5 * time.Second
+	const overflow, lull, lasting, longest = 0.25, time.Second, 300 * time.Millisecond, 5 * time.Second
 	b, p := &r.brake, r.port()
 	span, pace := now.Sub(b.glancedAt).Seconds(), p.Pace()
 	if b.glancedAt, b.stretch = now, 0; pace == 0 || span <= 0 {
@@ -42,7 +42,7 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	}
 	left := pace*(1-b.dropping) - max(g.Forwarded/span-r.cores.forwarded, 0)
 	least := max(r.mean.bits/moverLimits.mean, pace/4) // any slower, and the viewers fall behind
-	if now.Sub(b.overflowBegan) < longest {
+	if b.overflowedAt.Sub(b.overflowBegan) > lasting && now.Sub(b.overflowBegan) < longest {
 		// They must for a moment. No pace holds the repairs of what was dropped, and those would keep the port full.
 		least = min(least, pace*(1-b.dropping))
 	}

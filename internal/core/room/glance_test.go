@@ -47,14 +47,13 @@ func TestAnOverflowBrakesHardButNotForLong(t *testing.T) {
 	for lasts, want := range map[time.Duration]float64{time.Second: 0.1, 6 * time.Second: 0.25} {
 		start := time.Unix(0, 0)
 		r, now := room.New(room.Config{Cores: 1, Egress: 1e9}, start), start
-		usual := r.SignSpacing()
 		for now.Sub(start) < lasts {
 			now = now.Add(room.GlanceEvery)
 			r.Glance(room.Glance{Dropped: true}, now)
 		}
 		r.Book(pace, now)
-		if share := 1 / r.Wait(now).Seconds(); math.Abs(share-want) > 0.01 || r.SignSpacing() < 2*usual {
-			t.Errorf("after %v of drops, %.2f of the pace is left, and signs of life are %v apart", lasts, share, r.SignSpacing())
+		if share := 1 / r.Wait(now).Seconds(); math.Abs(share-want) > 0.01 {
+			t.Errorf("after %v of drops, %.2f of the pace is left", lasts, share)
 		}
 	}
 }

@@ -14,6 +14,9 @@ import (
 // whom there is plainly no room are told when to ask instead, which takes a third of the packets of a refusal.
 func (g *Gate) WarnSpares(neighbour string) {
 	waiting := g.spares.of(neighbour)
+	if g.Crowded() {
+		g.alarmedAt.Store(new(time.Now()))
+	}
 	began, waits, fit := time.Now(), make([]time.Duration, len(waiting)), 0
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
 		fit = r.Expect(len(waiting), now)

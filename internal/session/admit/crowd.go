@@ -12,16 +12,25 @@ import (
 // to have a port of a gigabit or more. Where a crowd has a slower one, each viewer counts for as many more.
 func (g *Gate) Crowd() uint64 {
 	const assumedPort = 1e9
-	viewers := float64(g.Viewers())
+	viewers := float64(g.lately())
 	if viewers >= crowd && g.egress > 0 {
 		viewers *= max(assumedPort/g.egress, 1)
 	}
 	return uint64(viewers)
 }
 
-// WasLate reports whether groups have been late within the last period. One goroutine should call it several times a second.
+// lately counts those too who have left in the last minute or so. After a collapse they are still there, and asking.
+func (g *Gate) lately() int64 { return max(g.Viewers(), g.peak.Load()) }
+
+// WasLate reports whether groups have been late within the last period. One goroutine should call it at each tick of the site.
 func (g *Gate) WasLate() bool {
 	const period = 2 * time.Second
+	const forgetting = int64(time.Minute / site.TickEvery)
+	if peak := g.lately(); peak >= crowd {
+		g.peak.Store(peak - 1 - peak/forgetting)
+	} else {
+		g.peak.Store(0)
+	}
 	lag := g.sends.Lag()
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
 		if r.Late(lag) || r.Struggles(now) {
@@ -33,10 +42,27 @@ func (g *Gate) WasLate() bool {
 
 // StayAdvice is the code in a sign of life. CodeOverloaded tells a library that the site has no room for it elsewhere.
 func (p *Party) StayAdvice() lite.Code {
-	if p.Parks && p.gate.siteFull(true) {
+	if p.Parks && p.gate.siteFull(true) || p.Guarded.Load() && p.gate.siteMoves() {
 		return lite.CodeOverloaded
 	}
 	return 0
+}
+
+// siteMoves reports whether a silent neighbour's crowd is arriving, and so makes every relay of the site late alike.
+func (g *Gate) siteMoves() bool {
+	const lasts = 5 * time.Second
+	at := g.alarmedAt.Load()
+	return at != nil && time.Since(*at) < lasts
+}
+
+// Grace is the most by which the viewer's group may be late before it asks its successor, or 0 if it has none.
+// Each question costs the site as much as several groups, so a crowd that asked together would make itself later still.
+func (p *Party) Grace() time.Duration {
+	const each = 40 * time.Microsecond
+	if !p.Guarded.Load() {
+		return 0
+	}
+	return time.Duration(p.gate.Crowd()) * each
 }
 
 // SetShortage says whom the relay's neighbours have no room for.
@@ -48,5 +74,5 @@ func (g *Gate) SetShortage(s site.Shortage) {
 // siteFull reports whether a crowd would try this relay's neighbours in vain.
 func (g *Gate) siteFull(mover bool) bool {
 	shortage := site.Shortage(g.shortage.Load())
-	return g.Viewers() >= crowd && (shortage == site.OfAll || shortage == site.OfNewcomers && !mover)
+	return g.lately() >= crowd && (shortage == site.OfAll || shortage == site.OfNewcomers && !mover)
 }

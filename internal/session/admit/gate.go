@@ -52,18 +52,20 @@ type Sends interface {
 type Gate struct {
 	Meter *Meter
 
-	sends    Sends
-	memory   memory
-	spares   spares
-	intake   intake
-	cores    int
-	egress   float64
-	shortage atomic.Int32 // a site.Shortage
-	lateAt   time.Time    // see WasLate
-	crowded  int64
-	started  time.Time
-	viewers  atomic.Int64 // sessions with a subscription
-	refused  atomic.Uint64
+	sends     Sends
+	memory    memory
+	spares    spares
+	intake    intake
+	cores     int
+	egress    float64
+	shortage  atomic.Int32 // a site.Shortage
+	lateAt    time.Time    // see WasLate
+	crowded   int64
+	started   time.Time
+	viewers   atomic.Int64 // sessions with a subscription
+	peak      atomic.Int64 // see lately
+	alarmedAt atomic.Pointer[time.Time]
+	refused   atomic.Uint64
 }
 
 // NewGate returns a Gate that measures until ctx ends.

@@ -25,6 +25,7 @@ type Party struct {
 	Session transport.Session
 	Notices *notice.Stream
 	Began   time.Time
+	Guarded atomic.Bool // it has parked at a neighbour, which will tell it if this relay falls silent
 
 	gate     *Gate
 	admitted atomic.Bool // it has been let in once, so it is no newcomer

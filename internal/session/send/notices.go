@@ -41,7 +41,8 @@ func (s *Subscription) notify(n *lite.Notice, born, due time.Time) bool {
 // a group, and sees to it that it does.
 func (s *Subscription) speakBy(due time.Time) time.Time {
 	sender := s.peer.sender
-	wait := time.Until(due) + dueGrace + min(time.Duration(sender.scheduler.longest.Load()), maxBurstGrace)
+	burst := time.Duration(sender.scheduler.longest.Load())
+	wait := time.Until(due) + dueGrace + min(burst, maxBurstGrace)
 	rationed := min(time.Duration(sender.subscriptions.Load())*sender.Gate.Meter.SignSpacing(), maxOverdueInterval)
 	switch {
 	case wait < -time.Second && !due.IsZero():
@@ -50,8 +51,12 @@ func (s *Subscription) speakBy(due time.Time) time.Time {
 		wait = max(overdueInterval, rationed)
 	}
 	wait = min(max(wait, overdueInterval/2), longestSilence)
-	s.setPulse(wait)
-	return time.Now().Add(wait)
+	var more time.Duration
+	if time.Until(due) > 0 {
+		more = min(max(min(burst, s.peer.Grace())-maxBurstGrace, 0), longestSilence-wait)
+	}
+	s.setPulse(wait + more*2/3) // a crowd's signs of life take the rest to send
+	return time.Now().Add(wait + more)
 }
 
 func (s *Subscription) setPulse(wait time.Duration) {

@@ -96,7 +96,8 @@ func (s *successors) file(v *Viewer, successor string) {
 
 // review starts or ends a viewer's wait to be told where to park.
 func (s *successors) review(v *Viewer) {
-	switch p := &v.parking; {
+	p := &v.parking
+	switch v.peer.Guarded.Store(p.parked && !p.orphaned && p.successor != ""); {
 	case !p.wanted():
 		s.withdraw(p)
 	case p.timer == nil:

@@ -1,4 +1,4 @@
-import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
+import { type Conn, resumeWithin, silenceGrace, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
 import { busySite, leastCrowd } from "./gate.ts";
 import { leaveBy, needsLead, playing, slowToMove } from "./haste.ts";
@@ -207,6 +207,7 @@ export class Leg {
     if (event.kind === "vouched" && !request.owes) request.owedSince = now;
     if (event.kind === "vouched") [request.owes, request.vouched, conn.crowded] = [request.owes || seq >= request.floor, sub.p.now, event.spare ?? false];
     if (event.kind === "vouched") request.written = event.at ?? 0;
+    if (event.kind === "vouched" && conn.crowd >= leastCrowd && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + silenceGrace / 2);
     if (event.kind !== "alive") return;
     this.#excuse(event, promised);
     this.proven ||= sub.sparse && !this.verdict;
