@@ -33,7 +33,8 @@ func TestRecoveryFromOverload(t *testing.T) {
 	for _, name := range []string{"half-pause", "twice-too-many"} {
 		sweep(t, name, world.Run{Scenario: "testdata/" + name + ".yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
 			playing := func(second int) int { return r.Timeline[second/2-1].Playing }
-			if before := playing(begins); before < r.Timeline[begins/2-1].Joined || r.Refusals < before {
+			keptOut := r.Timeline[ends/2-2].Joined - playing(ends-2)
+			if before := playing(begins); before < r.Timeline[begins/2-1].Joined || keptOut < before/4 || r.Refusals < keptOut {
 				t.Fatalf("the site was not healthy at first, or was never overloaded:\n%v", r)
 			} else if playing(ends+10) < before*99/100 || playing(ends+30) < before {
 				t.Fatalf("of %d viewers, %d play after 10 s and %d after 30 s:\n%v", before, playing(ends+10), playing(ends+30), r)
