@@ -38,3 +38,16 @@ func TestAGroupThatWasCutDoesNotHoldUpEarlyFramesOfTheNext(t *testing.T) {
 		v.expect(4200*time.Millisecond, "early 100, 100@a, early 101, cut 101, early 102")
 	})
 }
+
+// No notice comes for a group that goes ahead, until it is whole.
+func TestAGroupThatWentAheadAndWasSkippedDoesNotHoldUpTheNext(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		r := w.relays[0]
+		r.with(func() { r.padding = 200_000 })
+		v := w.view(client.WatcherConfig{}, "video", client.SubscribeOptions{})
+		w.until(5200 * time.Millisecond)
+		r.signal(port.Flowing)                                 // which cuts the open group
+		r.with(func() { r.holdBack(2350 * time.Millisecond) }) // so the next comes all at once
+		v.expect(7700*time.Millisecond, "100@a, 101@a, 103@a")
+	})
+}

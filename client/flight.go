@@ -124,7 +124,7 @@ func (r *request) settle(now time.Time) time.Time {
 		// Notices keep their order. One that was opened and has no stream left was given up if a later one has been vouched for,
 		// or in stream delivery, where groups don't overlap, has been opened.
 		passed := slices.ContainsFunc(r.flights[1:], func(next *flight) bool { return next.vouched || next.dated && s.early })
-		if f.dated && !f.vouched && !f.finished && len(f.attempts) == 0 && passed {
+		if !f.vouched && !f.finished && len(f.attempts) == 0 && passed {
 			limit = now
 		}
 		if limit = later(limit, s.w.time(s.w.policy.Awake())); now.Before(limit) {

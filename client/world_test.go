@@ -341,7 +341,8 @@ func (r *relay) flow(ctx context.Context) {
 			}
 			if n%groupFrames == 0 {
 				r.open = &media.Group{Seq: r.first + media.Seq(n/groupFrames), Born: time.Now(), Source: "main"}
-				r.tell(func(s port.Sink) { s.Open(r.open.Seq, r.open.Born) })
+				opened := r.open
+				r.tell(func(s port.Sink) { s.Open(opened.Seq, opened.Born) })
 			}
 			g := r.open
 			if g == nil {
