@@ -8,7 +8,7 @@ All have the scenario's own spacing of faults. Each row is one run, or one seed.
 
 | Where | Shape | What happened |
 |---|---|---|
-| Real processes | 60 relays, 80 channels, 2,400 viewers, no delay on links | Promises held, and nobody froze or skipped. Three earlier tries were void on a shared machine, and a fourth lacked a relay whose port was taken. |
+| Real processes | 60 relays, 80 channels, 2,400 viewers, no delay on links | Promises held, and nobody froze or skipped. The stall and the ingress's pause missed their target of 250 ms, with hits of 278 and 373 at p99. Three earlier tries were void on a shared machine, and a fourth lacked a relay whose port was taken. |
 | The world | 60 relays, 20 channels, and one region at a fortieth of full density: r0 and r2 on two builds, and r1 for two faults | Nobody froze or skipped. On the later build **gateways refused 1 or 2 stock newcomers**, which breaches P4. |
 | The world | 12 relays in three regions, all 800 channels, 4,000 viewers | Promises held. The ingress's pause had a hit of 375 ms at p99, against a target of 250. That was not traced. |
 | The world | A site of three relays with 2,500 viewers each is cut off | Promises held. Its viewers' worst hit was 471 ms, and they made one dial each. |
@@ -19,6 +19,7 @@ A gateway also feeds four other regions. By calculation r0's forward 128 Mbit/s 
 
 - One whose sibling had died kept room for that sibling's feeds while already forwarding them, and would have refused its own viewers' changes of channel. That room is now kept only from newcomers.
 - Sending newcomers on does not always keep the last seats free for stock viewers. With the real 85 s of joins, two seeds refused 1 and 3 of them. The scaled world overstates this, as its links' reports don't shrink: its gateways forward twice their share.
+  [A patch](full-size-last-seats.patch) refuses library newcomers from the last 2% while the neighbours have room. The same seeds then refused 1 and 0, which is too few to judge by. It has no test.
 
 ## Packets
 
