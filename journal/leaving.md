@@ -46,6 +46,11 @@ The old hand-over began at 85% of the cores, or when goroutines queued for them,
 
 `Room.Strain` replaces it. The port is taken to be as slow as in the table's worst tenth, and only the excess is handed over. The slowest fifth of a site, at most, are nobody's successors.
 
+`slow-host.yaml` in the world takes 60% of one machine of twelve over 32 s, and then crashes another. Before, 70 viewers froze, 213 groups were skipped, and the slow relay's stock viewers never played again.
+Now that seed harms nobody. Of three other seeds, two freeze one viewer, and one freezes five and skips a group. An onset over 4 s still costs that relay's stock viewers up to 20 s, since handing over takes packets too.
+
+Also pacing a slow relay's sends lower, as far as its bursts allow, cleared that one seed and changed no other. It takes margin from the burst's end, and was not kept.
+
 | First version | What happened | Now |
 |---|---|---|
 | A slow relay that had emptied was evened up again. | In the world, those viewers' handshakes kept it overloaded for good. | It is sent nobody while it is slow, or soon after its port has overflowed. |

@@ -57,7 +57,17 @@ Go has no setting for that. A lull also followed the batches, which put a collec
 | And a ticket (`-resume`) | 597-821 | 1,307-1,465 |
 
 That is a quarter, not a half. The profile is flat: the token's signature is 9% on TLS, and the certificate's 9%. Tickets help only a second connection, and only between relays with one certificate, since crypto/tls checks the name.
-A pass in place of the token was not built. It would save that 9% of a second connection, and need a secret for each site and a change to both libraries.
+
+**A pass** came later. A viewer's relay vouches for its token's signature, under a secret that only its site hears. The pass rides in the word that both libraries already repeat to a successor, so neither changed.
+The token was 17% of a resumed connection's profile by then. Three alternating runs on a busy machine, in µs:
+
+| | TLS | QUIC |
+|---|---|---|
+| A first connection | 616-768 | 791-960 |
+| With a ticket | 630-807 | 792-885 |
+| And a pass | 574-678 | 693-753 |
+
+That is still not half. What is left is flat: the handshake has a third, and system calls a sixth. `crypto/tls` cannot resume without a key exchange.
 
 ## Refused stock viewers
 

@@ -31,7 +31,7 @@ var (
 	viewers = flag.Int("viewers", 3000, "how many viewers arrive at once")
 	rounds  = flag.Int("rounds", 3, "how many times they do")
 	schemes = flag.String("schemes", "tls,wss,moql,https", "the transports to measure")
-	resume  = flag.Bool("resume", false, "viewers have a session ticket, as at their second relay")
+	resume  = flag.Bool("resume", false, "viewers have a session ticket and a pass, as at their second relay")
 	profile = flag.String("profile", "", "a directory for both ends' CPU profiles")
 	serve   = flag.String("serve", "", "internal: be the relay, with this mesh directory")
 )

@@ -120,7 +120,7 @@ func (s *session) authorize(target string) bool {
 		s.fail(err)
 		return false
 	}
-	grant, err := srv.auth.Authorize(req.path, req.token)
+	grant, err := srv.authorize(&req)
 	if err != nil {
 		s.fail(err)
 		return false

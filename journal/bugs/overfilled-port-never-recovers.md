@@ -21,3 +21,7 @@ until the rest fit (`room/collapse.go`). In five drills at 50 and 100 Mbit/s, on
 and 0 to 11% in four on TLS. Without [the second condition on a trial](passing-outage-turns-viewers-out.md) it was 19 to 71% and 2 to 49%. The machine was busy. Behind lines of 40 ms no probe was late, trials raised the rate again, and the collapse repeated every 6 to 10 s.
 
 **Open again.** [The trial was removed](../one-measure.md), since it withheld groups from admitted viewers. The first test is marked as expected to fail. `hitless init` now writes `egress`, and `hitless check` warns without it.
+
+**Tried since,** in [a patch](../overfilled-port.patch): after 22 s in which nobody has had a group, keep a third of the load, and let it grow back. That passes the marked test, but fails the one for newcomers beside a shared line.
+In the world it took one dark port of three to nine steady viewers. In the others, and in real drills, a stray group got through now and then, so it never acted. Those drills recovered by themselves, once each: after 60 s on TLS and 6 s on QUIC.
+A looser condition would let one office's slow line close a whole relay. It was not kept.
