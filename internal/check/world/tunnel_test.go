@@ -1,0 +1,63 @@
+package world_test
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/world"
+)
+
+// playingBy returns how many viewers played in the two seconds up to second.
+func playingBy(r *judge.Report, second int) int { return r.Timeline[second/2-1].Playing }
+
+// othersSkipNothing checks the viewers whose own relays the fault spared.
+func othersSkipNothing(t *testing.T, r *judge.Report, fault string) {
+	t.Helper()
+	var viewers int64
+	for _, h := range r.Hits {
+		if h.Fault != fault || h.Class == "own relay silent" {
+			continue
+		}
+		if viewers += h.Samples; h.Skipped > 0 {
+			t.Fatalf("viewers of healthy relays skipped:\n%v", r)
+		}
+	}
+	if viewers == 0 {
+		t.Fatalf("it spared nobody:\n%v", r)
+	}
+}
+
+func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
+	t.Parallel()
+	const viewers, ends = 3750, 54
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-half-pause.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+		othersSkipNothing(t, r, "half pause")
+		if during := playingBy(r, ends-2); during < viewers/2 || during > viewers*4/5 {
+			t.Fatalf("%d played meanwhile:\n%v", during, r)
+		}
+		if playingBy(r, ends+10) < viewers*99/100 || playingBy(r, ends+16) < viewers {
+			t.Fatalf("they were slow to return:\n%v", r)
+		}
+	})
+}
+
+func TestTwiceWhatFitsLeavesThoseWhoAreWatchingAlone(t *testing.T) {
+	t.Parallel()
+	const viewers = 3750
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-twice-too-many.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+		if r.Refusals < viewers || r.Skipped > viewers/100 || playingBy(r, 62) < viewers {
+			t.Fatal(r)
+		}
+	})
+}
+
+func TestASiteThatIsCutOffMovesToTheOthers(t *testing.T) {
+	t.Parallel()
+	const viewers, begins = 5400, 44
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-site-cut.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+		// Its stock viewers can't leave.
+		if othersSkipNothing(t, r, "site"); playingBy(r, begins+8) < viewers*99/100 {
+			t.Fatal(r)
+		}
+	})
+}
