@@ -72,6 +72,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [move-policy](move-policy.md) | One pure policy in two languages, held to the same traces |
 | [moves](moves.md) | What a move costs, in round trips and CPU |
 | [retry-gate](retry-gate.md) | Every retry of a viewer passes one gate, and a refusal says when to come back |
+| [storms](storms.md) | Which packets kept an overloaded site down, and what bounds each kind |
 | [successors](successors.md) | Parking every viewer, so that a move needs no handshake |
 | [spares](spares.md) | Spare connections, and the density at which they lose |
 | [crowded-pause](crowded-pause.md) | Why a crowded relay's pause still freezes some of its viewers |

@@ -49,3 +49,14 @@ func TestACrowdSitsOutTheLatenessThatItsRelayAllowsFor(t *testing.T) {
 	w.expectPlaying("a", 800)
 	w.share("stays-for-grace")
 }
+
+func TestACrowdThatIsCutOffTriesNeighboursThatItsRelayCallsFull(t *testing.T) {
+	w := parked(t, 25_000)
+	w.relay("z").refuses = move.Gone
+	w.until(9000)
+	w.relay("a").siteFull, w.relay("a").cutOff = true, true
+	if took := w.resumed(); took > 3000 {
+		t.Errorf("took %d ms", took)
+	}
+	w.share("stays-not-for-a-cut")
+}

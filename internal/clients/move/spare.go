@@ -172,7 +172,7 @@ func (s *subscription) staysUntil() (near, far Time) {
 	switch near = l.conn.siteFull + s.jittered(max(fullFor, l.conn.crowd)); {
 	case near > p.now && l.doubt() == Overdue:
 		return near, min(near, s.lastChance())
-	case near > p.now:
+	case near > p.now && l.conn.silent: // after a cut, a neighbour that the relay can't hear may be the one with a path
 		return near, longAgo
 	case l.doubt() != NoPath || l.overdue || !l.conn.witnessed():
 		return longAgo, longAgo

@@ -126,7 +126,8 @@ export function staysUntil(sub: Subscription): [Time, Time] {
   const leg = p.home && sub.legAt(p.home);
   if (!leg || leg.conn.draining || (witnessed(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
   const full = leg.conn.siteFull + sub.jittered(Math.max(fullFor, leg.conn.crowd));
-  if (full > p.now) return [full, leg.doubt === "overdue" ? Math.min(full, lastChance(sub)) : longAgo];
+  if (full > p.now && leg.doubt === "overdue") return [full, Math.min(full, lastChance(sub))];
+  if (full > p.now && leg.conn.silent) return [full, longAgo];
   if (leg.doubt !== "cut-off" || leg.overdue || !witnessed(p, leg.conn)) return [longAgo, longAgo];
   const near = Math.min(leg.cutOff + share(leg.conn.crowd, 1, stayingPerMilli), playing(leg) ? lastChance(sub) : never);
   return [near, Math.min(near, leg.cutOff + urgentPatience)];
