@@ -96,7 +96,9 @@ async function trial(t: TestContext, player: string, mbit: Mbit, signal: NodeJS.
       soundGap: longest(all.tones),
       age: Math.round(all.delay ?? NaN),
     }));
-    if (victim === "transit") await mesh.transitA.restart();
+    if (victim !== "transit") continue;
+    await mesh.transitA.restart();
+    await until("the main source to be back", async () => (await sourceOnScreen(page)) === "a");
   }
 }
 
