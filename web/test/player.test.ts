@@ -90,6 +90,25 @@ test("a group that is later than the buffer is still shown whole, and within the
   finish(theatre);
 });
 
+test("no picture is older than the budget when a late source's timestamps step forward", async () => {
+  const theatre = Object.assign(new Theatre(), { lag: { a: 800 } }).open();
+  await theatre.run(140_000);
+  await theatre.runTo(792);
+  theatre.offset.a = 900;
+  await theatre.run(6000);
+  assertBetween(theatre.player.delay, 2900, 4000, "the delay");
+  finish(theatre);
+});
+
+test("an outage is told within 10 s, though the player changes rendition meanwhile", async () => {
+  const theatre = withLadder().open();
+  await theatre.run(9992);
+  theatre.silent.add("near");
+  await theatre.run(9900);
+  assert.equal(theatre.status?.state, "unavailable");
+  finish(theatre);
+});
+
 for (const [mode, early] of modes) {
   const usual = early ? 300 : 2970;
 
@@ -136,6 +155,17 @@ for (const [mode, early] of modes) {
       finish(theatre);
     });
   }
+
+  test(`${mode} play on after timestamps that leap within a group`, async () => {
+    const theatre = new Theatre().open(early);
+    await theatre.run(11_000);
+    theatre.offset.a = 3_600_000;
+    await theatre.run(6000);
+    assertBetween(delay(theatre, theatre.shown), usual - 50, usual + 100, "the delay");
+    assertInStep(theatre);
+    assert.equal(theatre.status?.problem, undefined);
+    finish(theatre);
+  });
 
   test(`${mode} change language within a second, with no break`, async () => {
     const theatre = new Theatre();

@@ -37,7 +37,11 @@ export class HitlessPlayer extends PlayerElement {
   }
 
   protected override network({ early, buffer }: Pace): Network | undefined {
-    const relays = this.relays.match(/\S+/g)?.map((relay) => new URL(relay));
+    const relays = this.relays.match(/\S+/g)?.map((relay, i) => {
+      // A message must not show the token.
+      if (!/^(http|ws)s?:\/\/[^,]+$/i.test(relay) || !URL.canParse(relay)) throw new TypeError(`relays must be URLs such as https://HOST:PORT/, with spaces between them, and number ${i + 1} is not`);
+      return new URL(relay);
+    });
     if (!relays) return undefined;
     const options = { relays, inOrder: this.hasAttribute("in-order"), listedOnly: this.hasAttribute("listed-only"), connect: this.#connect, buffer: early ? buffer : undefined };
     return {

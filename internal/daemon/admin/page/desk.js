@@ -68,6 +68,7 @@ async function preview(source, player, note, signal) {
 function addMonitor(source) {
   const player = new Player();
   player.setAttribute("budget", "30000"); // for groups of any length
+  player.inert = true; // so that no key pauses it
   const [note, state, over] = [html("p", {}, "…"), html("span", {}), new AbortController()];
   const button = html("button", { type: "button", "aria-label": `Take ${source}` }, "Take");
   button.addEventListener("click", () => void take(source));

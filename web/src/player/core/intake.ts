@@ -149,10 +149,12 @@ export class Intake {
   }
 
   #grow(reading: Reading, samples: Sample[], born: number): void {
-    const [{ playback }, { kind }, { copy }] = [this.#context, this.rendition, reading];
+    const [{ playback, pace }, { kind }, { copy }] = [this.#context, this.rendition, reading];
     if (!samples[0]) return;
     const isNew = copy.samples.length === 0;
     if (isNew) reading.shift = playback.timeline.shift(samples[0].at, born);
+    const began = isNew ? samples[0].at : copy.start - reading.shift;
+    if (samples.some(({ at }) => Math.abs(at - began) > pace.budget)) throw new Error("its timestamps leap within a group");
     let first = Infinity;
     for (const { at, data } of samples) {
       copy.add({ at: at + reading.shift, data });

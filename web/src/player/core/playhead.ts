@@ -30,6 +30,8 @@ const [slew, easing] = [0.005, 5000];
 const headroom = 80;
 /** By how much a relay may overstate an age while it doesn't know its sources' skew. */
 const ageSlack = 500;
+/** By how much the dates of punctual groups differ. */
+const dating = 20;
 /** A joiner's early frames begin with a backlog, which the playhead follows until it has had no reason to jump for this long. */
 const settling = 1000;
 /** Early frames that have all been late for this long are not about to catch up. */
@@ -88,7 +90,7 @@ export class Playhead {
     const spare = this.#lag - this.#target;
     const tolerated = !early ? buffer : now - this.jumped < settling ? 10 : buffer / 2;
     const tooShort = fresh ? -spare > (early ? 10 : buffer / 2) : spare < 0 && needed - this.#lag > headroom / 2 && !bridged;
-    if (spare > tolerated || tooShort) this.#jump(now, this.#target);
+    if (spare > tolerated || tooShort || this.#lag > longest + dating) this.#jump(now, this.#target);
     // A whole group is shown whole, so the playhead goes back for one that is late.
     if (!early && !joining && now - first > this.#lag) this.#jump(now, Math.min(now - first + headroom, longest));
   }

@@ -31,6 +31,9 @@ interface Listener {
   over: (signal: Signal) => void;
 }
 
+/** A watch says `unavailable` after 8 s, but a change of rendition starts that count again. The promise is 10 s. */
+const unavailableAfter = 9500;
+
 /** Watches the tracks that the menu and the ladder call for. */
 export class Programme {
   /** The kind whose track speaks for the channel. */
@@ -48,6 +51,8 @@ export class Programme {
   #menu: Menu = { catalog: { video: [], audio: [] }, bridge: [] };
   #sound: Rendition | undefined;
   #supplier: Supplier | undefined;
+  /** When the lead last had a whole group, or when the wait for one began. */
+  #heard: number | undefined;
   /** The first copy of the lead's newest group. */
   #newest: Copy | undefined;
 
@@ -74,7 +79,10 @@ export class Programme {
   tick(): void {
     if (this.signal?.type === "ended") return;
     const [{ catalog, bridge }, ladder] = [this.#menu, this.#ladder];
-    ladder.tick(this.#context.now());
+    const now = this.#context.now();
+    if (this.#intakes[this.lead]) this.#heard ??= now;
+    if (now - (this.#heard ?? now) > unavailableAfter) this.signal ??= { type: "unavailable", detail: "no group has come within its budget" };
+    ladder.tick(now);
     const picture = (name: string | undefined): Rendition | undefined => catalog.video.find((rendition) => rendition.name === name);
     this.#follow("trial", picture(ladder.trial));
     this.#follow("video", picture(ladder.playing));
@@ -126,7 +134,7 @@ export class Programme {
     }
     if (intake.onTrial) return;
     const later = this.#newest?.sequence === group.sequence + 1 ? this.#newest.source : undefined;
-    if (kind === this.lead) [this.signal, this.#supplier] = [undefined, { source: later ?? group.source, relay: group.relay }];
+    if (kind === this.lead) [this.signal, this.#heard, this.#supplier] = [undefined, this.#context.now(), { source: later ?? group.source, relay: group.relay }];
     // The page may do anything in its listener, so that waits until the group has been taken in.
     queueMicrotask(() => this.#listener.group(name, group));
   }
