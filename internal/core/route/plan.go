@@ -184,7 +184,10 @@ func (t *Table) Plan(name string) []Route {
 	if c == nil {
 		return nil
 	}
-	if c.paths == nil || c.era != pl.era {
+	if c.paths != nil && c.era != pl.era {
+		t.touch(c) // others may hold the old plan, and the sweep will now pass it by
+	}
+	if c.paths == nil {
 		c.paths, c.era = t.plan(c), pl.era
 		c.plan = routes(c.paths)
 	}
