@@ -135,7 +135,7 @@ func (c *conn) fail(err error) {
 	for _, s := range c.w.subs {
 		s.failed(c.relay, err)
 	}
-	c.tell(move.Event{Kind: move.Down, Cause: c.w.causeOf(err), Retry: millis(transport.RetryIn(err))})
+	c.tell(move.Event{Kind: move.Down, Cause: c.w.causeOf(err), Retry: millis(transport.RetryIn(err)), Near: c.w.alsoFull(err)})
 }
 
 // close ends a connection that has no requests left.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // referral puts what c's relay says of its neighbours in the policy's terms.
@@ -30,6 +31,16 @@ func (c *conn) referral(text string) move.Event {
 		}
 	}
 	return e
+}
+
+// alsoFull returns the listed relays for which a refusal holds too.
+func (w *Watcher) alsoFull(err error) (full []move.Neighbour) {
+	for address, relay := range w.listed {
+		if transport.AlsoFull(err, address) {
+			full = append(full, move.Neighbour{Relay: relay})
+		}
+	}
+	return full
 }
 
 // template returns the URL whose transport, path and query serve for c's unlisted neighbours.

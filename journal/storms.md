@@ -51,6 +51,10 @@ About 5,000 of those skips are by viewers for whom there is no room. In the firs
 **The grace** came from real machines, where runs O and P collapsed with the first five rows. A neighbour's movers push a burst back by 0.3 s. Everybody behind them then needed a sign of life, and 0.3 s later asked a successor.
 At 12,000 such requests a second a relay had 7 of 8 cores busy, and sent a tenth of its groups. It has a price: at such a relay, a viewer whose own path fails or whose whole site falls silent notices up to 0.5 s later.
 
+**On real machines**, six relays with 150,000 viewers and all the rows: one edge's pause harmed nobody (run R). When three paused (run S), 99,500 played throughout, and 149,793 of all 10 s after the waking. 14,000 froze as they returned.
+
+**A newcomer's refusal names the other relays that are full**, by 16-bit marks, and the Go library passes over those. Late in a flood that left 930 to 1,100 dials in 2 s, for 1,370 on another seed. It did not clearly lessen the skips: 1,184 and 465, for 209 and 1,860.
+
 ## What failed
 
 | Tried | Outcome |
@@ -74,8 +78,9 @@ All library viewers played again within 8 s. **P2 is not kept:** the handshakes 
 
 ## What is left
 
-- **A flood of newcomers has a threshold.** Each makes two dials, and a refusal on TCP is eight packets. At 44 a second for each small relay, or 1,800 at full size, nobody skips. At 83 the queue grows, the kernels' own repeats join in, and half stay dark after the flood has left.
-  With a queue of 1 s and 208 a second, 80% played 10 s after it, and 94% after 16 s. A refusal that named the site's relays would save the second dial.
+- **A flood of newcomers has a threshold.** Each makes over two dials, and a refusal on TCP is eight packets. At 44 a second for each small relay, or 1,800 at full size, those watching skipped 0 to 1,860 groups, by the seed.
+  At 83 the queue grows, the kernels' own repeats join in, and a quarter were still dark 6 s after the flood had left.
+  With a queue of 1 s and 208 a second, 80% played 10 s after it, and 94% after 16 s.
 - A relay resets a TLS viewer whose old group is stuck in its socket, so an overload of some seconds costs handshakes after all.
 - A mover parks again 2 to 10 s after a fault. Doing so at once would add handshakes to the move itself.
 - The policy did not shrink. One guess went, and the relay's word came.

@@ -120,7 +120,7 @@ func Start(cfg Config) (*Relay, error) {
 		TLS: r.sessions.Guard(cfg.Auth.ServerTLS()), Dev: cfg.Dev, OnSession: r.sessions.Serve,
 		Handler: r.withReadiness(r.hls), Balancers: cfg.Balancers,
 		MeshTLS: meshTLS, OnMesh: r.links.Accept, RestartSecret: cfg.Auth.RestartSecret(), Log: cfg.Log,
-		Ledger: r.ledger, OnRefusal: r.hub.CountRefusal, TurnAway: r.sessions.TurnAway, Retry: r.sessions.Retry, Crowd: r.hub.Crowd,
+		Ledger: r.ledger, OnRefusal: r.hub.CountRefusal, TurnAway: r.sessions.TurnAway, Retry: r.sessions.Retry, Crowd: r.hub.Crowd, AlsoFull: near.AlsoFull,
 	})
 	if err != nil {
 		r.links.Close()

@@ -38,6 +38,12 @@ func RetryIn(err error) time.Duration {
 	return 0
 }
 
+// AlsoFull reports whether the relay that refused a dial has said that the one at a HOST:PORT would too.
+func AlsoFull(err error, address string) bool {
+	busy, ok := errors.AsType[*busyError](err)
+	return ok && lite.IsAlsoFull(busy.reason, address)
+}
+
 // refusalTap keeps the text that follows an alert in a server's first packet. An alert has no room for a reason,
 // and crypto/tls reads nothing after one.
 type refusalTap struct {

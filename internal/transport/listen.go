@@ -69,6 +69,8 @@ type Config struct {
 	// Retry, if set, is called for each client that is refused at its first packet or on TCP. It returns how long that client
 	// is told to stay away, or 0.
 	Retry func(Purpose) time.Duration
+	// AlsoFull, if set, returns lite.AlsoFull for the relays that would refuse a newcomer too.
+	AlsoFull func() string
 	// Crowd, if set, returns the size of the audience.
 	Crowd func() uint64
 	// Log receives the reasons for refused handshakes, and a warning if BBR is missing. Nil discards them.
@@ -211,7 +213,11 @@ func (l *Listener) screen(hello *tls.ClientHelloInfo, short bool) (err error) {
 func (l *Listener) refusalText(p Purpose) string {
 	if l.cfg.Retry != nil {
 		if wait := l.cfg.Retry(p); wait > 0 {
-			return lite.WithRetry("busy", wait)
+			reason := "busy"
+			if p == Join && l.cfg.AlsoFull != nil {
+				reason += l.cfg.AlsoFull()
+			}
+			return lite.WithRetry(reason, wait)
 		}
 	}
 	return ""

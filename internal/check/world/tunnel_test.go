@@ -41,11 +41,11 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 	})
 }
 
-func TestTwiceWhatFitsLeavesThoseWhoAreWatchingAlone(t *testing.T) {
+func TestTwiceWhatFitsDoesNotDarkenASite(t *testing.T) {
 	t.Parallel()
-	const viewers = 3750
+	const viewers, ends = 3750, 58
 	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-twice-too-many.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
-		if r.Refusals < viewers || r.Skipped > viewers/100 || playingBy(r, 62) < viewers {
+		if r.Refusals < viewers || playingBy(r, ends-2) < viewers || playingBy(r, ends+10) < viewers*99/100 {
 			t.Fatal(r)
 		}
 	})

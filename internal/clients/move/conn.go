@@ -98,7 +98,12 @@ func (c *conn) handle(e Event) {
 	case Up:
 		c.up, c.asked = true, p.now
 	case Down:
-		c.fail(e.Cause, e.Retry)
+		if c.fail(e.Cause, e.Retry); !p.gate.newcomer() {
+			break // they keep room for movers
+		}
+		for _, full := range e.Near {
+			p.roster.Rest(full.Relay, max(p.gate.askAt(c.relay), p.gate.askAt(full.Relay)))
+		}
 	case Heard:
 		c.heard = p.now
 	case Clock:

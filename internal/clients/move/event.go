@@ -44,7 +44,7 @@ const (
 
 	// Up says that a handshake is done, and the relay has been asked for its clock: Conn.
 	Up EventKind = "up"
-	// Down says that a dial or a connection failed: Conn, Cause, Retry.
+	// Down says that a dial or a connection failed: Conn, Cause, Retry, Near (other relays that refuse newcomers).
 	Down EventKind = "down"
 	// Heard is any notice, and precedes the event for its kind: Conn.
 	Heard EventKind = "heard"

@@ -60,3 +60,13 @@ func TestACrowdThatIsCutOffTriesNeighboursThatItsRelayCallsFull(t *testing.T) {
 	}
 	w.share("stays-not-for-a-cut")
 }
+
+func TestANewcomerPassesOverTheRelaysThatARefusalNames(t *testing.T) {
+	w := newWorld(t, "abcz", "abcz", inOrder)
+	w.each("abc", func(r *relay) { r.refuses, r.retry = move.Full, 20_000 })
+	w.relay("a").alsoFull = []move.Neighbour{{Relay: "b"}, {Relay: "c"}}
+	w.watch()
+	w.until(3000)
+	w.expect("dials", w.dials, "a z")
+	w.share("also-full")
+}

@@ -66,6 +66,7 @@ type relay struct {
 	grace    move.Time // is added to the promise that comes with a group
 	retry    move.Time // what its refusals say
 	near     []move.Neighbour
+	alsoFull []move.Neighbour // as its refusals say
 	shed     bool
 	parks    bool // it tells a viewer that has no spare to park one, every 6 s
 
@@ -186,7 +187,7 @@ func (w *world) serve(c *conn) (senders []func(int)) {
 		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: move.Lost})
 	case w.now < c.answer:
 	case !c.up && r.refuses != "":
-		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: r.refuses, Retry: r.retry})
+		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: r.refuses, Retry: r.retry, Near: r.alsoFull})
 	case !c.up && r.onlyMovers && !c.mover:
 		w.tell(move.Event{Kind: move.Down, Conn: c.id, Cause: move.Full})
 	case !c.up:

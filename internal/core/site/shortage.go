@@ -1,5 +1,7 @@
 package site
 
+import "github.com/hitless/hitless/internal/format/lite"
+
 // Shortage says whom most of a relay's neighbours have no room for. A crowd that tried them one by one
 // would make them all late, so the relay speaks for them.
 type Shortage int32
@@ -13,6 +15,19 @@ const (
 	// OfAll means that they are full, late or have just fallen silent. Viewers should stay where they are.
 	OfAll
 )
+
+// AlsoFull is lite.AlsoFull for the neighbours that refuse newcomers.
+func (s *Site) AlsoFull() string { return s.heard.Load().alsoFull }
+
+func alsoFull(heard []Member) string {
+	var addresses []string
+	for _, m := range heard {
+		if !m.Newcomers && m.Address != "" {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return lite.AlsoFull(addresses)
+}
 
 // shortage counts the members that are heard, and so many more that have just fallen silent.
 func shortage(self Member, heard []Member, silent int) Shortage {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/site"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 func TestARelayKnowsWhenMostOfItsSiteHasNoRoom(t *testing.T) {
@@ -33,6 +34,9 @@ func TestARelayKnowsWhenMostOfItsSiteHasNoRoom(t *testing.T) {
 			c.strike(m, name)
 		}
 		m.run(time.Second)
+		if named := lite.IsAlsoFull(lite.WithRetry(m.sites["a"].AlsoFull(), time.Second), "D:1"); named != (c.want == site.OfNewcomers) {
+			t.Errorf("%s: a refusal's naming of d is %v", about, named)
+		}
 		parks := false
 		for range m.sites["a"].Successors {
 			parks = true

@@ -113,6 +113,7 @@ type view struct {
 	members  []Member // those that somebody hears, by name
 	shunned  []string // the names of some of those
 	shortage Shortage
+	alsoFull string
 }
 
 type peer struct {
@@ -309,7 +310,7 @@ func (s *Site) review() {
 		s.silentAt[name] = s.tickedAt
 	}
 	maps.DeleteFunc(s.silentAt, func(name string, at time.Time) bool { return heard[name].Name != "" || s.tickedAt.Sub(at) > awaited })
-	now := &view{self: self, members: members, shortage: shortage(self, members, len(s.silentAt))}
+	now := &view{self: self, members: members, shortage: shortage(self, members, len(s.silentAt)), alsoFull: alsoFull(members)}
 	s.shun(now, s.heard.Load())
 	last := s.heard.Swap(now)
 	if now.shortage != last.shortage && s.cfg.OnShortage != nil {

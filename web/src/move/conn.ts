@@ -91,6 +91,7 @@ export class Conn {
     const p = this.#p;
     if (event.kind === "up") [this.up, this.asked] = [true, p.now];
     if (event.kind === "down") this.fail(event.cause ?? "lost", event.retry);
+    if (event.kind === "down" && p.gate.newcomer) for (const { relay } of event.near ?? []) p.roster.rest(relay, Math.max(p.gate.askAt(this.relay), p.gate.askAt(relay)));
     if (event.kind === "heard") this.#heard = p.now;
     if (event.kind === "clock") this.#clock(event);
     if (event.kind === "draining") this.draining = true;

@@ -1,5 +1,5 @@
 about: A site is offered twice what fits, on machines whose packets all pass one thread with a deep queue.
-duration: 62s
+duration: 68s
 sample: 15s
 over_capacity: true
 mesh:
