@@ -27,8 +27,8 @@ const (
 	relieving, mostRelief = 2 * time.Second, 0.08
 	// One with under scantRoom thousandths open keeps those for a fault. It takes no excess, and is not evened up to a neighbour that has more.
 	scantRoom = 100
-	// A relay keeps the last lastRoom thousandths of its room for newcomers who can go nowhere else, while a neighbour has leastLead more.
-	lastRoom, leastLead = 50, 20
+	// It also sends newcomers on to one that has leastLead more. They hold seats until they have gone, and stock viewers can't go.
+	leastLead = 20
 	// A site closes two thirds of a gap in the time evening, but sends one relay no more than maxIntake
 	// viewers a second. An empty one of 25,000 is then within a tenth of the others in about 35 s.
 	evening, maxIntake = 10 * time.Second, 1000
@@ -204,5 +204,5 @@ func (v *view) sheds(other *Member) bool {
 
 // fillsBefore reports whether this relay is about to refuse newcomers, and other is not.
 func (v *view) fillsBefore(other *Member) bool {
-	return other.takesViewers() && v.self.Open < lastRoom && other.Open > v.self.Open+leastLead
+	return other.takesViewers() && v.self.Open < scantRoom && other.Open > v.self.Open+leastLead
 }
