@@ -55,7 +55,9 @@ Also pacing a slow relay's sends lower, as far as its bursts allow, cleared that
 |---|---|---|
 | A slow relay that had emptied was evened up again. | In the world, those viewers' handshakes kept it overloaded for good. | It is sent nobody while it is slow, or soon after its port has overflowed. |
 | An overflowing port took an eighth more than it had carried. | With five successors, a crash brings a fifth more. Some were refused, and were dark for 10 s. | A quarter |
-| Strain reached 1 at the newcomers' wait of 1.1 s, as read seconds before. | In run M, relays with slow cores but no stolen time were refilled until they froze their viewers. | It does so at 1 s, scaled by the load's change since. Neighbours take viewers only up to 0.9. |
+| Strain reached 1 at the newcomers' wait of 1.1 s, as read seconds before. | In run M, relays with slow cores but no stolen time were refilled until they froze their viewers. | It does so at 1 s, scaled by the load's change since. |
+| Neighbours took an excess only up to a strain of 0.9. | In run T healthy bursts took 0.9 s, so a relay whose own took 1.9 s kept all its viewers, and had 85% of the freezes. | The worse off it is, the fuller they may get, and from a strain of 1.4 it may use their room for movers. |
+| Only stolen time made a relay slow. | That relay's bursts had been too long for 20 s, yet 16 s later it took a full share of a pause's movers. | Three long bursts in a row count too, for up to a minute and a half. |
 | Strain counted a gateway's room for its sibling's feeds. | Once the sibling had died, that counted them twice. | Only newcomers are kept from that room. |
 
 ## Collections were not the cause

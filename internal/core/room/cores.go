@@ -64,7 +64,9 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
 	r.egress.Relax(now)
 	r.stalled, r.sent = r.Stormed(now) && c.busy > newcomerLimits.cores && r.sent/span < max(r.mean.bits, r.calm.bits)/3, 0
+	waitBefore := r.usualWait
 	_, r.usualWait = r.waits.read(now)
+	r.readWeakness(min(waitBefore, r.usualWait), span, now)
 	if now.Sub(r.brake.overflowedAt) >= cycle {
 		r.carried = r.mean.bits
 	}

@@ -154,6 +154,7 @@ type Room struct {
 	sent                  float64       // bits, since the last reading
 	stalled               bool          // at that reading the cores were busy, yet most viewers got nothing
 	usualWait             time.Duration // of whole groups, burst after burst, at the last reading
+	weakness              float64       // see readWeakness
 	alarms
 	brake   brake
 	errands errands

@@ -20,9 +20,24 @@ const (
 // playersMargin is the wait from which a viewer who joined between bursts freezes.
 const playersMargin = time.Second
 
-// Slowing is the share of its speed that the machine's host may take at any moment.
+// hiccup is what a fault or a stall of the host may add to a single burst.
+const hiccup = 300 * time.Millisecond
+
+// Slowing is the share of its speed that the machine may lack at any moment.
 func (r *Room) Slowing() float64 {
-	return min(max(r.cores.worstStolen-harmlessSteal, 0)*slowingPerSteal, mostSlowing)
+	return min(max((r.cores.worstStolen-harmlessSteal)*slowingPerSteal, r.weakness), mostSlowing)
+}
+
+// readWeakness remembers a machine that is slow with no time stolen: burst after burst has outlasted a player's margin, by waits
+// of at least wait, under a load that should not. It seems well again once viewers have left, and the next fault would show otherwise.
+func (r *Room) readWeakness(wait time.Duration, span float64, now time.Time) {
+	const recovery = 0.004 // a second
+	r.weakness = max(r.weakness-recovery*span, 0)
+	if set := r.port().Load.Ceiling; set > 0 && wait > playersMargin && !r.Stormed(now) {
+		if load := max(r.leastPort(newcomerLimits, 0)/set, r.coresUsed(newcomerLimits)); load > lightLoad {
+			r.weakness = max(r.weakness, 1-load*newcomerLimits.wait.Seconds()/wait.Seconds())
+		}
+	}
 }
 
 // Strain is the share that is taken of the room which the relay can count on. Above 1 it should hand viewers to neighbours.
@@ -34,10 +49,11 @@ func (r *Room) Strain(now time.Time) float64 {
 	own.sibling = 0 // it may be forwarding those feeds already
 	strain := max(r.used(own, false, now), min(r.used(sums, false, now), 1))
 	if strain > lightLoad {
-		// Waits are seconds old, and viewers may have been coming or going since. One long burst only keeps more away.
+		// Waits are seconds old, and viewers may have been coming or going since.
 		longest, lasting := r.waits.read(now)
-		growth := min(r.mean.bits/max(r.pastBits[1], 1), overflowGain)
-		strain = max(strain, growth*lasting.Seconds()/playersMargin.Seconds(), min(growth*longest.Seconds()/playersMargin.Seconds(), 1))
+		scale := min(r.mean.bits/max(r.pastBits[1], 1), overflowGain) / playersMargin.Seconds()
+		// One long burst only keeps more viewers away, unless it was far too long.
+		strain = max(strain, scale*max(lasting, longest-hiccup).Seconds(), min(scale*longest.Seconds(), 1))
 	}
 	if set := r.port().Load.Ceiling; set > 0 {
 		strain = max(strain, r.leastPort(own, 0)/set/(1-r.Slowing()))

@@ -91,7 +91,7 @@ func TestBurstsThatOutlastAPlayersMarginStrainARelayUntilEnoughHaveLeft(t *testi
 		leavers[i], _ = e.Admit(&e.class, video, true, e.now)
 	}
 	e.strainAfter(10*time.Second, 0)
-	for burst, want := range []float64{1, 1.2, 1.2} {
+	for burst, want := range []float64{1, 1.2} {
 		e.Waited(1200*ms, e.now, e.now)
 		if strain := e.strainAfter(period, 0); strain != want {
 			t.Errorf("after %d long bursts the strain is %.2f", burst+1, strain)
@@ -102,5 +102,24 @@ func TestBurstsThatOutlastAPlayersMarginStrainARelayUntilEnoughHaveLeft(t *testi
 	}
 	if strain := e.Strain(e.now); strain > 0.95 {
 		t.Errorf("it is still %.2f", strain)
+	}
+}
+
+func TestAMachineWhoseBurstsKeepTakingTooLongIsRememberedAsSlow(t *testing.T) {
+	for viewers, slow := range map[int]bool{170: true, 260: false} {
+		e := newEdge(viewers)
+		for burst := range 3 {
+			if e.Slowing() > 0 {
+				t.Errorf("it is slow after only %d long bursts", burst)
+			}
+			e.Waited(1200*ms, e.now, e.now)
+			e.strainAfter(period, 0)
+		}
+		if e.strainAfter(20*time.Second, 0); e.Slowing() > 0.25 != slow {
+			t.Errorf("with %d viewers it lacks %.2f", viewers, e.Slowing())
+		}
+		if e.strainAfter(80*time.Second, 0); e.Slowing() > 0 {
+			t.Errorf("with %d viewers it is slow for good", viewers)
+		}
 	}
 }

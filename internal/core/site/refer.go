@@ -25,7 +25,9 @@ const (
 	Busy = 0.6
 	// A relay that is over full hands over its excess within relieving, but no more than mostRelief of its viewers a second.
 	relieving, mostRelief = 2 * time.Second, 0.08
-	// One with under scantRoom thousandths open keeps those for a fault. It takes no excess, and is not evened up to a neighbour that has more.
+	// One that has only losing thousandths open is about to lose groups, and may use its neighbours' room for movers.
+	losing = -400
+	// One with under scantRoom thousandths open keeps those for a fault. It is not evened up to a neighbour that has more, or lacks more.
 	scantRoom = 100
 	// It also sends newcomers on to one that has leastLead more. They hold seats until they have gone, and stock viewers can't go.
 	leastLead = 20
@@ -85,14 +87,14 @@ func (s *Site) Shed() (referrals []lite.Referral) {
 func (s *Site) Relief() iter.Seq[lite.Referral] {
 	v, takers := s.heard.Load(), 0
 	for i := range v.members {
-		if v.members[i].relieves() {
+		if v.relieves(&v.members[i]) {
 			takers++
 		}
 	}
 	excess := max(1-1000/float64(1000-min(v.self.Open, 0)), 0)
 	rate := float64(v.self.Viewers) * min(excess/relieving.Seconds(), mostRelief)
 	return v.paced(func(m *Member) float64 {
-		if !m.relieves() || v.self.Viewers < leastExcess {
+		if !v.relieves(m) || v.self.Viewers < leastExcess {
 			return 0
 		}
 		const atOnce = 3 // relays that may be doing this
@@ -100,7 +102,11 @@ func (s *Site) Relief() iter.Seq[lite.Referral] {
 	})
 }
 
-func (m *Member) relieves() bool { return m.takesViewers() && m.Open >= scantRoom }
+// relieves reports whether m should take some of this relay's excess. The larger that is, the less room m may keep.
+func (v *view) relieves(m *Member) bool {
+	takes := m.takesViewers() || v.self.Open <= losing && m.Address != "" && m.Movers && m.Slow < shunUntil
+	return takes && !m.Late && m.Open >= max((v.self.Open+scantRoom)/2, losing/2)
+}
 
 // Successors yields a referral for each viewer that may be told where to park in this tick.
 func (s *Site) Successors(yield func(lite.Referral) bool) {
@@ -198,7 +204,7 @@ func (v *view) referral(near []*Member, target int) lite.Referral {
 // sheds reports whether this relay is so much fuller than other that some viewers should move there. Both
 // counts must agree: the load is measured, and so wobbles, and the number of viewers ignores the relays' sizes.
 func (v *view) sheds(other *Member) bool {
-	return other.takesViewers() && v.self.Viewers-other.Viewers >= leastExcess && other.Open >= min(v.self.Open, scantRoom) &&
+	return other.takesViewers() && v.self.Viewers-other.Viewers >= leastExcess && other.Open >= min(max(v.self.Open, -v.self.Open), scantRoom) &&
 		float64(other.Viewers) < (1-leastGap)*float64(v.self.Viewers) && float64(other.Load) < (1-leastGap)*float64(v.self.Load)
 }
 

@@ -45,7 +45,7 @@ type Member struct {
 	Viewers int    `json:"viewers,omitempty"`
 	Load    int    `json:"load,omitempty"` // thousandths of its room that are in use
 	Open    int    `json:"open,omitempty"` // and of its room for newcomers that are not; negative if it is over full
-	Slow    int    `json:"slow,omitempty"` // thousandths of its speed that its host may take
+	Slow    int    `json:"slow,omitempty"` // thousandths of its speed that it may lack
 
 	Busy bool `json:"busy,omitempty"` // its cores are, so it should be sent no viewers
 

@@ -365,6 +365,7 @@ func TestARelayThatIsShortHandsOverOnlyItsExcessAndOnlyToThoseWithRoom(t *testin
 	for name := range sizes {
 		fill(name, 25_000)
 	}
+	m.states["b"].Newcomers = false
 	for at := time.Duration(0); at < 2*time.Minute; at += site.TickEvery {
 		m.run(site.TickEvery)
 		for from := range sizes {
@@ -412,5 +413,19 @@ func TestEdgesLearnEachOthersSecretsAndOtherSitesDoNot(t *testing.T) {
 	m.run(time.Second)
 	if near, far := m.sites["b"].Secret("a"), m.sites["z"].Secret("a"); near != "of a" || far != "" {
 		t.Errorf("a neighbour has %q, and a far relay %q", near, far)
+	}
+}
+
+func TestNeighboursWithLittleRoomRelieveOnlyARelayThatIsFarWorseOff(t *testing.T) {
+	for open, want := range map[int]bool{-30: false, -300: true, -500: true} {
+		m := newMesh(t, "ab")
+		for name, state := range m.states {
+			m.fill(name, 25_000)
+			state.Open, state.Newcomers = 10, open > -500
+		}
+		m.states["a"].Open = open
+		if m.run(2 * time.Second); len(slices.Collect(m.sites["a"].Relief())) > 0 != want {
+			t.Errorf("with %d open, relieved should be %v", open, want)
+		}
 	}
 }
