@@ -60,6 +60,8 @@ Also pacing a slow relay's sends lower, as far as its bursts allow, cleared that
 | Only stolen time made a relay slow. | That relay's bursts had been too long for 20 s, yet 16 s later it took a full share of a pause's movers. | Three long bursts in a row count too, for up to a minute and a half. |
 | Strain counted a gateway's room for its sibling's feeds. | Once the sibling had died, that counted them twice. | Only newcomers are kept from that room. |
 
+Stock viewers can't be handed over, and in run T nearly all skips on healthy relays were of stock viewers on QUIC, late in the burst. With thin groups they now go in a long burst's first eighth.
+
 ## Collections were not the cause
 
 In run H a relay of 25,000 viewers collected every 50 to 80 s, for 0.4 to 0.75 s, just after a burst. The send window in the next two periods was within 0.1 s of the one before, but for one whose groups had just stopped being cut.

@@ -80,3 +80,25 @@ func thinGroupsAreOneWrite(t *testing.T, viewers, least int) {
 		}
 	})
 }
+
+func TestARelayThatIsBehindServesStockViewersFirst(t *testing.T) {
+	const rate, viewers = 20_000, 500
+	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(2.5 * viewers * rate)}, func(r *hubtest.Rig) {
+		sink := r.SinkWith("video", hubtest.Period)
+		play := func(seq media.Seq, rate int) {
+			sink.Deliver(hubtest.OpenSmall(sink, seq, time.Now(), rate, hubtest.Frames))
+		}
+		play(0, rate)
+		for range viewers {
+			r.Connect(0, false).WatchWithNotices(lite.Terms{})
+		}
+		stock := r.Connect(0, false)
+		stock.Watch("video", lite.Terms{})
+		play(1, rate)
+		play(2, 2*rate)
+		play(3, 2*rate)
+		if hubtest.Sleep(300 * ms); len(stock.Finished(3)) != 1 {
+			r.Errorf("early in a burst of %v it has only %v", r.Hub.Stats().Window, stock.Finished(0))
+		}
+	})
+}

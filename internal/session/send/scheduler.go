@@ -18,6 +18,9 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// saturatedAfter is how long the runners must have had no rest for the cores to count as short.
 	saturatedAfter = 100 * time.Millisecond
+	// Once a burst has taken behindAfter, stock viewers of thin groups wait stockHaste times less. They can't
+	// leave, their ends wait to be confirmed, and they cost the rest little.
+	behindAfter, stockHaste = 500 * time.Millisecond, 8
 	// shortestBurst is the least time for which turns must have been waiting to count as a burst.
 	shortestBurst = 25 * time.Millisecond
 	// pausedAfter is how late a runner must be to show that the process wasn't running.
@@ -67,8 +70,12 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 	if s.waiting() == 0 {
 		s.expected, s.caughtUp, s.burst = now, now, 0
 	}
+	behind := time.Duration(s.longest.Load()) > behindAfter
 	for _, sub := range subs {
 		from, offset := sub.cursor.Urgency(v, now)
+		if c := &sub.cursor; behind && !c.Notices && !c.Joining() && sub.track.Size() <= fanout.SmallGroup {
+			offset /= stockHaste
+		}
 		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
 		q := &s.tcp
 		if sub.cursor.Line.Revocable {
