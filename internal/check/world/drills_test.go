@@ -21,7 +21,6 @@ var offTarget = []string{
 // knownBreaches are in docs/known-issues.md.
 var knownBreaches = map[string]string{
 	"lines/early-fault": stockResumesLate, "lines/lossy": stockResumesLate,
-	"faults/slow-links": `(?s)viewers froze and 0 skipped.*slow links +gray[^\n]*MISSED.*Promises held|over its target.*slow links +gray[^\n]*MISSED.*Promises held`,
 	"lines/narrow-move": `between deliveries.* max 4\d{3} ms(?s:.*)P1 held\s+P2 BREACHED\s+\d after no fault.*was skipped` + noOtherBreach,
 }
 

@@ -147,7 +147,11 @@ func (s *Splicer) mayOpen(now time.Time) bool {
 	if s.active != nil && !s.active.Usable() {
 		return true
 	}
-	allowed := s.host.takeDetour(now)
+	limit := earlyDetours
+	if s.active == nil || s.urgent(now) {
+		limit = detoursAtOnce
+	}
+	allowed := s.host.takeDetour(now, limit)
 	if allowed {
 		s.failover.detours++
 	}

@@ -19,8 +19,8 @@ const (
 	hedgesASecond  = 0.02
 
 	// A detour's reports load every relay on its path, which may be what is at fault. So a track gets about one, and is
-	// paid back if a detour takes over.
-	detoursAtOnce, detoursASecond = 1, 0.02
+	// paid back if a detour takes over. Tracks with time to spare leave some for those whose groups are due.
+	earlyDetours, detoursAtOnce, detoursASecond = 0.5, 1, 0.02
 
 	// Catalogs are merged under a shard's lock, at about 2 µs for each member of their objects. Ordinary ones are not rationed.
 	ordinaryMembers, membersASecond = 512, 50_000
@@ -78,8 +78,8 @@ func (r *Rations) giveBackHedge() {
 }
 
 // takeDetour has a ration of its own, since a detour is needed most when hedges have been doing no good.
-func (r *Rations) takeDetour(now time.Time) bool {
-	return r.take(&r.detours, now, detoursAtOnce, detoursASecond)
+func (r *Rations) takeDetour(now time.Time, limit float64) bool {
+	return r.take(&r.detours, now, limit, detoursASecond)
 }
 
 func (r *Rations) giveBackDetours(count int) {

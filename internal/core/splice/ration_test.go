@@ -40,7 +40,7 @@ func TestSpentHedgesLeaveRoomForDetours(t *testing.T) {
 	for range leastTracks {
 		h.takeHedge(now, informedHedges)
 	}
-	if !h.takeDetour(now) {
+	if !h.takeDetour(now, earlyDetours) {
 		t.Error("refused")
 	}
 }
