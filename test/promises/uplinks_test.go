@@ -184,9 +184,6 @@ func TestNarrowUplinks(t *testing.T) {
 			if fault == "cut" {
 				c.knownBug = onlyHealth // the judge does not know that a source rests on a side with no viewers
 			}
-			if fault == "cut" && source == "groups" {
-				c.knownBug += `|` + resumesWithinFive + `findings map\[P2:[1-5]( (health|target|void):\d+)*\]`
-			}
 			play(t, "uplink-"+source+"-"+fault, lone, c, 0, func(w *world) {
 				w.fault(false, "narrow", "main") // a group takes its time on the line, but none may be lost for that
 				w.rec.Faults[len(w.rec.Faults)-1].Lasts, w.rec.Faults[len(w.rec.Faults)-1].Delays = Forever, true
