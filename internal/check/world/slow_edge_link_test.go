@@ -7,10 +7,10 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-func TestViewersLeaveAnEdgeWhoseLinkFallsToTwoFifthsInTime(t *testing.T) {
+func TestViewersLeaveAnEdgeWhoseLinkFallsBelowTheBitrateInTime(t *testing.T) {
 	t.Parallel()
-	for _, at := range []string{"14400ms", "14800ms", "15200ms"} {
-		sweep(t, at, world.Run{Scenario: saved(t, fmt.Sprintf(`
+	for _, c := range []struct{ at, rate string }{{"14400ms", "400kbit"}, {"14800ms", "400kbit"}, {"15200ms", "400kbit"}, {"14400ms", "660kbit"}} {
+		sweep(t, c.at+"-"+c.rate, world.Run{Scenario: saved(t, fmt.Sprintf(`
 duration: 26s
 mesh:
   relays: [e1, e2, t1, i1, i2]
@@ -24,7 +24,7 @@ channels:
 viewers:
   - {name: all, count: 4, at: [e1], fallback: [e2], join: 3s}
 faults:
-  - {do: slow, links: [[e1, t1]], at: %s, rate: 400kbit}
-`, at))}, 1, "", held)
+  - {do: slow, links: [[e1, t1]], at: %s, rate: %s}
+`, c.at, c.rate))}, 1, "", held)
 	}
 }

@@ -22,6 +22,7 @@ type behind struct {
 	route  *candidate
 	since  time.Time // when its frames began to wait; zero if they don't
 	frames int       // that it had brought by then
+	seen   time.Time // when a report last showed that they wait
 	link   string    // found too slow,
 	at     time.Time // and when that was last so
 	told   time.Time
@@ -34,10 +35,14 @@ func (s *Splicer) noteBehind(now time.Time) {
 		*b = behind{route: a}
 	}
 	// Frames that still come without the marks that were asked for have been waiting since before that. A backlog
-	// is not reported while a full link repairs a loss, so silence does not end it.
+	// is not reported while a full link repairs a loss, nor just after the first mark, so neither ends it.
 	backlog := a.Report.Backlog
-	switch waits := backlog.Wait > 0 || backlog.Blind || !b.since.IsZero() && a.longSilent(now); {
-	case !waits || s.contest.primary != a && !a.queuesWith(s.contest.primary) && !s.contest.primary.queuesWith(a): // or else there is a way round
+	if backlog.Wait > 0 || backlog.Blind {
+		b.seen = now
+	}
+	waits := b.seen.Equal(now) || !b.since.IsZero() && (a.longSilent(now) || now.Sub(b.seen) < behindWait && s.failover.troubleAt.Equal(now))
+	switch p := s.contest.primary; {
+	case !waits || !p.crosses(a.link(backlog.Link)) && !p.queuesWith(a): // or else there is a way round
 		b.since = time.Time{}
 	case b.since.IsZero():
 		b.since, b.frames = now, a.frames

@@ -103,7 +103,7 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 		return s.output.Started && c.healthy() && !p.Report.Backlog.Shed && s.arrival(now, c, floorSpeed).seq < s.arrival(now, p, floorSpeed).seq
 	}
 	link := max(own+spare, floorSpeed)
-	if own <= 0 || p.queuesWith(c) {
+	if b := p.Report.Backlog; own <= 0 || (p.queues() || b.Blind) && c.crosses(p.link(b.Link)) {
 		own = link
 	}
 	return s.arrival(now, c, link).beats(s.arrival(now, p, own))

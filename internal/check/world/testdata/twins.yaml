@@ -153,7 +153,6 @@ twins:
     <<: *fork
     faults: [{do: slow, links: [[e2, i1]], rate: 2Mbit, at: 6s}, {do: kill, relays: [e1], at: 40s}]
   edges-link-slows:
-    known-bug: 'delivered, 0 skipped.* max (2\d|3[0-5])\d\d ms(?s:.*)P1 held\s+P2 BREACHED\s+\d+ after slow(?s:.*)P3 held\s+P4 held\s+P5 held'
     <<: *fork
     viewers: [*any, {<<: *any, delivery: whole}, {<<: *any, line: {rtt: 80ms}}]
     faults: [{do: slow, links: [[e1, i1]], rate: 330kbit, at: 10s}]
