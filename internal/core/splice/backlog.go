@@ -3,10 +3,6 @@ package splice
 import (
 	"slices"
 	"time"
-
-	"github.com/hitless/hitless/internal/core/feed"
-	"github.com/hitless/hitless/internal/format/media"
-	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // A route's report says at which link its primary frames wait, and whether that link sheds groups. That tells a full link from a slow source.
@@ -70,13 +66,6 @@ func (s *Splicer) noteBacklogs(now time.Time) {
 	}
 }
 
-// timed reports whether a route's links should measure their queues.
-func (s *Splicer) timed(now time.Time, c *candidate) bool {
-	f := &s.failover
-	return !s.playing() || now.Sub(f.troubleAt) < timedFor || now.Sub(f.slippedAt) < timedFor ||
-		now.Sub(f.bottleneck.queuedAt) < narrowFor || s.failback.successor != nil || c.Report.Gap > feed.SparseGap
-}
-
 // bringsThroughQueue reports whether a fresh group is coming by a route whose reports wait behind its frames, and so say little.
 func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
 	return c.queues() && !c.longSilent(now) && s.offered(now, c, false) != nil
@@ -137,59 +126,4 @@ func (s *Splicer) crossesAnyway(now time.Time, c *candidate) bool {
 	default:
 		return a.Report.Backlog.Shed && c.key() < a.key()
 	}
-}
-
-// needsFrom returns the first group that a carrying route should go on bringing. Those before it would only hold it up on a narrow link.
-func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
-	o, r, from := &s.output, &c.Report, c.Want.From
-	switch {
-	case c == s.failback.successor, !o.Started && s.resumesAt != nil, s.playing() && from > o.Floor(), from > s.edge.Stride.Next(r.Head):
-		return min(from, o.Floor())
-	case !s.playing() && c.Live():
-		return s.firstInReach(now, c)
-	case !o.Started:
-		return from
-	}
-	last := c.Hold.Copy(o.Last.Seq)
-	if bringsOld := (last == nil || !last.Whole) && len(c.Hold.Since(o.Floor())) == 0; r.State == wire.Broken || bringsOld && c.queues() {
-		return max(from, o.Floor())
-	}
-	return from
-}
-
-// firstInReach returns the group to start viewers on, or to start them again on, if c's cached groups are slow to come. Whoever starts
-// on an old group stays behind for long, and loses later ones. So it is the first that would be in time over the narrowest link that works.
-func (s *Splicer) firstInReach(now time.Time, c *candidate) media.Seq {
-	newest := c.Done
-	if !s.settledAtStart || !s.edge.Steady || c.Clock == nil || !c.Finished(c.Want.From) || !c.queues() && !s.cacheIsSlow(now, c) {
-		return c.Want.From
-	}
-	here := now.Add(time.Duration(float64(s.lacks(c, c.Hold.Copy(newest))) / leastSpeed))
-	waited := s.reported(c, newest).Add(c.Report.Gap - s.edge.Cover).Before(c.CouldSend) // or else the next would do no better
-	if waited && s.nearlyStale(here, s.reportedBirth(c, newest)) {
-		return s.edge.Stride.Next(newest)
-	}
-	return newest
-}
-
-// cacheIsSlow reports whether a group that c's source has finished is long on its way. Frames that are few take seconds to show a backlog.
-func (s *Splicer) cacheIsSlow(now time.Time, c *candidate) bool {
-	return slices.ContainsFunc(c.Hold.Since(c.Want.From), func(g *feed.Copy) bool {
-		return !g.Whole && !g.Dead && g.Life == c.Report.Life && c.Finished(g.Seq) &&
-			s.passed(now, latest(c.Clock.Appeared, c.CouldSend, s.finishedAt(c, g.Seq)).Add(settleLimit))
-	})
-}
-
-// margin returns what c's links must leave of the budget. It goes up in steps, so that it is seldom sent.
-func (s *Splicer) margin(c *candidate) time.Duration {
-	const step = 20 * time.Millisecond
-	if !c.queues() || c.Clock == nil {
-		return c.Want.Margin
-	}
-	head := &feed.Copy{Seq: c.Report.Head, Born: c.Report.Born.Add(c.Shift)}
-	margin := min(max(head.Born.Sub(s.bornOf(c, head)), 0)+s.edge.Cover+s.lineMargin(), s.budget)
-	if margin > c.Want.Margin || margin < c.Want.Margin-2*step {
-		return margin.Truncate(step) + step
-	}
-	return c.Want.Margin
 }

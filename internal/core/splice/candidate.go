@@ -194,55 +194,6 @@ func (s *Splicer) working(now time.Time, c *candidate) bool {
 	return awaited >= s.output.Next || s.edge.Stride.Next(awaited) == s.output.Next && now.Sub(s.output.At) < workingSlack
 }
 
-// request tells a candidate's feed what is wanted of it.
-func (s *Splicer) request(now time.Time, c *candidate) {
-	want := wire.Want{Carry: true, Spare: c != s.active && (c.Want.Spare || !c.Want.Carry)}
-	if !s.isState {
-		want = s.mediaWant(now, c)
-	}
-	if s.channel.Preview {
-		want = wire.Want{Carry: want.Carry, Keep: want.Keep, Need: want.Need, From: want.From, Spare: want.Carry}
-	}
-	if want.Carry && !c.Want.Carry {
-		c.CouldSend, c.heard, c.answered = now, now.Add(s.headStart(c)), false
-	}
-	if want != c.Want {
-		c.Want, want.Forgoes = want, want.Carry && c.Want.Carry && want.From > c.Want.From
-		c.Hold.Want(now, want, s.viewers)
-	}
-}
-
-func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
-	want := wire.Want{Keep: s.budget}
-	// An ingress need not hear it by every detour. Until the counts have been compared, a lag would deny that one is astray.
-	if s.settledAtStart && (c.role == planned || c == s.active) {
-		want.Lag = s.edge.Lag(now, c.Clock, c.Want.Lag)
-		if c.Clock != nil && c.Clock.Reinstated(now) {
-			want.Lag = max(want.Lag, wire.NoLag) // its ingress would remember the lag for that long
-		}
-		if c.Aligned() {
-			c.alignedAt = now
-		}
-		// Not at once: the ingress's echo causes a step, so a verdict that wavered would spin.
-		if want.Stray = s.output.Started && now.Sub(c.alignedAt) > shortestHedge; s.output.Started && c.Aligned() && c.Report.Stray {
-			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
-		}
-	} else if c.role == retired {
-		want.Lag, want.Stray = c.Want.Lag, c.Want.Stray // it is about to be closed, which is not worth an update
-	}
-	if c.Aligned() && s.duty(c) != watching {
-		// A short budget is one viewer's problem, and must not make a link shed what the others can use.
-		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
-			want.Need = max(s.least, media.DefaultBudget)
-		}
-		want.Spare, want.Behind = s.contest.primary != nil && c != s.contest.primary, s.slowLink(now, c)
-		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
-			want.From, want.Margin = s.needsFrom(now, c), s.margin(c)
-		}
-	}
-	return want
-}
-
 // prune drops routes that are outside the plan and of no more use.
 func (s *Splicer) prune(now time.Time) {
 	kept := slices.DeleteFunc(s.candidates, func(c *candidate) bool {

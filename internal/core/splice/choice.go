@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
@@ -54,6 +55,16 @@ func (s *Splicer) advance(now time.Time) {
 			return
 		}
 		delivered = next.group != nil
+	}
+}
+
+// chooseFirst settles the route of a track that has yet to deliver a group. Viewers see no change, so none is recorded or blamed.
+func (s *Splicer) chooseFirst(now time.Time) {
+	s.noteTooOld(now)
+	for _, better := range []func(*Splicer, time.Time, *candidate) bool{(*Splicer).startsInTime, (*Splicer).startsAsSoon, (*Splicer).startsInStep} {
+		if i := slices.IndexFunc(s.candidates, func(c *candidate) bool { return better(s, now, c) }); i >= 0 {
+			s.active = s.candidates[i]
+		}
 	}
 }
 

@@ -14,6 +14,7 @@
 //
 //	splicer.go    the state, and one step
 //	candidate.go  a route and its feed
+//	request.go    what each route is asked for
 //	start.go      which count and route a track starts on
 //	mover.go      which groups it starts with, for viewers from another relay
 //	renumber.go   when it starts on another count
@@ -34,7 +35,10 @@
 //	failback.go   planned moves
 //	take.go       an operator's move
 //	shortbudget.go  sources that trail too far for some viewers
-//	condition.go  ended, unavailable and the rest
+//	condition.go  what viewers are told, and when a track is unavailable
+//	ending.go     when it has ended
+//	resting.go    when it only has nothing to say
+//	cutoff.go     when another relay may do better
 //	state.go      state tracks, which have no live edge
 package splice
 
@@ -294,10 +298,9 @@ func (s *Splicer) stepMedia(now time.Time) {
 		return
 	}
 	s.edge.Compare(now)
-	s.noteTooOld(now)
-	s.startInTime(now)
-	s.startOnBetter(now)
-	s.startInStep()
+	if !s.output.Started {
+		s.chooseFirst(now)
+	}
 	s.advance(now)
 	s.choosePrimary(now)
 	s.noteBehind(now)

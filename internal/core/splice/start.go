@@ -71,9 +71,6 @@ func (s *Splicer) endsInTime(now time.Time, c *candidate) bool {
 // noteTooOld finds the routes whose latest group was too old for a joiner's budget as soon as it was finished.
 // Only the chosen count's groups can be dated, so the answer is kept for after that has changed.
 func (s *Splicer) noteTooOld(now time.Time) {
-	if s.output.Started {
-		return
-	}
 	for _, c := range s.candidates {
 		// A first report doesn't say when its group was finished.
 		seen := c.Live() && c.Clock != nil && c.DoneAt.After(c.Clock.Appeared)
@@ -122,48 +119,26 @@ func (s *Splicer) awaitsCount(now time.Time) bool {
 	return astray && now.Sub(s.created) < strayLimit
 }
 
-// startInStep has a track that has yet to deliver start on the best route whose source is within the allowed skew.
-func (s *Splicer) startInStep() {
-	if s.output.Started || s.edge.Trails(s.active.Feed) <= inStep {
-		return
-	}
-	for _, c := range s.candidates {
-		if c.healthy() && c.Report.Steady && s.edge.Trails(c.Feed) <= inStep {
-			s.active = c
-			return
-		}
-	}
-}
-
-// startInTime has a track that has yet to deliver leave a source whose groups are too old as soon as they are whole, for one that is ahead of it.
+// startsInTime reports whether the active source's groups are too old as soon as they are whole, and c's is ahead of it.
 // Its lateness may have been there since its first report, and then passes for the path's usual delay.
-func (s *Splicer) startInTime(now time.Time) {
+func (s *Splicer) startsInTime(now time.Time, c *candidate) bool {
 	a := s.active
-	if s.output.Started || !a.Live() || now.Sub(a.tooOldAt) >= a.Report.Period+workingSlack {
-		return
-	}
-	for _, c := range s.candidates {
-		if c.healthy() && c.Aligned() && !s.failsJoiner(now, c) && c.Report.Head > s.edge.Stride.Next(a.Report.Head) {
-			s.active = c
-			return
-		}
-	}
+	return a.Live() && now.Sub(a.tooOldAt) < a.Report.Period+workingSlack &&
+		c.healthy() && c.Aligned() && !s.failsJoiner(now, c) && c.Report.Head > s.edge.Stride.Next(a.Report.Head)
 }
 
-// startOnBetter has a track that is waiting for its first group move to a better route that has turned up meanwhile, if that
-// is as far on. Encoders that start together connect in any order, and the viewer would be moved a few groups later.
-func (s *Splicer) startOnBetter(now time.Time) {
+// startsAsSoon reports whether c ranks before the active route, has turned up since, and is as far on.
+// Encoders that start together connect in any order, and the viewer would be moved a few groups later.
+func (s *Splicer) startsAsSoon(now time.Time, c *candidate) bool {
 	a := s.active
-	if s.output.Started || !a.Live() || s.offered(now, a, true) != nil {
-		return
-	}
-	for _, c := range s.candidates[:slices.Index(s.candidates, a)] {
-		untried := c.CouldSend.IsZero() && c.created.After(a.created)
-		if untried && c.healthy() && c.InProgress() == a.InProgress() && c.Report.Born.Sub(a.Report.Born).Abs() < lateAllowance {
-			s.active = c
-			return
-		}
-	}
+	untried := c.CouldSend.IsZero() && c.created.After(a.created) && slices.Index(s.candidates, c) < slices.Index(s.candidates, a)
+	asFarOn := c.healthy() && c.InProgress() == a.InProgress() && c.Report.Born.Sub(a.Report.Born).Abs() < lateAllowance
+	return untried && asFarOn && a.Live() && s.offered(now, a, true) == nil
+}
+
+// startsInStep reports whether c's source is within the allowed skew, and the active one is not.
+func (s *Splicer) startsInStep(_ time.Time, c *candidate) bool {
+	return s.edge.Trails(s.active.Feed) > inStep && c.healthy() && c.Report.Steady && s.edge.Trails(c.Feed) <= inStep
 }
 
 // bestProgressing returns the best-ranked route whose source is getting on,

@@ -1,0 +1,151 @@
+package splice
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	// maxRemembered bounds the lists of sources that have gone or moved.
+	maxRemembered = 32
+	// endedAfter lets a source that is only changing relays show up again.
+	endedAfter = 400 * time.Millisecond
+	// cutShowsWithin is how long a link may be silent before it is down. The news then has endedAfter to spread.
+	cutShowsWithin = time.Second
+	// movesWithin is more than a viewer takes to leave a dead relay for this one.
+	movesWithin = 4 * time.Second
+)
+
+// moved is how far a connection had got when its source went on at another ingress, and finished there.
+// Its own ingress takes it for live until it times out.
+type moved struct {
+	life wire.Life
+	head media.Seq
+}
+
+// noteMoves looks for the earlier connections of a source that has just finished.
+func (k *condition) noteMoves(finished *candidate) {
+	for _, c := range finished.splicer.candidates {
+		m, same := moved{c.Report.Life, c.Report.Head}, c.Source.Name == finished.Source.Name && c.Source != finished.Source
+		if same && c.Live() && m.head <= finished.Report.Head && c.Report.Born.Before(finished.created) && !slices.Contains(k.moved, m) {
+			k.moved = append(k.moved[max(len(k.moved)-maxRemembered, 0):], m)
+		}
+	}
+}
+
+// note records a change in a candidate's report.
+func (k *condition) note(c *candidate, old *wire.Report) {
+	switch state, was := c.Report.State, old.State; {
+	case state == was && (state != wire.Ended || c.Report.Silent == old.Silent):
+	case state == wire.Live || state == wire.Ended:
+		if !c.sourceEnded() && slices.ContainsFunc(c.splicer.candidates, c.endedOn) {
+			return // old news, from a path that is held up
+		}
+		if k.exists, k.finished = true, c.sourceEnded(); k.finished {
+			k.noteMoves(c)
+		}
+		k.gone = slices.DeleteFunc(k.gone, func(name string) bool { return name == c.Source.Name })
+	case state == wire.Away && was == wire.Live:
+		k.finished = false
+		k.gone = append(k.gone[max(len(k.gone)-maxRemembered, 0):], c.Source.Name)
+	}
+}
+
+// endedOn reports whether another route has brought the end of the life that c reports.
+func (c *candidate) endedOn(other *candidate) bool {
+	return other.Source == c.Source && other.Report.Life == c.Report.Life && other.sourceEnded()
+}
+
+// sourceEnded reports whether the source has finished the track, and does not go on with others.
+func (c *candidate) sourceEnded() bool {
+	return c.Report.State == wire.Ended && (!c.Report.Silent || c.splicer.isState)
+}
+
+// muted reports whether the source has finished the track, and goes on with others.
+func (c *candidate) muted() bool {
+	return c.role == planned && c.Report.State == wire.Ended && !c.sourceEnded()
+}
+
+// updateLapse has newcomers to a track that has ended told what they would be if they were its first viewers.
+// The relay may have been cut off since, and would not know that a source is back.
+func (s *Splicer) updateLapse(now time.Time) {
+	k := &s.condition
+	if k.now != port.Ended {
+		return
+	}
+	connected := slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.role == planned })
+	stands := !k.endedAt.IsZero() && !s.channel.Lost() && (connected || len(s.channel.Absent(now.Add(-movesWithin))) > 0)
+	if k.lapsed == stands {
+		k.lapsed = !stands
+		s.sink.Lapsed(k.lapsed)
+	}
+}
+
+func (s *Splicer) ended(now time.Time) bool {
+	k := &s.condition
+	for _, c := range s.candidates {
+		if c.role == retired && c.Report.Life != 0 {
+			k.departed = c.Report.Life
+		}
+	}
+	unfinished := func(c *candidate) bool {
+		if slices.Contains(k.moved, moved{c.Report.Life, c.Report.Head}) && !c.Progressing(now) {
+			return false
+		}
+		// Routing may know that a source is back before a slow feed has even said that it left.
+		return c.Live() || c.role == planned && (!c.sourceEnded() || c.Report.Life == k.departed && k.departed != 0)
+	}
+	over := (k.finished || s.justMissedTheEnd()) && !slices.ContainsFunc(s.candidates, unfinished)
+	if over && k.now != port.Ended && s.channel.Lost() {
+		over, k.finished = false, false // routing forgets a channel that has long had no source
+	}
+	// A source may have started beyond a cut, so the end waits for the heal. A listed pair's also waits until a silent cut would show.
+	tooSoon := s.channel.Entry.HasPartner() && k.endedAt.IsZero() && (k.heldAt.IsZero() || now.Sub(k.heldAt) < cutShowsWithin)
+	held := over && k.now != port.Ended && (tooSoon || s.channel.MayHide())
+	if !held {
+		k.heldAt = time.Time{}
+	} else if k.heldAt.IsZero() {
+		k.heldAt = now
+	}
+	if !over || held {
+		k.endedAt = time.Time{}
+		return false
+	}
+	if k.endedAt.IsZero() {
+		k.endedAt = now
+	}
+	// A source may have come back while this relay was paused, and links that dropped must return first.
+	caughtUp := k.now == port.Ended || now.Sub(s.pauses.first) >= endedAfter+min(s.pauses.longest, cutShowsWithin)
+	return caughtUp && now.Sub(k.endedAt) >= endedAfter && s.output.gap.IsZero()
+}
+
+// endHeldBack reports whether the track would have ended, but for a split. Its count is over all the same.
+func (s *Splicer) endHeldBack(now time.Time) bool {
+	at := s.condition.heldAt
+	return !at.IsZero() && now.Sub(at) >= endedAfter && s.output.gap.IsZero()
+}
+
+// muted reports whether every source has finished the track, though one goes on with others.
+// That doesn't end the channel, but it does end the track's count.
+func (s *Splicer) muted(now time.Time) bool {
+	k := &s.condition
+	unfinished := func(c *candidate) bool { return c.Live() || c.role == planned && c.Report.State != wire.Ended }
+	if !slices.ContainsFunc(s.candidates, (*candidate).muted) || slices.ContainsFunc(s.candidates, unfinished) || s.channel.Lost() {
+		k.mutedAt = time.Time{}
+		return false
+	}
+	if k.mutedAt.IsZero() {
+		k.mutedAt = now
+	}
+	return now.Sub(k.mutedAt) >= endedAfter && s.output.gap.IsZero()
+}
+
+// justMissedTheEnd reports whether the track was asked for so soon after its last source left that
+// the viewer may come from a relay that died. Anybody later is waiting for the next programme.
+func (s *Splicer) justMissedTheEnd() bool {
+	return len(s.candidates) == 0 && !s.Exists() && !s.channel.CatchingUp() && !s.channel.Lost() && len(s.channel.Absent(s.created.Add(-movesWithin))) > 0
+}
