@@ -44,6 +44,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [notices](notices.md) | What our libraries need beyond moq-lite travels on one reserved track |
 | [sending-ahead](sending-ahead.md) | A group's bytes go while it is made, and its end waits for a slot. It replaced [whole-or-stream](whole-or-stream.md). |
 | [one-measure](one-measure.md) | Thin groups in two writes, collections, cheaper joins, and the end of withholding groups |
+| [lines-or-port](lines-or-port.md) | Telling losses on viewers' lines from those at the port |
 | [recovery](recovery.md) | Why an overloaded site stayed dark, and what each remedy gained |
 | [send-order](send-order.md) | A viewer is owed its group by its shortest wait so far |
 | [errands](errands.md) | Handshakes, refusals and signs of life share a bounded part of a relay; what that gained on real machines, and what it did not |

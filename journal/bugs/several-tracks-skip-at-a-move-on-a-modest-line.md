@@ -38,3 +38,11 @@ Leaving out only the bytes of tracks whose notice had come still skipped 26 to 3
 **The missing fact is the port's rate,** so the sum above was not the limit either. A relay without `egress` started such viewers' groups up to 1.3 s after they were whole.
 In virtual time, each of eight seeds of `narrow-move.yaml` skipped 8 to 29 groups, and 3 of 24 skipped some before any fault. With `--egress 1Gbit` none of 24 skipped any, though 2 to 7 of the 8 viewers froze. Real processes skipped 19, 12 and 15 without it, and none in three runs with it.
 `TestMoversOnANarrowLineSkipNothingIfEgressIsStated` holds that. The drill keeps its mark without `egress`. `several-tracks.yaml` skipped none in eight seeds, and has lost its mark.
+
+**That was a wrong guess too.** With `--egress 100Gbit` the same seeds skipped just the same groups as with none. There were two causes.
+
+1. Groups under 124 KB went ahead in batches only where a known port called for it. Otherwise all four tracks began at their end, and took 0.64 s of the line.
+   They now also go ahead once a probe has found a line still busy after 300 ms, while under a quarter of the cores' room is taken. Eight seeds then skipped nothing, though 2 to 8 viewers still freeze.
+2. [Losses on the lines passed for the port's.](../lines-or-port.md)
+
+**Left.** A busier relay still sends such groups whole, since three writes would cost about half as much CPU again. Deciding that for each viewer would need its line to be timed without batches.

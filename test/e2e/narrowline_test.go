@@ -3,8 +3,6 @@ package e2e
 import (
 	"flag"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 var lineDrills = flag.Bool("lines", false, "run the drills of moves on narrow lines; they need network namespaces, /dev/net/tun and four idle cores")
@@ -19,9 +17,6 @@ func TestDrillAViewerOnAModestLineMovesInTime(t *testing.T) {
 			report := runDrill(t, "../../scenarios/lines/"+name+".yaml")
 			requireHeld(t, report)
 			t.Run("and skips nothing", func(t *testing.T) {
-				if name == "narrow-move" {
-					knownbug.Sometimes(t, `groups were skipped`)
-				}
 				if report.Skipped > 0 {
 					t.Errorf("%d groups were skipped", report.Skipped)
 				}

@@ -21,16 +21,12 @@ var offTarget = []string{
 // knownBreaches are in docs/known-issues.md.
 var knownBreaches = map[string]string{
 	"lines/early-fault": stockResumesLate, "lines/lossy": stockResumesLate,
-	"lines/narrow-move": `between deliveries.* max 4\d{3} ms(?s:.*)P1 held\s+P2 BREACHED\s+\d after no fault.*was skipped` + noOtherBreach,
 }
 
-const (
-	stockResumesLate = `delivered, 0 skipped.* max [23]\d{3} ms(?s:.*)P1 held\s+P2 BREACHED\s+.*\(stock, .*no group that ended after the fault(?s:.*)P3 held\s+P4 held\s+P5 held`
-	noOtherBreach    = `.*(\s+[\d.]+s .*)*\s+P3 held\s+P4 held\s+P5 held`
-)
+const stockResumesLate = `delivered, 0 skipped.* max [23]\d{3} ms(?s:.*)P1 held\s+P2 BREACHED\s+.*\(stock, .*no group that ended after the fault(?s:.*)P3 held\s+P4 held\s+P5 held`
 
 // skipNothing are the drills on poor lines in which viewers may only freeze.
-var skipNothing = []string{"lines/lossy-move", "lines/several-tracks"}
+var skipNothing = []string{"lines/lossy-move", "lines/narrow-move", "lines/several-tracks"}
 
 func whole(t *testing.T, r *judge.Report) {
 	if held(t, r); r.Skipped > 0 {
@@ -58,7 +54,15 @@ func TestDrills(t *testing.T) {
 	}
 }
 
-// A relay that is not told its port's rate paces these viewers too slowly.
+func TestNarrowLinesAreNotTakenForThePort(t *testing.T) {
+	t.Parallel()
+	sweep(t, "narrow-crowd", world.Run{Scenario: scenarios + "lines/narrow-crowd.yaml"}, 3, "", func(t *testing.T, r *judge.Report) {
+		if whole(t, r); r.Refusals > 0 {
+			t.Errorf("%d were refused", r.Refusals)
+		}
+	})
+}
+
 func TestMoversOnANarrowLineSkipNothingIfEgressIsStated(t *testing.T) {
 	t.Parallel()
 	sweep(t, "narrow-move", world.Run{Scenario: scenarios + "lines/narrow-move.yaml", Flags: []string{"--egress", "1Gbit"}}, 2, "", whole)

@@ -35,16 +35,19 @@ type Cut struct {
 }
 
 // Cut returns that for a track. A group that is one write can only go once it is whole, so aligned channels of such groups
-// fill under half of a port. More writes cost the cores more, so groups are cut only where the cores could then fill more of the port.
+// fill under half of a port, and a narrow line brings them late. More writes cost the cores more, so groups are cut only where the
+// cores could then fill more of the port, or for slow lines while they have little to do.
 func (r *Room) Cut(rate float64, period time.Duration) Cut {
 	const span = 800 * time.Millisecond // of the track; a full port sends that to everybody within the limit for a burst
 	port, size := r.port().Rate(), rate*period.Seconds()
-	if port == 0 || size == 0 {
+	if size == 0 {
 		return Cut{}
 	}
 	l, writes := newcomerLimits, math.Ceil(period.Seconds()/span.Seconds())
 	wholeShare := l.burst.Seconds() / period.Seconds()
-	if wholeShare >= l.mean || wholeShare*port*(size+writes*groupWork)/size > l.cores*slowCore*r.cores.count {
+	forPort := port > 0 && wholeShare*port*(size+writes*groupWork)/size <= l.cores*slowCore*r.cores.count
+	forLines := r.slowLines && size > thinGroup && r.coresUsed(l) < lightLoad
+	if wholeShare >= l.mean || !forPort && !forLines {
 		return Cut{}
 	}
 	least := 8 * 400.0 // smaller writes would spend on headers most of what they gain
@@ -57,6 +60,9 @@ func (r *Room) Cut(rate float64, period time.Duration) Cut {
 	}
 	return Cut{last, last}
 }
+
+// SlowLine takes word of a viewer whose line is busy long after a write.
+func (r *Room) SlowLine() { r.slowLines = true }
 
 // LeavesWhole reports whether a track's groups should not be Cut just now. A second write doubles a thin group's
 // packets, and a failover sends the first again. So it waits until whole groups would nearly fill a small port's burst.

@@ -152,6 +152,7 @@ type Room struct {
 	uncut                 bursts        // the part of those that is groups in one write
 	whole                 bursts        // what they would be if every group were
 	sent                  float64       // bits, since the last reading
+	slowLines             bool          // some viewer has had one, since the relay was last empty
 	stalled               bool          // at that reading the cores were busy, yet most viewers got nothing
 	usualWait             time.Duration // of whole groups, burst after burst, at the last reading
 	weakness              float64       // see readWeakness
@@ -350,7 +351,7 @@ func (r *Room) Leave(s *Seat) {
 	r.count(s.class.price, -1)
 	s.class.viewers--
 	if r.viewers--; r.viewers == 0 { // drop the rounding errors
-		r.whole = bursts{}
+		r.whole, r.slowLines = bursts{}, false
 		r.mean, r.unordered, r.resuming, r.bursts, r.uncut, r.schedule = demand{}, 0, 0, bursts{}, bursts{}, schedule{}
 	}
 }

@@ -8,22 +8,12 @@ import (
 
 	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport"
 )
 
 const (
 	// What a client's arrival costs a fast core, with and without its handshake.
 	joinCost, refusalCost = time.Millisecond, 50 * time.Microsecond
-
-	// Smaller sends are a lone packet on any path, and so are no probes.
-	leastProbe = 3000
-	// lossWait is how long a connection takes to find that a last packet was lost.
-	lossWait = 300 * time.Millisecond
-	// Probes are then looked at together, every lossGrain, which saves waking idle cores.
-	lossGrain = 20 * time.Millisecond
-	// usualLoss is the share of a send's packets that a poor line may lose by itself.
-	usualLoss = 0.05
 
 	// quicWeight is the work of a bit on QUIC, relative to TLS.
 	quicWeight = 2
@@ -61,6 +51,7 @@ type Meter struct {
 	others sync.Mutex // see Locked
 	mu     sync.Mutex
 	room   *room.Room
+	queues queues
 }
 
 // Locked calls f with the Room and the time. Its callers come in thousands, and queue
@@ -145,34 +136,4 @@ func (m *Meter) Done(w room.Write, err error) {
 		w.Work = 0
 	}
 	m.ForSend(func(r *room.Room, now time.Time) { r.Done(w, now) })
-}
-
-// watch finds out whether a write that is about to begin meets a queue, or loses packets.
-// It times only the first acknowledgement, which a slow line delays no more than a fast one.
-func (m *Meter) watch(session transport.Session, probe egress.Probe, size int) {
-	before, began := session.Progress(), time.Now()
-	allowed := before.MinRTT + before.MinRTT/8 + egress.QueueAllowance
-	time.AfterFunc(allowed, func() {
-		switch after := session.Progress(); {
-		case after.Sent == before.Sent: // the viewer isn't reading
-			return
-		case session.Kind().OverQUIC(): // its answers wait for the cores at both ends
-		case size <= before.Segment: // the answer to a lone packet may wait until the viewer reads it
-		case after.Answered == before.Answered:
-			probe.Late = true
-		default:
-			probe.Timely = time.Since(began) < allowed+egress.QueueAllowance/2 // unless this timer was late
-		}
-		if probe.Late || probe.Timely {
-			m.Locked(func(r *room.Room, now time.Time) { r.Answered(probe, now) })
-		}
-		time.AfterFunc(cores.Coarse(2*before.MinRTT+lossWait, lossGrain), func() {
-			after := session.Progress()
-			if after.Answered == before.Answered { // the viewer has gone
-				return
-			}
-			probe.Lost = float64(after.Lost)-float64(before.Lost) > usualLoss*float64(after.Sent-before.Sent)
-			m.Locked(func(r *room.Room, now time.Time) { r.Observe(probe, now) })
-		})
-	})
 }

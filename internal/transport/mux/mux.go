@@ -69,6 +69,7 @@ type Progress struct {
 	Lost     uint64 // grows when one is found to be lost
 	MinRTT   time.Duration
 	Segment  int // the most bytes in one packet, on TCP
+	InFlight int // about how many bytes are yet to be acknowledged
 }
 
 // Session is one connection. Its methods may be called from any goroutine.

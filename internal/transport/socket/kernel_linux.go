@@ -157,6 +157,7 @@ func (c *Conn) Progress() mux.Progress {
 		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked,
 		Lost:   uint64(info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)), // a slow reader draws needless resends
 		MinRTT: time.Duration(info.Min_rtt) * time.Microsecond, Segment: int(info.Snd_mss),
+		InFlight: max(int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0) + int(info.Notsent_bytes),
 	}
 }
 

@@ -72,12 +72,14 @@ type Conn struct {
 type Stats struct {
 	Sent, Received, Lost           uint64
 	MinRTT, SmoothedRTT, LatestRTT time.Duration
+	InFlight                       int // bytes
 }
 
 // Stats returns the connection's figures.
 func (c *Conn) Stats() Stats {
 	s := c.stats
 	s.MinRTT, s.SmoothedRTT, s.LatestRTT = c.rtt.least, c.rtt.smoothed, c.rtt.latest
+	s.InFlight = int(c.inFlight)
 	return s
 }
 
