@@ -14,6 +14,7 @@
 6. With whole groups, and a crowd that stays while its site has no room: does the region recover from a pause of half its relays? Its relays' machines also give quiet cores for the capacity drill.
 7. What do a healthy relay's cores do while movers collapse it? Six relays are enough to overload one, so profile those, and try each cure there.
 8. Six relays now hold. Does the whole region, through all seven faults?
+9. Do six relays keep their viewers when twice what fits is offered?
 
 ## Runs
 
