@@ -40,3 +40,7 @@ Its profile is flat but for Go's scheduler, at 30%, and growing stacks, at 8%.
 
 With `GOMAXPROCS=2`, 2,000 viewers took 0.17 of a core in place of 0.26 with 5. **On real machines that gained nothing**: 1.6 to 1.7 cores a machine, against 1.4 to 1.6.
 The load was left as it is. Each relay's sources get a process of their own, so that 400 handshakes can't make the hottest source late.
+
+## On real machines
+
+The question: one region no longer collapses, though it does not pass. What breaks only with five regions, lists of 60 relays, and 400 sources at a relay that has its own 25,000 viewers?

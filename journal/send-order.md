@@ -31,8 +31,13 @@ The brake now lets go in 0.5 s, not 4 s. By itself that changed nothing in these
 ## Movers
 
 A mover's first group went before all others, even if it had asked in good time. That set its player's pace, and its second group could then wait for the whole burst.
-A viewer that moves by choice asks just after a group, so the time of asking now gives its first deadline, and that wait counts like any other. A mover whose channel makes no burst has the first slot.
-Only unit tests show either by itself. Stating the pace on the wire would be exact, but needs a field that moq-lite's subscription lacks.
+A viewer that moves by choice asks just after a group, so the time of asking now gives its first deadline, and that wait counts like any other.
+
+That was not enough. In run T a few hundred froze on healthy relays that had just been refilled. Most of their viewers shared the movers' last slot, so whole channels changed places by 400 ms from one burst to the next.
+And the time at which a viewer asks after a fault says nothing of its pace, which a leading standby had set 200 ms earlier still. Movers are now ordered by their pace alone, and one whom a fault moved counts as never having waited.
+That replaced a first slot for movers of small channels.
+
+Only unit tests show any of these by itself. Stating the pace on the wire would be exact, but needs a field that moq-lite's subscription lacks.
 
 ## What is left
 

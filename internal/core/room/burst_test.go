@@ -46,13 +46,3 @@ func TestALargePortNeverCutsThinGroups(t *testing.T) {
 		t.Error("a burst of 21,000 groups is cut")
 	}
 }
-
-func TestAMoverOfASmallChannelDoesNotWaitForTheBurst(t *testing.T) {
-	r := room.New(room.Config{Cores: 8, Egress: 20e6}, time.Now())
-	if slot := seatMovers(t, r, 360, thin(0)); slot != 500*ms {
-		t.Errorf("the last mover in the burst has slot %v", slot)
-	}
-	if slot := seatMovers(t, r, 5, thin(150*ms)); slot != 0 {
-		t.Errorf("a mover of another channel has slot %v", slot)
-	}
-}

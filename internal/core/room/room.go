@@ -331,7 +331,7 @@ func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) 
 	seat := Seat{class: c, booked: p.of(p.Size)}
 	latest := lastSlot
 	if mover && !p.Untimed {
-		latest = r.lastMoverSlot(p)
+		latest = lastMoverSlot
 	}
 	seat.Slot = r.schedule.book(seat.booked, demand{r.port().Rate(), r.cores.rate()}, latest)
 	return seat, true

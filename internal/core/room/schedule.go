@@ -8,6 +8,9 @@ const (
 	slotStep = 25 * time.Millisecond
 	// lastSlot is the latest start of a second copy that still meets the default budget.
 	lastSlot = 1600 * time.Millisecond
+	// lastMoverSlot keeps a mover's hold short. Its player is used to the last relay's timing,
+	// which may have had none.
+	lastMoverSlot = 500 * time.Millisecond
 
 	// slack is how much later than usual a second copy may be for the relay's own reasons. A
 	// player has 1 s of margin, of which a standby's skew may take 500 ms, and noticing a stall 250.
@@ -40,15 +43,6 @@ func (s *schedule) book(group, rate demand, latest time.Duration) time.Duration 
 	slot := min(time.Duration(step)*slotStep, latest)
 	s[slot/slotStep].add(group, 1)
 	return slot
-}
-
-// lastMoverSlot keeps a mover's wait short, since its player is used to the last relay's timing.
-// Whole groups that make no burst here had no wait there.
-func (r *Room) lastMoverSlot(p Price) time.Duration {
-	if p.AtEnd == p.Size && r.bursts.at[phaseOf(p.Whole)].bits < r.port().Rate()*leastBurst.Seconds() {
-		return 0
-	}
-	return 500 * time.Millisecond
 }
 
 func (s *schedule) free(slot time.Duration, group demand) { s[slot/slotStep].add(group, -1) }

@@ -35,7 +35,11 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	latest, calm := v.Latest(), v.FailedAt.IsZero() && v.Open.CutAt.IsZero()
 	slot := room.Turn(c.Slot, c.lineTime(v), !c.HoldsEnds)
 	if !c.HoldsEnds { // a player runs a fixed margin behind the earliest that a group has come
-		slot = min(slot, c.shortestWait)
+		expected := c.expectedWait(v)
+		if c.Terms.Start != 0 && c.Mover { // movers share a few slots, and would take each other's places
+			slot = room.Turn(expected, c.lineTime(v), true)
+		}
+		slot = min(slot, expected)
 	}
 	if offset = slot; c.HoldsEnds && calm {
 		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
@@ -45,8 +49,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
 		return now.Add(catchUpPatience), 0
 	case !c.joined && c.Mover && !c.HoldsEnds && c.awaited(v):
-		// One who moves by choice asks just after a group, which shows when its player expects them.
-		return v.UsuallyWhole, min(slot, max(c.since.Add(v.Period).Sub(v.UsuallyWhole), 0).Truncate(waitGrain))
+		return v.UsuallyWhole, slot
 	case !c.joined && c.Mover:
 		return now, -moverLead
 	case !c.joined && !c.State:
@@ -77,6 +80,19 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	return from, offset
 }
 
+// expectedWait is the shortest wait that the viewer's player has known, here or at its last relay. One who moves
+// by choice asks just after a group, which shows that. One who had to move may have known none.
+func (c *Cursor) expectedWait(v *fanout.View) time.Duration {
+	switch asked := c.since.Add(v.Period).Sub(v.UsuallyWhole); {
+	case c.joined || !c.Mover || c.Terms.Start == 0:
+		return c.shortestWait
+	case c.Displaced || !c.awaited(v) || asked > v.Period/2:
+		return 0
+	default:
+		return max(asked, 0).Truncate(waitGrain)
+	}
+}
+
 // awaited reports whether a viewer who has been sent nothing yet asked for the latest group before that had ended.
 func (c *Cursor) awaited(v *fanout.View) bool {
 	g := v.Latest()
@@ -85,6 +101,7 @@ func (c *Cursor) awaited(v *fanout.View) bool {
 
 // noteWait learns from the turn in which the latest group is sent. One from the cache says nothing of the player's pace.
 func (t *Turn) noteWait() {
+	t.shortestWait = t.expectedWait(&t.View)
 	if v := &t.View; (t.joined || t.awaited(v)) && t.Parcel.Group == v.Latest() {
 		t.shortestWait = min(t.shortestWait, t.now.Sub(v.UsuallyWhole).Truncate(waitGrain))
 	}

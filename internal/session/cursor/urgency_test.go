@@ -55,13 +55,17 @@ func TestAGroupIsOwedWhenThePlayerExpectsIt(t *testing.T) {
 
 func TestAMoverKeepsItsPlayersPace(t *testing.T) {
 	const ms = time.Millisecond
-	for name, c := range map[string]struct{ asked, first, second time.Duration }{
-		"from the head of a burst": {asked: 50 * ms, first: 50 * ms, second: 50 * ms},
-		"from its tail":            {asked: 800 * ms, first: 250 * ms, second: 250 * ms},
-		"whose group is late":      {asked: period + 100*ms, first: -1900 * ms, second: 250 * ms},
+	for name, c := range map[string]struct {
+		asked, first, second time.Duration
+		displaced            bool
+	}{
+		"from the head of a burst": {asked: 100 * ms, first: 50 * ms, second: 50 * ms},
+		"from its tail":            {asked: 800 * ms, first: 400 * ms, second: 400 * ms},
+		"whose relay has failed":   {asked: 800 * ms, displaced: true},
+		"whose group is late":      {asked: period + 100*ms, first: -1900 * ms},
 	} {
 		asked := start.Add(period + c.asked)
-		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1)}, Notices: true, Mover: true}
+		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1)}, Notices: true, Mover: true, Displaced: c.displaced}
 		r := run{Cursor: cursor.New(contract, asked, asked)}
 		r.StartAt(1)
 		r.Slot = 500 * ms
@@ -76,7 +80,7 @@ func TestAMoverKeepsItsPlayersPace(t *testing.T) {
 			if got := from.Add(offset).Sub(whole).Round(ms); got != want {
 				t.Errorf("a mover %s: group %d is owed %v after it is whole, want %v", name, i+1, got, want)
 			}
-			r.now = r.now.Add(max(want, 0))
+			r.now = r.now.Add(900 * ms)
 			r.turn(new(cursor.Turn))
 		}
 	}
