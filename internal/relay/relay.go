@@ -1,5 +1,8 @@
 // Package relay runs one relay: it gives the core its goroutines, its clock, its links to
 // peers, and its sessions with sources and viewers.
+//
+// Locks nest in this order: a source's gate or the fanout.Hub's; one shard's; and then
+// a fanout.Track's, a lane's, or that of the router's queue.
 package relay
 
 import (

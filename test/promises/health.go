@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The figures of docs/deployment.md, with a margin for the news to travel.
+// How soon a source shows as stalled (docs/runbook.md), with a margin for the news to travel.
 const (
 	noticed = 7*time.Second + margin  // an encoder that hangs
 	noInput = 10*time.Second + margin // one that never starts

@@ -15,7 +15,7 @@ const (
 	patience      = 10 * time.Second
 	lateForGood   = 20 * time.Second
 	coldJoin      = 2200 * time.Millisecond
-	quicIdle      = 5 * time.Second // of docs/deployment.md
+	quicIdle      = 5 * time.Second // the silence after which a QUIC connection times out
 	routeDeath    = 5 * time.Second
 )
 

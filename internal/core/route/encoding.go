@@ -10,7 +10,13 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// An advert is a run of items, each a kind and its fields; see docs/routing.md.
+// An advert is a run of items, each a kind byte and its fields. Lives, incarnations and series are
+// 8 bytes, big-endian. Other numbers are unsigned LEB128, and text is a length and its bytes.
+//
+// Only an item's origin numbers its versions, and an older version is ignored, so no peer can bring
+// a dead source back. Each end opens with a hello, which the other answers with its own links, an offer
+// for each relay in its reach, and synced. An offer or a delta that can't be applied is answered with an ask.
+// A relay follows each ingress at its next hop there, which sends a snapshot if need be, and then deltas.
 const (
 	kindHello byte = iota + 1
 	kindSynced

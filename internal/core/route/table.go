@@ -10,7 +10,7 @@
 //
 // Both parts belong to one life of a relay, named by its name and incarnation.
 // A restarted relay is thus a new node, and its old life vanishes like any other
-// relay that no link leads to. docs/routing.md describes the protocol.
+// relay that no link leads to. encoding.go describes the protocol.
 package route
 
 import (

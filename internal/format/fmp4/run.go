@@ -45,7 +45,8 @@ const (
 	runSize = 4 + 8 + 8 // without the shift, which older publishers lack
 )
 
-// WithRun returns a fragment followed by r, in a box that players skip.
+// WithRun returns a fragment followed by r, in a "skip" box. The box holds "hrun", the ID in 4 bytes,
+// the origin (Unix ms), period and shift (ns) in 8 each, and the cues. All are big-endian. Any source may write one.
 func WithRun(fragment []byte, r Run) []byte {
 	body := binary.BigEndian.AppendUint32([]byte(runTag), r.ID)
 	body = binary.BigEndian.AppendUint64(body, uint64(r.Origin.UnixMilli()))

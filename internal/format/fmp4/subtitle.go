@@ -16,6 +16,7 @@ type Subtitle struct {
 const subtitleTag = "hsub"
 
 // WithSubtitle returns a fragment followed by s, in a box that players skip. It goes after any run.
+// The box holds "hsub", the time in ns in 8 bytes, the name, a zero byte and the text.
 func WithSubtitle(fragment []byte, s Subtitle) []byte {
 	return append(fragment, makeBox("skip", binary.BigEndian.AppendUint64([]byte(subtitleTag), uint64(s.At)), []byte(s.Name+"\x00"+s.Text))...)
 }

@@ -5,6 +5,18 @@
 // Every message has an Append method, and a method on Reader that reads it. The
 // Append of a message that opens a stream writes the stream's type as well; the
 // receiver reads that first, with Reader.Type.
+//
+// # What the libraries add to a session's URL
+//
+//	near=1          send NoticeNear after clock notices, and NoticeMove in place of GOAWAY
+//	park=1          say where to keep a spare connection. CodeOverloaded in a NoticeGroup or
+//	                NoticeAlive then means that the neighbours are full, so the viewer should stay.
+//	standby=WORD    this is a spare connection for the relay whose Referral began with WORD
+//	purpose=move    the viewer has lost its relay, and may use the room that is kept for movers
+//	purpose=spare   the session is idle until the viewer's own relay fails
+//	purpose=rejoin  the viewer has had only a state track, and must not get an older state
+//	waited=MS       it has waited this long elsewhere, so send the events of that time too
+//	take=TEXT       a publisher's last NoticeTake
 package lite
 
 import (

@@ -8,6 +8,11 @@ import (
 
 // TakesTiming is the Text of a relay's first NoticeClock if a publisher may extend its messages with
 // declarations and births. They follow moq-lite's own fields, which any other server would refuse.
+// They are QUIC varints, with times in µs:
+//
+//	track info         the period, the frames or 0, and a byte that is 1 if only whole groups are finished
+//	repeated announce  a track's name and the same three; catalog.json with none says that a catalog will come
+//	group header       the relay's clock, the time since the group's first frame was due, and any cover
 const TakesTiming = "timing"
 
 // TakesCover is the Track of that notice if a birth may have a cover.

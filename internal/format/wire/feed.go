@@ -2,6 +2,15 @@
 //
 // Times are on the local monotonic clock. A link converts them on the way, so
 // that they include the time spent in transit.
+//
+// # Encoding
+//
+// A message is a kind byte below 0x80, the length of its body, and the body. layout.go has
+// the kinds, and each message's fields in order. Numbers are unsigned LEB128, and times and
+// durations are zigzag-coded. Flags share a byte, from its lowest bit. A string is a length and its bytes.
+//
+// A frame is 0x80 plus the low 6 bits of its feed's ID, the other bits as a number, a tag byte,
+// and the frame as moq-lite-05 codes it. A Packer shortens small frames further.
 package wire
 
 import (

@@ -11,7 +11,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// kind is a message's first byte. docs/protocol.md lists the same numbers.
+// kind is a message's first byte.
 type kind uint8
 
 const (

@@ -1,5 +1,9 @@
 // Package scenario reads the files that describe a drill or a simulated run: a mesh, its
-// channels, its viewers and a schedule of faults. docs/drills.md explains every key.
+// channels, its viewers and a schedule of faults. docs/drills.md explains the keys of hitless drill.
+//
+// Each runner refuses what it can't do. Only the simulator has a link's free; a source's url, stamped,
+// unstamped, batch and jitter; viewers' expect; a truncation's finish; and the actions drop, move and reprice.
+// Only a world has mesh.machine, and viewers' no_udp and nat.
 package scenario
 
 import (
@@ -281,9 +285,9 @@ const (
 	Cut       Action = "cut"
 	CutOneWay Action = "cut-one-way"
 	Reset     Action = "reset"
-	Drop      Action = "drop"
-	Move      Action = "move"
-	Reprice   Action = "reprice"
+	Drop      Action = "drop"    // a source's connection breaks, and its encoder runs on
+	Move      Action = "move"    // a source connects to the relay To
+	Reprice   Action = "reprice" // a link's cost becomes Cost
 	Take      Action = "take"
 )
 
