@@ -84,3 +84,24 @@ viewers: [{count: 3000, at: [r0], join: 2s}]`, nil)
 		t.Errorf("10 s later, %d groups came in 4 s; want %d", groups, 4*groupsASecond)
 	}
 }
+
+func TestAWideLinkStopsMarkingFramesSoonAfterAFailover(t *testing.T) {
+	t.Parallel()
+	w, err := newWorld("scenario", `
+mesh: {links: [{between: [a, edge, b], rtt: 20ms}]}
+channels: [{path: news/one, frames: 50, bitrate: 50kbit, sources: [{name: main, at: [a]}, {name: spare, at: [b], cost: 100}]}]
+viewers: [{at: [edge], join: 1s}]
+faults: [{do: kill, sources: {name: main}, at: 11s}]`, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var last time.Duration
+	w.Sent = func(_, _ *simnet.Host, m wire.Message) {
+		if _, is := m.(wire.Mark); is {
+			last = w.Elapsed()
+		}
+	}
+	if w.play(); last < 11*time.Second || last > 14*time.Second || w.result.Breach != nil {
+		t.Errorf("the last mark was at %v, and the breach %v", last, w.result.Breach)
+	}
+}

@@ -8,8 +8,10 @@ import (
 // A route's report says at which link its primary frames wait, and whether that link sheds groups. That tells a full link from a slow source.
 
 const (
-	// timedFor is how long after trouble the links go on measuring their queues.
-	timedFor = 10 * time.Second
+	// timedFor is how long after trouble the links go on measuring their queues. That can double their messages, and one that proves narrow goes on by itself.
+	timedFor = 2500 * time.Millisecond
+	// overfullFor is how long a link that has lost ground and shed a group is expected to shed more.
+	overfullFor = 10 * time.Second
 	// They begin when frames are this late, so that the cause is known by the time that it is trouble.
 	slipsAfter = 100 * time.Millisecond
 	// A link with a backlog of longBacklog is remembered for narrowFor.
@@ -100,7 +102,7 @@ func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
 // The link would shed its groups too, and viewers would change source for every one.
 func (s *Splicer) sharesOverfullLink(now time.Time, c *candidate) bool {
 	a, b := s.active, &s.failover.bottleneck
-	if !s.output.Started || now.Sub(b.shedAt) >= timedFor || now.Sub(b.queuedAt) > s.edge.Period+workingSlack {
+	if !s.output.Started || now.Sub(b.shedAt) >= overfullFor || now.Sub(b.queuedAt) > s.edge.Period+workingSlack {
 		return false
 	}
 	if c.Source == a.Source || !a.crosses(b.link) || !c.crosses(b.link) || !a.Live() || !a.Aligned() {
