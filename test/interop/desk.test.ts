@@ -9,7 +9,7 @@ import { test } from "node:test";
 import { launch } from "./harness/browser.ts";
 import { freeAddress } from "./harness/mesh.ts";
 import { artifact, hitless, type Process, start, until, within } from "./harness/process.ts";
-import { channel, startEncoders } from "./harness/studio.ts";
+import { channel, frameRate, startEncoders } from "./harness/studio.ts";
 
 test("an operator sees both sources on the live page, and takes one", async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "hitless-desk-"));
@@ -55,6 +55,7 @@ test("an operator sees both sources on the live page, and takes one", async (t) 
 
   await page.getByLabel("Operator's token").fill(`${run("token", "--operate", "news", "--subject", "alice")}\n`);
   await until("both pictures", async () => (await colourOf("main")) === "red" && (await colourOf("backup")) === "blue");
+  await until("both to move", () => page.evaluate((least) => [...document.querySelectorAll("hitless-player")].every(({ stats }) => stats.pictures > least), frameRate));
   await sees("figure:has(.active)", "main");
   await sees(".channel", "1 watching");
   assert.equal(seen(), "main");

@@ -52,7 +52,7 @@ async function startSources(t: TestContext, mesh: Mesh, mbit: Mbit, skew: number
 
 async function trial(t: TestContext, player: string, mbit: Mbit, signal: NodeJS.Signals, phase: number, skew: number): Promise<void> {
   const open = await startBrowser(t, [example, "test/interop/pages/watch.ts"]);
-  const settings = ["--egress", `${egress / 1e6}Mbit/s`, ...withBridge(t, player === "bridge" ? ["video1", "audio"] : [])];
+  const settings = ["--egress", `${egress / 1e6}Mbit/s`, ...(player === "bridge" ? withBridge(t, ["video1", "audio"]) : [])];
   const mesh = await startMesh(t, settings, (address) => startDelay(t, address, 80));
   const { main, began } = await startSources(t, mesh, mbit, skew);
   const edges = [mesh.edge, mesh.edge2];

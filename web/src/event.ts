@@ -34,6 +34,7 @@ export type Event = Group | Signal;
 /**
  * One source's copy of a group, as far as it has come. The same number can come again as another copy, from its
  * first frame: when the source fails, and from the next relay. Only a `group` event proves that a copy is whole.
+ * After that event, nothing more is said of any copy with that number or a lower one.
  */
 export interface Early {
   sequence: number;

@@ -169,7 +169,7 @@ export class Request {
   #show({ sequence, frames }: Arrival, withdrawn = false): void {
     if (this.closed || frames.length === 0) return;
     const { now, clock } = this.#session;
-    this.track.options.onEarly?.({ sequence, frames, withdrawn, age: now() - clock.earliest(this.#births.get(sequence) ?? -Infinity) });
+    this.track.early({ sequence, frames, withdrawn, age: now() - clock.earliest(this.#births.get(sequence) ?? -Infinity) });
   }
 
   /** Waits for the notice that says why it ends, which is on another stream. A dead session doesn't wait. */

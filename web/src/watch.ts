@@ -64,6 +64,7 @@ export class Track implements Watch {
   readonly #onClose: () => void;
   #last: Frame[] | undefined;
   #stretch: Stretch | undefined;
+  #delivered = -1;
 
   constructor(channel: string, name: string, options: WatchOptions, now: Clock, onClose: () => void, onDrop: () => void) {
     const { budget = defaultBudget, kind = name === "catalog.json" ? "state" : "media" } = options;
@@ -92,7 +93,13 @@ export class Track implements Watch {
     return frames.length === this.#last?.length && frames.every((frame, i) => same(frame.payload, this.#last?.[i]?.payload));
   }
 
+  /** A relay that catches up may send groups that have been delivered. */
+  early(copy: Early): void {
+    if (copy.sequence > this.#delivered) this.options.onEarly?.(copy);
+  }
+
   deliver(group: Whole, relay: string): void {
+    this.#delivered = group.sequence;
     const stretch = stretchOf(group);
     if (repeats(stretch, this.#stretch)) return; // the last relay's source gave those pictures another number
     this.#stretch = stretch;

@@ -354,3 +354,15 @@ test("early frames are dated by the relay, and a second copy that overtakes the 
   assert.deepEqual(told.toSorted(), ["1@50", "1@50", "1@Infinity", "2@50", "withdrawn"]);
   assert.deepEqual([story(), subscribes], ["7@x", [7]]);
 });
+
+test("no early frame is given of a group that another relay has delivered", async (t) => {
+  const told: number[] = [];
+  const { send, welcome, video, notices } = await scene(t, "x y", { onEarly: ({ sequence }) => told.push(sequence) });
+  await send("x", 7);
+  video.close();
+  notices.close();
+  await welcome("y");
+  told.length = 0;
+  for (const sequence of [6, 7, 8]) await send("y", sequence);
+  assert.deepEqual([...new Set(told)], [8]);
+});
