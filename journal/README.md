@@ -483,6 +483,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
 - [A full gateway refuses stock viewers while its site has room](bugs/full-gateway-refuses-stock-viewers.md)
 - [A viewer can freeze when a crowded relay drains](bugs/viewer-freezes-at-a-crowded-drain.md)
+- [A slowed relay harms viewers before it has shed them](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md)
 - [A woken edge says `ended` of a source that has come back](bugs/woken-edge-says-ended.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)

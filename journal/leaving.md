@@ -20,7 +20,10 @@ In the next burst that came on top of 55,000, and the port dropped up to 27,000 
 | One packet, between bursts, 4 ms apart | 133 | 633 |
 | And 8 ms apart, with no reset before the close | 0 | 96 |
 
-The scaled region in [the world](world.md) showed no difference in three seeds: nobody froze before or after.
+The scaled region in [the world](world.md) showed no difference in two seeds: nobody froze before or after.
+On real machines, in run T, 26,000 viewers drained with a hit of 0, and none froze. That build had other savings of packets too.
+
+The drain of `faults/site-moves.yaml` ran three times with each build in turn, on six busy cores. Its viewers' worst hit was 105 to 232 ms before, and 101 to 250 after. Untouched viewers' was as high in every run, so that is the machine's doing.
 
 Not built: a notice that rides in the viewer's group. It would cost no packet, but the viewer would then ask its next relay in that one's burst.
 
@@ -47,7 +50,8 @@ The old hand-over began at 85% of the cores, or when goroutines queued for them,
 `Room.Strain` replaces it. The port is taken to be as slow as in the table's worst tenth, and only the excess is handed over. The slowest fifth of a site, at most, are nobody's successors.
 
 `slow-host.yaml` in the world takes 60% of one machine of twelve over 32 s, and then crashes another. Before, 70 viewers froze, 213 groups were skipped, and the slow relay's stock viewers never played again.
-Now that seed harms nobody. Of three other seeds, two freeze one viewer, and one freezes five and skips a group. An onset over 4 s still costs that relay's stock viewers up to 20 s, since handing over takes packets too.
+With the hand-over that seed harmed nobody; of three others, two froze one viewer, and one froze five and skipped a group. With all the changes below, three seeds harmed nobody.
+In an earlier build, a steeper onset still cost that relay's stock viewers up to 20 s, since handing over takes packets too.
 
 Also pacing a slow relay's sends lower, as far as its bursts allow, cleared that one seed and changed no other. It takes margin from the burst's end, and was not kept.
 

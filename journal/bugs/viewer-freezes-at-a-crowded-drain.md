@@ -4,12 +4,7 @@
 
 **How it showed.** It had been getting each group as soon as that was whole. It was told to move at 66.30 s, with the group due at 65.95 s still to come, and first asked its next relay at 67.01 s. That made a gap of 3.06 s.
 
-**Cause.** Not traced. The draining relay did not bring that group, and the viewer took 0.7 s to ask another.
-
-**Open.** `TestRegion` in `internal/check/world` marks up to five such viewers.
-
 **On real machines** an edge's drain froze 800 of its viewers, and 94 skipped. Its port dropped up to 19,000 packets a second in the next burst, while it sent 75,000 to 84,000 in place of 54,000.
-The eight viewers looked at were all on QUIC, and most first asked another relay over 3 s after their last group. From the code, and untested:
+The eight viewers looked at were all on QUIC, and most first asked another relay over 3 s after their last group.
 
-- A viewer that is told to move waits for its next group, so `drainTimes` paces the notices but not the departures. Those of aligned channels fall within the burst.
-- Neither the notices nor the closes are taken off the pace of groups.
+**Fixed.** Goodbyes and closes overflowed the port in a burst: see [leaving.md](../leaving.md#a-drain). In run T an edge's drain froze nobody, and its hit was 0. `TestRegion` in `internal/check/world` no longer has a mark.

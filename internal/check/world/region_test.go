@@ -8,8 +8,6 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-const frozeAtADrain = "up to five viewers froze at a drain"
-
 // Each fault has a run to itself, so that they can use a core each.
 func TestRegion(t *testing.T) {
 	t.Parallel()
@@ -18,12 +16,7 @@ func TestRegion(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, f := range s.Faults {
-		sweep(t, f.Name, world.Run{Scenario: s.Path, Only: f.Name}, 1, frozeAtADrain, func(t *testing.T, r *judge.Report) {
-			if held(t, r); r.Skipped == 0 && r.Froze > 0 && r.Froze <= 5 && f.Do == scenario.Drain {
-				t.Fatal(frozeAtADrain)
-			}
-			unharmed(t, r)
-		})
+		sweep(t, f.Name, world.Run{Scenario: s.Path, Only: f.Name}, 1, "", unharmed)
 	}
 }
 

@@ -3,10 +3,17 @@ package world_test
 import (
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
 func TestARelayWhoseHostSlowsDownHarmsNobody(t *testing.T) {
 	t.Parallel()
-	unharmed(t, run(t, world.Run{Scenario: "testdata/slow-host.yaml"}))
+	const beforeItHadShed = "up to 40 freezes and skips"
+	sweep(t, "slow-host", world.Run{Scenario: "testdata/slow-host.yaml"}, 1, beforeItHadShed, func(t *testing.T, r *judge.Report) {
+		if harm := r.Froze + r.Missed; harm > 0 && harm <= 40 {
+			t.Fatal(beforeItHadShed)
+		}
+		unharmed(t, r)
+	})
 }
