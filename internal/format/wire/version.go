@@ -21,6 +21,10 @@ func ForVersion(m Message, version uint64) Message {
 }
 
 // forVersion4 leaves out what version 5 added. Frames never come here.
+//
+// Across such a peer, sources are compared by number alone, a second copy has the priority of the first,
+// takes are not obeyed, and no source hears of a slow link. A track of events is unavailable in a long
+// rest, unless another track is watched.
 func forVersion4(m Message) Message {
 	switch m := m.(type) {
 	case Progress:
