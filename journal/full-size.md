@@ -44,3 +44,16 @@ The load was left as it is. Each relay's sources get a process of their own, so 
 ## On real machines
 
 The question: one region no longer collapses, though it does not pass. What breaks only with five regions, lists of 60 relays, and 400 sources at a relay that has its own 25,000 viewers?
+
+## Joins behind the burst
+
+On real machines a join took 1.15 to 1.3 s at p99. A newcomer's turn was due in 1 s, so it waited for the aligned burst and for all that fell due meanwhile.
+Now one newcomer for each twenty waiting turns is due sooner. A rush keeps the old patience. Three seeds of four relays of the scaled region, in virtual time:
+
+| Due in | Join, p99 ms | Watchers' lateness, p99 ms | And at most |
+|---|---|---|---|
+| 1 s | 1000, 975, 1025 | 650, 630, 645 | 773, 779, 771 |
+| 550 ms | 920, 870, 940 | 645, 630, 645 | 762, 779, 775 |
+| **250 ms** | 655, 630, 665 | 650, 645, 655 | 791, 792, 788 |
+
+Such a newcomer asks for its seat amid the burst, so it is held to a mover's limit on the lag. Nobody froze in any run.

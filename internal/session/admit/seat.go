@@ -9,6 +9,9 @@ import (
 
 // Seat is one subscription's share of the room. It is for one goroutine at a time.
 type Seat struct {
+	// Overtakes says that the turn comes amid a burst. The lag there is usual, and no reason to refuse a newcomer.
+	Overtakes bool
+
 	party  *Party
 	prices *Prices
 	tariff tariff
@@ -76,7 +79,7 @@ func (s *Seat) Ask(v *fanout.View, resumes, idle bool, firstAsked time.Time) (pa
 func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.Duration) {
 	p, g, classes := s.party, s.party.gate, s.prices.classes
 	first := !p.Admitted()
-	strained := g.lagging(mover) || first && g.memory.left(mover) < 0
+	strained := g.lagging(mover || s.Overtakes) || first && g.memory.left(mover) < 0
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
 		if paced {
 			patience = r.Patience(now)

@@ -48,6 +48,7 @@ type scheduler struct {
 	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
 	tcp, quic queue
 	runners   int // that wait for a core
+	unpassed  int // waiting turns that no overtaking newcomer has been charged to
 	resting   []chan struct{}
 	closed    bool
 	alarms    alarms
@@ -76,6 +77,9 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		if c := &sub.cursor; behind && !c.Notices && !c.Joining() && sub.track.Size() <= fanout.SmallGroup {
 			offset /= stockHaste
 		}
+		if sub.seat.Overtakes = s.overtakes(sub.cursor.Joining() && offset == cursor.JoinPatience); sub.seat.Overtakes {
+			offset = cursor.JoinPatience / 4
+		}
 		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
 		q := &s.tcp
 		if sub.cursor.Line.Revocable {
@@ -85,6 +89,19 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		heap.Fix(q, len(*q)-1)
 	}
 	s.addRunners(s.waiting())
+}
+
+// overtakes counts a turn, and reports whether it may have less patience. A newcomer would wait out a whole burst, and the
+// groups that fall due behind it. So a few go sooner, but never enough to make a burst a twentieth longer.
+func (s *scheduler) overtakes(newcomer bool) bool {
+	const oneIn = 20
+	if !newcomer {
+		s.unpassed = min(s.unpassed, s.waiting()) + 1
+	} else if s.unpassed >= oneIn {
+		s.unpassed -= oneIn
+		return true
+	}
+	return false
 }
 
 func later(a, b time.Time) time.Time {
