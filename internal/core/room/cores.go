@@ -53,7 +53,8 @@ func (r *Room) Read(m Reading, now time.Time) {
 		return
 	}
 	weight := min(span/(2*ReadEvery).Seconds(), 1)
-	c.worstStolen = max(m.Stolen, c.worstStolen-stealRecovery*span)
+	const idle = 0.05 // cores that are less busy wait mostly to be woken, on any host
+	c.worstStolen = max(m.Stolen*min(max(m.CPU.Seconds(), 0)/span/c.count/idle, 1), c.worstStolen-stealRecovery*span)
 	const usuallyStolen = 0.2 // the limits leave room for this
 	c.stolen, c.lastStolen = max(min(c.lastStolen, m.Stolen)-usuallyStolen, 0), m.Stolen
 	c.busy += weight * (max(m.CPU.Seconds(), 0)*(1+c.stolen)/span/c.count - c.busy)

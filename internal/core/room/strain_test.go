@@ -123,3 +123,10 @@ func TestAMachineWhoseBurstsKeepTakingTooLongIsRememberedAsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleMachinesWaitsForItsHostDoNotMakeItSlow(t *testing.T) {
+	e := newEdge(0)
+	if e.Read(room.Reading{CPU: 20 * ms, Stolen: 3}, e.now.Add(room.ReadEvery)); e.Slowing() > 0 {
+		t.Errorf("it lacks %.2f", e.Slowing())
+	}
+}

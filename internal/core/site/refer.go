@@ -104,8 +104,8 @@ func (s *Site) Relief() iter.Seq[lite.Referral] {
 
 // relieves reports whether m should take some of this relay's excess. The larger that is, the less room m may keep.
 func (v *view) relieves(m *Member) bool {
-	takes := m.takesViewers() || v.self.Open <= losing && m.Address != "" && m.Movers && m.Slow < shunUntil
-	return takes && !m.Late && m.Open >= max((v.self.Open+scantRoom)/2, losing/2)
+	takes := m.takesViewers() || v.self.Open <= losing && m.Address != "" && m.Movers
+	return takes && m.Slow < shunUntil && !m.Late && m.Open >= max((v.self.Open+scantRoom)/2, losing/2)
 }
 
 // Successors yields a referral for each viewer that may be told where to park in this tick.
@@ -125,7 +125,7 @@ func (s *Site) Successors(yield func(lite.Referral) bool) {
 }
 
 func (m *Member) takesViewers() bool {
-	return m.Address != "" && m.Newcomers && m.MoverFiles && !m.Busy && m.Slow < shunUntil
+	return m.Address != "" && m.Newcomers && m.MoverFiles && !m.Busy
 }
 
 func (m *Member) takesSpares() bool { return m.Spares && m.Address != "" }
@@ -201,14 +201,19 @@ func (v *view) referral(near []*Member, target int) lite.Referral {
 	return referral
 }
 
+// sendsTo reports whether other may be sent viewers who need a handshake. A site whose hosts are all slow still evens its load.
+func (v *view) sendsTo(other *Member) bool {
+	return other.takesViewers() && other.Slow < v.self.Slow+shunUntil
+}
+
 // sheds reports whether this relay is so much fuller than other that some viewers should move there. Both
 // counts must agree: the load is measured, and so wobbles, and the number of viewers ignores the relays' sizes.
 func (v *view) sheds(other *Member) bool {
-	return other.takesViewers() && v.self.Viewers-other.Viewers >= leastExcess && other.Open >= min(max(v.self.Open, -v.self.Open), scantRoom) &&
+	return v.sendsTo(other) && v.self.Viewers-other.Viewers >= leastExcess && other.Open >= min(max(v.self.Open, -v.self.Open), scantRoom) &&
 		float64(other.Viewers) < (1-leastGap)*float64(v.self.Viewers) && float64(other.Load) < (1-leastGap)*float64(v.self.Load)
 }
 
 // fillsBefore reports whether this relay is about to refuse newcomers, and other is not.
 func (v *view) fillsBefore(other *Member) bool {
-	return other.takesViewers() && v.self.Open < scantRoom && other.Open > v.self.Open+leastLead
+	return v.sendsTo(other) && v.self.Open < scantRoom && other.Open > v.self.Open+leastLead
 }
