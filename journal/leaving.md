@@ -68,5 +68,5 @@ Stock viewers can't be handed over, and in run T nearly all skips on healthy rel
 
 ## Collections were not the cause
 
-In run H a relay of 25,000 viewers collected every 50 to 80 s, for 0.4 to 0.75 s, just after a burst. The send window in the next two periods was within 0.1 s of the one before, but for one whose groups had just stopped being cut.
-About half of a steady relay's garbage comes from describing its channels for the admin port and the events, and a tenth from sends.
+In run H a relay of 25,000 viewers collected every 50 to 80 s, for 0.4 to 0.75 s, just after a burst. The send window in the next two periods was at most 0.1 s longer than before. The one exception probably had groups that had just stopped being cut.
+With 3,000 viewers of 140 channels, about half of the garbage came from describing channels for the events and a drill's scrapes, and a tenth from sends. Nothing was changed.

@@ -86,3 +86,16 @@ Without `egress`, a relay whose viewers all lost their groups sent some of them 
 The cost is that [a small port which a crowd has overfilled](bugs/overfilled-port-never-recovers.md) stays so until viewers leave, unless `egress` is set.
 
 The other ways of finding a port moved to `core/egress` unchanged. With `egress` set they run only below it.
+
+## What a core admits
+
+`scenarios/fanout/capacity.yaml` ran on the loopback of twelve machines of 8 cores, once each. Figures are the most viewers, with the seconds that the host stole in brackets. They include 130 movers on QUIC, and 400 on TLS.
+
+| Build | Viewers | Harm |
+|---|---|---|
+| TLS, 2 cores | 4,140 (0), 3,806 (1), 2,627 (74) | In the last, 2 froze and 50 skipped. |
+| QUIC, 1 core | 1,077 (1), 891 (3), 689 (30) | None |
+| The same without `unordered` | 1,001 (6), 1,079 (14), 1,167 (17) | 4, 1 and 0 froze. |
+| And without `Pack` | 1,722 (0), 1,072 (39), 1,099 (80) | The last breached P2 and P4. |
+
+The hosts differ more than the builds, so both limits stay. On TLS the cipher takes 33% of the CPU, the kernel 37%, and all copies 7%, so removing a copy would not reach 2,000 a core.
