@@ -102,7 +102,7 @@ func (c *conn) handle(e Event) {
 			break // they keep room for movers
 		}
 		for _, full := range e.Near {
-			p.roster.Rest(full.Relay, max(p.gate.askAt(c.relay), p.gate.askAt(full.Relay)))
+			p.passOver(full.Relay, p.gate.askAt(c.relay))
 		}
 	case Heard:
 		c.heard = p.now

@@ -70,3 +70,14 @@ func TestANewcomerPassesOverTheRelaysThatARefusalNames(t *testing.T) {
 	w.expect("dials", w.dials, "a z")
 	w.share("also-full")
 }
+
+func TestANewcomerGivesUpAnUnansweredDialToARelayThatARefusalNames(t *testing.T) {
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.pause("a", forever)
+	w.each("b", func(r *relay) { r.refuses, r.retry, r.alsoFull = move.Full, 20_000, []move.Neighbour{{Relay: "a"}} })
+	w.watch()
+	if w.until(3000); len(w.conns) > 0 {
+		t.Errorf("after dialling %v it still has %d connections", w.dials, len(w.conns))
+	}
+	w.share("also-deaf")
+}

@@ -82,3 +82,14 @@ func (p *Policy) tried(relay string) {
 		p.near = append(slices.Delete(p.near, i, i+1), n)
 	}
 }
+
+// passOver leaves a relay alone on another's word, and gives up a dial that it has not answered. Its repeats would only add to the queue there.
+func (p *Policy) passOver(relay string, until Time) {
+	p.roster.Rest(relay, max(until, p.gate.askAt(relay)))
+	if c := p.connTo(relay); c != nil && !c.up {
+		for _, l := range slices.Clone(c.legs) {
+			l.close()
+		}
+		c.close(Action{Cause: Unused})
+	}
+}

@@ -16,13 +16,13 @@ const (
 	OfAll
 )
 
-// AlsoFull is lite.AlsoFull for the neighbours that refuse newcomers.
+// AlsoFull is lite.AlsoFull for the neighbours that refuse newcomers, or are late.
 func (s *Site) AlsoFull() string { return s.heard.Load().alsoFull }
 
 func alsoFull(heard []Member) string {
 	var addresses []string
 	for _, m := range heard {
-		if !m.Newcomers && m.Address != "" {
+		if (!m.Newcomers || m.Late) && m.Address != "" {
 			addresses = append(addresses, m.Address)
 		}
 	}

@@ -34,7 +34,7 @@ func TestARelayKnowsWhenMostOfItsSiteHasNoRoom(t *testing.T) {
 			c.strike(m, name)
 		}
 		m.run(time.Second)
-		if named := lite.IsAlsoFull(lite.WithRetry(m.sites["a"].AlsoFull(), time.Second), "D:1"); named != (c.want == site.OfNewcomers) {
+		if named := lite.IsAlsoFull(lite.WithRetry(m.sites["a"].AlsoFull(), time.Second), "D:1"); named != strings.HasPrefix(about, "most") {
 			t.Errorf("%s: a refusal's naming of d is %v", about, named)
 		}
 		parks := false

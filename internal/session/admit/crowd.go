@@ -31,9 +31,9 @@ func (g *Gate) WasLate() bool {
 	} else {
 		g.peak.Store(0)
 	}
-	lag := g.sends.Lag()
+	lag, deaf := g.sends.Lag(), g.deafness.tick()
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
-		if r.Late(lag) || r.Struggles(now) {
+		if deaf || r.Late(lag) || r.Struggles(now) {
 			g.lateAt = now
 		}
 	})

@@ -17,6 +17,7 @@ func (g *Gate) HandshakePause(newcomer bool) time.Duration {
 
 // BookHandshake books one on the port, and returns how long it must wait for that and for the cores.
 func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
+	g.deafness.begun.Add(1)
 	rank := room.Mover
 	switch p { //nolint:exhaustive // the rest are movers, or may be sources
 	case transport.Join:

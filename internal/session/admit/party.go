@@ -44,6 +44,7 @@ type Party struct {
 // NewParty counts a session that has made its handshake, until it ends.
 func (g *Gate) NewParty(session transport.Session, notices *notice.Stream, a Arrival) *Party {
 	g.Meter.arrived(joinCost)
+	g.deafness.ended.Add(1)
 	p := &Party{Arrival: a, Session: session, Notices: notices, Began: time.Now(), gate: g}
 	g.memory.count(session)
 	if p.Spare {

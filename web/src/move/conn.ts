@@ -2,7 +2,7 @@ import { type Event, type Failure, longAgo, type Neighbour, never, type Time, ty
 import { firstSpacing, largestCrowd, leastCrowd } from "./gate.ts";
 import { leaveBy, slowToMove } from "./haste.ts";
 import { type Leg, lineGap } from "./leg.ts";
-import { referred } from "./near.ts";
+import { passOver, referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
@@ -91,7 +91,7 @@ export class Conn {
     const p = this.#p;
     if (event.kind === "up") [this.up, this.asked] = [true, p.now];
     if (event.kind === "down") this.fail(event.cause ?? "lost", event.retry);
-    if (event.kind === "down" && p.gate.newcomer) for (const { relay } of event.near ?? []) p.roster.rest(relay, Math.max(p.gate.askAt(this.relay), p.gate.askAt(relay)));
+    if (event.kind === "down" && p.gate.newcomer) for (const { relay } of event.near ?? []) passOver(p, relay, p.gate.askAt(this.relay));
     if (event.kind === "heard") this.#heard = p.now;
     if (event.kind === "clock") this.#clock(event);
     if (event.kind === "draining") this.draining = true;

@@ -52,3 +52,12 @@ export function tried(p: Policy, relay: string): void {
   const neighbour = p.near.find((n) => n.relay === relay);
   if (neighbour) p.near = [...without(p.near, neighbour), neighbour];
 }
+
+/** Leaves a relay alone on another's word, and gives up a dial that it has not answered. */
+export function passOver(p: Policy, relay: string, until: number): void {
+  p.roster.rest(relay, Math.max(until, p.gate.askAt(relay)));
+  const conn = p.connTo(relay);
+  if (!conn || conn.up) return;
+  for (const leg of conn.legs) leg.close();
+  conn.close("unused");
+}
