@@ -482,6 +482,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
 - [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
 - [A full gateway refuses stock viewers while its site has room](bugs/full-gateway-refuses-stock-viewers.md)
+- [The crowd of a site that is lost resumes late](bugs/a-lost-sites-crowd-resumes-late.md)
+- [A flood of newcomers harms the viewers of a weak relay](bugs/a-flood-of-newcomers-harms-a-weak-relay.md)
 - [A viewer can freeze when a crowded relay drains](bugs/viewer-freezes-at-a-crowded-drain.md)
 - [A slowed relay harms viewers before it has shed them](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md)
 - [A woken edge says `ended` of a source that has come back](bugs/woken-edge-says-ended.md)

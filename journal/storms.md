@@ -53,15 +53,31 @@ At 12,000 such requests a second a relay had 7 of 8 cores busy, and sent a tenth
 
 **On real machines**, six relays with 150,000 viewers and all the rows: one edge's pause harmed nobody (run R). When three paused (run S), 99,500 played throughout, and 149,793 of all 10 s after the waking. 14,000 froze as they returned.
 
-**A newcomer's refusal names the other relays that are full**, by 16-bit marks, and the Go library passes over those. Late in a flood that left 930 to 1,100 dials in 2 s, for 1,370 on another seed. It did not clearly lessen the skips: 1,184 and 465, for 209 and 1,860.
-
 ## What failed
 
 | Tried | Outcome |
 |---|---|
 | The brake slows signs of life too | It was in runs O and P. A sign costs two packets and saves a request of nine. |
 | The library delays its probes by 1.5 s while it is told to stay | No gain: 1,725 played 14 s after a flood, for 1,641. Those who most needed it had lost the connection that would tell them. |
+| No grace at a relay whose bursts take over 1.3 s | `testdata/slow-host.yaml` never got there, so it is untested and was left out. |
 | A longer first round trip for a newcomer's hello | quic-go repeats it after a fixed 200 ms. |
+
+## A flood of newcomers
+
+Each newcomer makes over two dials, and a refusal on TCP is eight packets. Once they wait for a second, the kernels' repeats multiply that.
+
+Groups skipped by those who were watching, in the world. Other changes to admission came between the rows, and seeds differ a hundredfold near the limit.
+
+| Arrivals a second at each relay, at full size | 1,800 | 3,300 | 1,300, with three slow hosts |
+|---|---|---|---|
+| Before | 0, 209 and 1,860 | 21,506, and no recovery | |
+| A refusal names the other relays that are full, by 16-bit marks | 1,184 and 465 | 8,058, and no recovery | 2,359 |
+| And those that are late or deaf; unanswered dials there are given up | | 224 | 379 |
+
+The second row was run U on six real relays, at 1,200 a second. Three relays whose hosts withheld cores went dark, two of them after filling to 30,000 or more, and a third of the earlier viewers were still out 28 s after the flood.
+Those relays were then nearly empty and had no late turns, so they were the only ones that no refusal named. A relay now counts as late while most of its handshakes never end.
+
+At 8,300 a second, with a queue of 1 s and before both changes, 80% played 10 s after the flood and 94% after 16 s.
 
 ## A whole site
 
@@ -78,9 +94,6 @@ All library viewers played again within 8 s. **P2 is not kept:** the handshakes 
 
 ## What is left
 
-- **A flood of newcomers has a threshold.** Each makes over two dials, and a refusal on TCP is eight packets. At 44 a second for each small relay, or 1,800 at full size, those watching skipped 0 to 1,860 groups, by the seed.
-  At 83 the queue grows, the kernels' own repeats join in, and a quarter were still dark 6 s after the flood had left.
-  With a queue of 1 s and 208 a second, 80% played 10 s after it, and 94% after 16 s.
 - A relay resets a TLS viewer whose old group is stuck in its socket, so an overload of some seconds costs handshakes after all.
 - A mover parks again 2 to 10 s after a fault. Doing so at once would add handshakes to the move itself.
 - The policy did not shrink. One guess went, and the relay's word came.

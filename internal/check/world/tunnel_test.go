@@ -7,6 +7,8 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
+const someSkipped = "some viewers skipped"
+
 // playingBy returns how many viewers played in the two seconds up to second.
 func playingBy(r *judge.Report, second int) int { return r.Timeline[second/2-1].Playing }
 
@@ -44,9 +46,11 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 func TestTwiceWhatFitsDoesNotDarkenASite(t *testing.T) {
 	t.Parallel()
 	const viewers, ends = 3750, 58
-	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-twice-too-many.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-twice-too-many.yaml"}, 1, someSkipped, func(t *testing.T, r *judge.Report) {
 		if r.Refusals < viewers || playingBy(r, ends-2) < viewers || playingBy(r, ends+10) < viewers*99/100 {
 			t.Fatal(r)
+		} else if r.Skipped > 0 {
+			t.Fatal(someSkipped)
 		}
 	})
 }
@@ -54,10 +58,12 @@ func TestTwiceWhatFitsDoesNotDarkenASite(t *testing.T) {
 func TestASiteThatIsCutOffMovesToTheOthers(t *testing.T) {
 	t.Parallel()
 	const viewers, begins = 5400, 44
-	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-site-cut.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-site-cut.yaml"}, 1, someSkipped, func(t *testing.T, r *judge.Report) {
 		// Its stock viewers can't leave.
 		if othersSkipNothing(t, r, "site"); playingBy(r, begins+8) < viewers*99/100 {
 			t.Fatal(r)
+		} else if r.Skipped > 0 {
+			t.Fatal(someSkipped)
 		}
 	})
 }
