@@ -18,9 +18,9 @@ const (
 	// ackDelay is how long a QUIC receiver may hold an acknowledgement. The window covers it.
 	ackDelay = 25 * time.Millisecond
 	// A burst is what the path carries in burstTime, which a home router's buffer holds.
-	// Each one costs a wake-up and a system call, so it has a least size as well.
-	burstTime          = 5 * time.Millisecond
-	minBurst, maxBurst = 10 * packet, 64 << 10
+	// Each one costs a wake-up and a system call, so it is usualBurst at least, unless that takes a slow line over longestBurst.
+	burstTime, longestBurst        = 5 * time.Millisecond, 20 * time.Millisecond
+	minBurst, usualBurst, maxBurst = 4 * packet, 10 * packet, 64 << 10
 	// timerSlack is how late a timer may fire without costing the sender its rate.
 	timerSlack = 2 * time.Millisecond
 	// A round is congested if it loses at least heavyLosses packets, and more than one in
@@ -201,7 +201,9 @@ func (s *Sender) adjust() {
 	if s.startup {
 		rate, windowGain = max(rate, initialWindow/(startupGain*s.minRTT.Seconds()+ackDelay.Seconds())), startupGain
 	}
-	s.burst = min(max(rate*burstTime.Seconds(), minBurst), maxBurst)
+	if s.burst = min(max(rate*burstTime.Seconds(), usualBurst), maxBurst); !s.startup {
+		s.burst = min(s.burst, max(rate*longestBurst.Seconds(), minBurst))
+	}
 	s.pace = s.gain * rate
 	s.window = int64(rate*(windowGain*s.minRTT.Seconds()+ackDelay.Seconds()) + s.burst)
 	if s.startup {

@@ -165,3 +165,12 @@ func TestASilentPeerIsSentNoMoreUntilItAnswers(t *testing.T) {
 		t.Errorf("once it answered, a group took %v", took)
 	}
 }
+
+func TestBurstsFitTheQueueOfASlowLine(t *testing.T) {
+	p := path{rate: 0.9 * mbit, rtt: 30 * ms, buffer: 100 * ms}
+	p.use()
+	p.sent, p.lost = 0, 0
+	if use := p.use(); use < 0.9 || p.lost*100 > p.sent {
+		t.Errorf("%.2f of the path is used, and %d of %d packets are lost", use, p.lost, p.sent)
+	}
+}
