@@ -4,7 +4,7 @@
 // to the first group: CPU at both ends, round trips, packets and bytes; and what a spare connection holds. The relay
 // is a process of its own, with certificates and tokens. Linux only.
 //
-//	go run ./bench/moves [-viewers N] [-schemes tls,wss,moql,https] [-resume] [-profile DIR]
+//	go run ./bench/moves [-viewers N] [-schemes tls,wss,moql,https] [-cores LIST] [-resume] [-profile DIR]
 package main
 
 import (
@@ -31,6 +31,7 @@ var (
 	viewers = flag.Int("viewers", 3000, "how many viewers arrive at once")
 	rounds  = flag.Int("rounds", 3, "how many times they do")
 	schemes = flag.String("schemes", "tls,wss,moql,https", "the transports to measure")
+	cores   = flag.String("cores", "", "the relay's own cores, as taskset lists them")
 	resume  = flag.Bool("resume", false, "viewers have a session ticket and a pass, as at their second relay")
 	profile = flag.String("profile", "", "a directory for both ends' CPU profiles")
 	serve   = flag.String("serve", "", "internal: be the relay, with this mesh directory")

@@ -97,6 +97,9 @@ func startRelay() *relay {
 		r.query = "/?standby=" + neighbour + lite.BeforePass + must(storeOf(r.dir, neighbour).Authorize("/", r.token)).Pass(passSecret)
 	}
 	r.cmd = exec.Command(must(os.Executable()), "-serve", string(r.dir), "-profile", *profile, fmt.Sprint("-resume=", *resume))
+	if *cores != "" {
+		r.cmd = exec.Command("taskset", append([]string{"-c", *cores}, r.cmd.Args...)...)
+	}
 	r.in, r.out, r.cmd.Stderr = must(r.cmd.StdinPipe()), bufio.NewReader(must(r.cmd.StdoutPipe())), os.Stderr
 	check(r.cmd.Start())
 	must(fmt.Fscanln(r.out, &r.addr))

@@ -34,6 +34,7 @@ type controller struct {
 	bbr     *bbr.Sender
 	session *session
 	backoff backoff
+	acks    sparseAcks
 	opensAt int64 // when the session's gathering lets packets go, or 0
 }
 
@@ -47,6 +48,7 @@ func (c *controller) SetMaxDatagramSize(int64)           {}
 func (c *controller) TimeUntilSend() int64 { return cmp.Or(c.opensAt, int64(c.bbr.NextSend())) }
 
 func (c *controller) HasPacingBudget(now int64) bool {
+	c.acks.received(now)
 	if left := c.session.gathering.left(); left > 0 {
 		c.opensAt = now + int64(left)
 		return false
@@ -58,7 +60,7 @@ func (c *controller) HasPacingBudget(now int64) bool {
 func (c *controller) CanSend(inFlight int64) bool { return c.bbr.CanSend(inFlight) }
 
 func (c *controller) OnPacketSent(now, number, size int64, ackEliciting bool) {
-	if ackEliciting {
+	if c.acks.sent(); ackEliciting {
 		c.backoff.sent(now)
 		c.bbr.OnSent(time.Duration(now), number, size)
 	}
@@ -81,7 +83,11 @@ func (s *session) useBBR(str *quic.SendStream) {
 	// Any other error is reported again by the write that follows.
 	_, _ = str.WriteWithLimit([]byte{0}, func(int) int {
 		if path := s.conn.RemoteAddr(); s.bbrPath.Swap(path) != path {
-			install(s.conn, &controller{bbr: bbr.New(s.conn.ConnectionStats().MinRTT), session: s, backoff: backoff{conn: s.conn}})
+			c := &controller{bbr: bbr.New(s.conn.ConnectionStats().MinRTT), session: s, backoff: backoff{conn: s.conn}}
+			if s.watches() {
+				c.acks = newSparseAcks(s.conn)
+			}
+			install(s.conn, c)
 		}
 		return 0
 	})

@@ -39,6 +39,9 @@ func (s *session) init(conn *quic.Conn, info mux.Info, gather time.Duration) {
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 }
 
+// watches reports whether the session is one of our library's viewers.
+func (s *session) watches() bool { return s.gathering.lasts > 0 }
+
 func (s *session) RemoteAddr() net.Addr     { return s.conn.RemoteAddr() }
 func (s *session) RTT() time.Duration       { return s.conn.ConnectionStats().SmoothedRTT }
 func (s *session) Context() context.Context { return s.ctx }

@@ -111,7 +111,7 @@ func (w *sender[C]) Write(p []byte) (int, error) {
 	if err := w.cannotWrite(); err != nil {
 		return 0, err
 	}
-	if len(p) > fullPacket || w.session.gathering.lasts > 0 {
+	if len(p) > fullPacket || w.session.watches() {
 		w.session.useBBR(w.raw)
 	}
 	w.session.credit.pay(w.session.gathering.begin)

@@ -97,6 +97,28 @@ func TestASessionsFirstMessagesShareAPacketEachWay(t *testing.T) {
 	})
 }
 
+func TestAViewerAcknowledgesAsSeldomAsABrowserAndAGroupsEndPromptly(t *testing.T) {
+	dialled(t, 0, mux.GatherFor, func(l *line) {
+		l.viewer.Accept(func(s mux.RecvStream) { must(io.ReadAll(s)) }, nil)
+		must(0, must(l.viewer.OpenUni(l.Context())).WriteFrames([]byte("setup"), nil, true))
+		l.relay = l.accept()
+		l.set(0, 12_000_000/8)
+		for seq := range 3 {
+			l.send(seq, 750_000, time.Now().Add(2*time.Second))
+			time.Sleep(time.Second)
+		}
+		if p := l.relay.Progress(); p.Sent < 8*p.Answered || p.Lost > 0 {
+			l.Errorf("%d packets drew %d acknowledgements, and %d were taken for lost", p.Sent, p.Answered, p.Lost)
+		}
+		l.set(0, 0)
+		before := l.relay.Progress().Answered
+		l.send(3, 5000, time.Now().Add(time.Second))
+		if time.Sleep(rtt + 11*ms); l.relay.Progress().Answered == before {
+			l.Error("a thin group has not been acknowledged")
+		}
+	})
+}
+
 // Groups overlap, and some are reset or go stale, so each way of ending meets the reuse of room.
 func TestSmallGroupsArriveIntactThoughTheyShareRoom(t *testing.T) {
 	for seed := range uint64(4) {
