@@ -280,7 +280,7 @@ func (c *client) serve(size int64) *Stream {
 func (c *client) drain() {
 	c.Helper()
 	for range 2000 {
-		if c.roundTrip(); c.conn.owed == 0 && c.conn.app.history.empty() && !c.conn.HasFrames() {
+		if c.roundTrip(); c.conn.owed == 0 && !c.conn.app.history.awaitsAck() && !c.conn.HasFrames() {
 			return
 		}
 	}

@@ -236,11 +236,27 @@ func TestPacketsStayLargeThroughAnOutageAndASearchThatMetOneIsRepeated(t *testin
 	}
 }
 
+func TestAProbeThatIsTooLargeHoldsUpNothingInACrowd(t *testing.T) {
+	c := connect(t)
+	c.crowded, c.carries = true, func(size int, _ *packet.ECN) bool { return size <= 1400 }
+	c.serve(100)
+	c.roundTrip()
+	c.wait(150 * ms)
+	c.heard = nil
+	if c.serve(5000); len(c.take(packet.Stream)) == 0 {
+		t.Error("the first group waits")
+	}
+	c.roundTrip()
+	if c.wait(10 * time.Second); len(c.take(packet.Ping)) != 1 {
+		t.Error("there was no keep-alive, or there were probes")
+	}
+}
+
 func TestALossyLineIsSentAGroupsEndTwiceAtLittleCost(t *testing.T) {
 	c := connect(t)
 	ends := func(groups int, size int64) (n int) {
 		for range groups {
-			for c.serve(size); !c.conn.app.history.empty() || c.conn.owed > 0; {
+			for c.serve(size); c.conn.app.history.awaitsAck() || c.conn.owed > 0; {
 				ack := c.ackFrame(Application)
 				c.wait(longPath)
 				c.send(ack)

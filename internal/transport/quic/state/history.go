@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -47,6 +48,11 @@ var recordPool = sync.Pool{New: func() any { return new([pooledRecords]record) }
 func (h *history) live() []record { return h.records[h.first:] }
 
 func (h *history) empty() bool { return h.first == len(h.records) }
+
+// awaitsAck is false if only a probe of the path's size is in flight. That may well be lost, and the next packet will tell.
+func (h *history) awaitsAck() bool {
+	return slices.ContainsFunc(h.live(), func(r record) bool { return r.kind != mtuProbe })
+}
 
 func (h *history) add(r record) {
 	if len(h.records) == cap(h.records) {

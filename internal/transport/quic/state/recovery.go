@@ -78,7 +78,7 @@ func (c *Conn) probeTimeout() time.Duration {
 func (c *Conn) recoveryAt() time.Duration {
 	var lossAt, askedAt time.Duration
 	for _, s := range c.spaces() {
-		if s != nil && !s.history.empty() && (s.level != Application || c.shake == nil) {
+		if s != nil && s.history.awaitsAck() && (s.level != Application || c.shake == nil) {
 			lossAt, askedAt = sooner(lossAt, s.lossAt), sooner(askedAt, s.askedAt)
 		}
 	}

@@ -220,7 +220,9 @@ func (c *Conn) finish(d *draft) int {
 	if d.asks {
 		last := &s.history.records[len(s.history.records)-1]
 		last.size, last.marked = uint16(size), d.marked
-		s.askedAt, c.askedAt = d.now, sooner(c.askedAt, d.now)
+		if last.kind != mtuProbe {
+			s.askedAt, c.askedAt = d.now, sooner(c.askedAt, d.now)
+		}
 		if s.level == Application {
 			c.inFlight += int64(size)
 		}
