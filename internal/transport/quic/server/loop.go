@@ -31,7 +31,6 @@ type loop struct {
 	index  int
 	port   socket.Port
 	probes probeBudget
-	heard  []*Conn // in the datagrams that are being dispatched
 
 	mu     sync.Mutex
 	conns  map[uint64]*Conn // by each of their IDs
@@ -62,6 +61,7 @@ func (l *loop) run() {
 
 // dispatch lets a connection take all of its datagrams before it answers.
 func (l *loop) dispatch(in []socket.Datagram) {
+	heard := make([]*Conn, 0, 128) // on the stack
 	for i := range in {
 		d := &in[i]
 		h, ok := packet.Parse(d.Bytes, state.IDSize)
@@ -70,7 +70,7 @@ func (l *loop) dispatch(in []socket.Datagram) {
 		}
 		if c := l.server.find(&h); c != nil {
 			if c.mu.Lock(); !c.unsettled {
-				c.unsettled, c.clock, l.heard = true, l.server.now(), append(l.heard, c)
+				c.unsettled, c.clock, heard = true, l.server.now(), append(heard, c)
 			}
 			c.receive(c.clock, d)
 			c.mu.Unlock()
@@ -79,11 +79,10 @@ func (l *loop) dispatch(in []socket.Datagram) {
 			l.port.Send(*d, len(d.Bytes))
 		}
 	}
-	for _, c := range l.heard {
+	for _, c := range heard {
 		c.mu.Lock()
 		c.unlock()
 	}
-	l.heard = slices.Delete(l.heard, 0, len(l.heard))
 }
 
 func key(id []byte) uint64 {
