@@ -28,7 +28,9 @@ func TestTimersFireOnceAndOnTimeUnlessStopped(t *testing.T) {
 				due[i] = 0
 			}
 		}
-		if n := len(ts.slots); n > int(time.Second/timerGrain)+1 {
+		ts.mu.Lock()
+		n := len(ts.slots)
+		if ts.mu.Unlock(); n > int(time.Second/timerGrain)+1 {
 			t.Errorf("they take %d of the runtime's timers", n)
 		}
 		time.Sleep(2 * time.Second)

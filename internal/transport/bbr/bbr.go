@@ -20,7 +20,7 @@ const (
 	// A burst is what the path carries in burstTime, which a home router's buffer holds.
 	// Each one costs a wake-up and a system call, so it is usualBurst at least, unless that takes a slow line over longestBurst.
 	burstTime, longestBurst        = 5 * time.Millisecond, 20 * time.Millisecond
-	minBurst, usualBurst, maxBurst = 4 * packet, 10 * packet, 64 << 10
+	minBurst, usualBurst, maxBurst = packet, 10 * packet, 64 << 10
 	// timerSlack is how late a timer may fire without costing the sender its rate.
 	timerSlack = 2 * time.Millisecond
 	// A round is congested if it loses at least heavyLosses packets, and more than one in

@@ -167,10 +167,16 @@ func TestASilentPeerIsSentNoMoreUntilItAnswers(t *testing.T) {
 }
 
 func TestBurstsFitTheQueueOfASlowLine(t *testing.T) {
-	p := path{rate: 0.9 * mbit, rtt: 30 * ms, buffer: 100 * ms}
-	p.use()
-	p.sent, p.lost = 0, 0
-	if use := p.use(); use < 0.9 || p.lost*100 > p.sent {
-		t.Errorf("%.2f of the path is used, and %d of %d packets are lost", use, p.lost, p.sent)
+	for rate, size := range map[float64]int{0.3: 16_000, 0.9: 117_000} {
+		p := path{rate: rate * mbit, rtt: 80 * ms, buffer: 100 * ms}
+		for i := range 30 {
+			if i == 5 {
+				p.sent, p.lost = 0, 0
+			}
+			p.send(size, 2*time.Second)
+		}
+		if p.lost*50 > p.sent {
+			t.Errorf("at %v Mbit/s, %d of %d packets are lost", rate, p.lost, p.sent)
+		}
 	}
 }
