@@ -106,6 +106,10 @@ func (s *Sender) OnRunSent(now time.Duration, number, most, size int64) int64 {
 	if s.minRTTAt == 0 {
 		s.minRTTAt = now
 	}
+	if s.inFlight == 0 && s.gain < 1 { // there is no queue left to drain
+		s.gain = 1
+		s.adjust()
+	}
 	s.spend(now, size)
 	s.sent(now, number, float64(s.inFlight) <= s.rate*s.minRTT.Seconds()/2)
 	window := s.window
@@ -171,7 +175,12 @@ func (s *Sender) endRound(appLimited bool) {
 	switch {
 	case congested:
 		clear(s.rates[:])
-		s.rates[0] = max(r.best, s.rate/2) // no deeper than Reno cuts
+		// A round that ran out of data has no true sample, and its losses may be bad luck. So the cut is at most twice their share, and no deeper than Reno's.
+		cut := 0.5
+		if !r.marked {
+			cut = min(cut, 2*float64(r.lost)/float64(r.acked+r.lost))
+		}
+		s.rates[0] = max(r.best, (1-cut)*s.rate)
 	case !appLimited:
 		copy(s.rates[1:], s.rates[:])
 		s.rates[0] = 0

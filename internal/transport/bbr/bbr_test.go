@@ -2,6 +2,7 @@ package bbr
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -178,5 +179,21 @@ func TestBurstsFitTheQueueOfASlowLine(t *testing.T) {
 		if p.lost*50 > p.sent {
 			t.Errorf("at %v Mbit/s, %d of %d packets are lost", rate, p.lost, p.sent)
 		}
+	}
+}
+
+// Parts that are sent ahead seldom fill a round, so they cannot win back a rate that was cut.
+func TestAGroupCrossesALossyLineAtItsRateAfterManyShortWrites(t *testing.T) {
+	p := path{rate: 12 * mbit, rtt: 80 * ms, buffer: 100 * ms, loss: 0.02}
+	p.send(group, 2*time.Second)
+	var took []time.Duration
+	for range 100 {
+		for range 18 {
+			p.send(group/6, 333*ms)
+		}
+		took = append(took, p.send(group, 2*time.Second))
+	}
+	if slices.Sort(took); took[90] > 720*ms {
+		t.Errorf("one in ten takes %v", took[90])
 	}
 }
