@@ -76,14 +76,14 @@ The eight fuzzers ran for one to four minutes each, with no failure. With what t
 ## The existing tests
 
 - `peek_test.go` and `initial_test.go` went with their code. Four files moved to the new server with only their set-up changed, and two others lost their reach into quic-go.
-- `TestFloodOfOneByteFramesIsCounted` required that such a client be evicted. Its frames now hold too little for that, so the test bounds what is allocated. That is a fair exchange, though not a matter of layout.
+- `TestFloodOfOneByteFramesIsCounted` required that such a client be evicted. Its frames now hold too little for that, so the test bounds what is allocated. At first it would have passed if the connection had closed. It now requires an acknowledgement of all 65,536 frames on a connection that is still open, and `TestFramesOfOneByteAreCountedForAllThatTheyHold` compares the count with the heap.
 - `TestFloodsSpareTheLargestSourceAndViewers` runs only with `-floods`, and had been failing on every transport because its source declared no clock. It now gives a period.
 - `TestFloodAtARelayThatIsOutOfFilesIsReportedAndHoldsUpNoSource`, which uses only TLS, failed once on a busy machine: the headroom stayed at 0.54. The cause was not found.
 
 ## What stays open
 
-- After its fix the largest source still gave way in 1 run of 13, at a load average of 300 on 32 cores. At each group's start it is counted for up to 15 MB, until its handlers have run.
-- The door's limits are shared by all addresses. Past about 5,000 first packets a second for each loop, honest newcomers are dropped with the junk. A Retry's token can be used many times in its 10 s, so one real address can use up the budget of the proven. (Read, not shown: 40 of 40 got in beside 70,000 junk packets a second, which came in bursts.)
+- Past about 5,000 first packets a second for each loop, from forged addresses, honest newcomers are dropped with the junk. A few real addresses can no longer do that: `server/fair.go` keeps a reserve for those that ask seldom.
+- Whole hellos from one address can still fill the queue of handshakes for their purpose, as on TCP.
 - The budget of probes is shared too, so a stranger can put off the repair of others' last packets by some hundreds of milliseconds. (Read.)
 - Forged packets with a live ID each cost a decryption, at no limited rate.
 - An expired Retry token is ignored, where INVALID_TOKEN is advised. No BLOCKED frame is sent, and no GOAWAY before an idle HTTP/3 connection is closed.
