@@ -7,3 +7,6 @@
 **Fix.** A relay with under 5% of its room left sends library newcomers on to a neighbour that has more.
 
 **Test.** `TestRegion` in `internal/check/world`, and `TestARelayThatIsNearlyFullSendsNewcomersOnAndMovesNobodyElse` in `internal/core/site`.
+
+**Since.** Gateways that forward more, as at full size, still refused a few. A relay now sends newcomers on from its last tenth of room. While its site has room, a stock viewer may also use a gateway's reserve, and 2% more.
+In the world the first change left one seed of two with refused stock viewers, and both left none of three. Refusing libraries' hellos sooner was not chosen: one that lists only this relay would learn of no other.

@@ -110,6 +110,8 @@ type Price struct {
 	Resumes bool
 	// Untimed says that the viewer's player has no timing for this track yet, so even a mover may have any slot.
 	Untimed bool
+	// Stranded says that the viewer is a newcomer who cannot go to a neighbour, though those have room.
+	Stranded bool
 }
 
 // Work returns the work of sending so many bits in one go.
@@ -315,7 +317,7 @@ type Seat struct {
 // Admit seats a viewer of class c, whose price is now p, if there is room.
 func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) {
 	r.Reprice(c, p)
-	if r.count(p, 1); r.Left(mover, now) < 0 {
+	if r.count(p, 1); r.Left(mover, now) < 0 && (!p.Stranded || !r.squeezesIn(now)) {
 		r.Refused(now)
 		r.count(p, -1)
 		return Seat{}, false

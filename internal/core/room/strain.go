@@ -73,3 +73,11 @@ func (r *Room) overflows(now time.Time) bool {
 	const busy = 0.5
 	return now.Sub(r.brake.overflowedAt) < cycle && r.portUsed(newcomerLimits, false) > busy
 }
+
+// squeezesIn reports whether a relay that is full can still take a viewer who is Stranded. It can hand over others in its place.
+func (r *Room) squeezesIn(now time.Time) bool {
+	const overdraft = 1.02
+	own := newcomerLimits
+	own.sibling = 0
+	return r.used(own, false, now) <= overdraft
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/core/site"
 )
 
 // Parking and evening out can wait, so a relay invites their handshakes only as far as they leave it
@@ -68,3 +69,5 @@ func (g *Gate) Open() (open, slowing float64) {
 	g.Meter.Locked(func(r *room.Room, now time.Time) { open, slowing = 1-r.Strain(now), r.Slowing() })
 	return min(open, max(g.memory.left(false), 0)), slowing
 }
+
+func (g *Gate) siteHasRoom() bool { return site.Shortage(g.shortage.Load()) == site.None }

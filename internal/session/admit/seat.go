@@ -96,6 +96,7 @@ func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.D
 			classes[s.tariff] = new(room.Class)
 		}
 		s.holdsEnds = s.ahead && price.AtEnd < price.Size && !price.Thin()
+		price.Stranded = !mover && !p.Notices.Taken() && g.siteHasRoom()
 		price.Untimed = !resumes && !first
 		s.place, s.taken = r.Admit(classes[s.tariff], price, mover, now)
 	})
