@@ -101,7 +101,6 @@ func (c *Cursor) awaited(v *fanout.View) bool {
 
 // noteWait learns from the turn in which the latest group is sent. One from the cache says nothing of the player's pace.
 func (t *Turn) noteWait() {
-	t.shortestWait = t.expectedWait(&t.View)
 	if v := &t.View; (t.joined || t.awaited(v)) && t.Parcel.Group == v.Latest() {
 		t.shortestWait = min(t.shortestWait, t.now.Sub(v.UsuallyWhole).Truncate(waitGrain))
 	}
