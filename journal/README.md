@@ -29,6 +29,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [standby](standby.md) | A standby is watched, not carried |
 | [switching](switching.md) | When to change source, and what a second copy may cost |
 | [second-copies](second-copies.md) | Sending a second copy only in the room that the first leaves, and the rules that this replaced |
+| [narrow-kinds](narrow-kinds.md) | Failures on narrow links by kind: which were mended, and which are arithmetic |
 | [narrow-links](narrow-links.md) | One sending queue, what an edge tells a narrow link, one forecast, and the splicer's rules that went |
 | [mass-failover](mass-failover.md) | What hundreds of failovers at once put on the links |
 | [age](age.md) | How old a group is, without a wall clock |

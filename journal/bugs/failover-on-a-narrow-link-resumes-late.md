@@ -41,4 +41,6 @@ Giving a joiner's first group a margin of 550 ms in place of 300 ms mended no se
 
 **Since [second copies are spare](../second-copies.md)** fewer seeds fail, and that entry has the counts. What is left is the arithmetic above, a joiner's old first groups, sparse frames, and overlaps of faults. The marked test still fails.
 
-Joiners have since been mended. [narrow-links](../narrow-links.md) has the latest counts.
+Joiners have since been mended. [narrow-links](../narrow-links.md) has the counts.
+
+[narrow-kinds](../narrow-kinds.md) has later counts, and sorts what is left.

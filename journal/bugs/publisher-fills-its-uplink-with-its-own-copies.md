@@ -45,3 +45,7 @@ A source whose frames are all of one size cannot learn it without sending paddin
 The mark on `TestNarrowUplinks` in `test/promises` now allows only that the source shows as stalled on the side that it has left.
 
 **But not for whole groups.** With seed 4802 and no late timer, `uplink-groups-cut` had three viewers skip a group and resume after 4.4 to 4.8 s. With seed 4206, on a busy machine, two resumed just after 3 s. Its mark allows P2 again. The cause was not traced.
+
+**That is fixed, and was the viewer's fault.** The edge had the next group in time, and stock viewers got it. The Go library waited 1 s for another stream of the group that had been cut,
+since a group that goes ahead has no notice to date it. That made the next one late or stale, after any fault that skips a group. Six runs with both those seeds and four others now keep P2.
+The test is `TestAGroupThatWentAheadAndWasSkippedDoesNotHoldUpTheNext` in `client`. Wider cuts stay open.

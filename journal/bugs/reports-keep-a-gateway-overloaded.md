@@ -15,4 +15,7 @@ Each 100 ms of change in a backlog was reported to every feed downstream, which 
 
 **Open.** In trouble every feed is timed, and its `Mark`s double the messages at ten frames a second. The model prices a mark as it does a frame, which overstates that for real video.
 
-**Test.** `TestARegionRecoversWhenItsGatewaysHaveBeenOverloaded` in `internal/check/sim`. The case of 46% is marked as expected to fail.
+**Test.** `TestARegionRecoversWhenItsGatewaysHaveBeenOverloaded` in `internal/check/sim`. The case of 58% is marked as expected to fail.
+
+**Since then,** links below a long backlog send no marks, and the case of 46% has lost its mark. Groups come at their full rate 10 to 12 s after the overload, and the backlog has gone after 22 s.
+At 58% about half of the groups still come 36 s later, which stays open.

@@ -18,9 +18,12 @@
 **The first is fixed,** and has lost its mark. Heartbeats waited behind each frame, and the gauge took their wait off its probes'. So the link seemed wide, and 2.4 s of backlog was in flight at once.
 [narrow-links](../narrow-links.md#the-gauge) has what was tried.
 
-**The second stays open.** At 40% of the bitrate, TCP brought nothing for the first 1.3 s. The edge then watches for 1 s before it tells viewers.
+**The second stayed open for longer.** At 40% of the bitrate, TCP brought nothing for the first 1.3 s. The edge then watches for 1 s before it tells viewers.
 A pause for a repair used to restart that second, and no longer does. Of 48 runs at 40% and 66%, 14 still break P2, where 15 did. On real processes one run resumed after 5.2 s, before that change.
 
 **Also open.** If the link has 700 kbit/s from the start, 8 of 16 seeds fail. The three that were looked at skip a group at 6 s, before the stall. The padding that warms a new link is the likely cause, which was not checked.
 
 At 69efab40, `faults/slow-links.yaml` froze nobody in five seeds, with 39 to 52 moves.
+
+**The second is [fixed](../narrow-kinds.md#slow-links),** and has lost its mark. If the link falls to 40% in a group's last 0.4 s, viewers still freeze for about 30 ms.
+`faults/slow-links.yaml` keeps its mark: at e51aae6f, seed 12 froze 4 viewers. The link that is narrow from the start was not run again.

@@ -28,7 +28,9 @@ But a viewer that hears that waits at every relay of its list. Where the narrow 
 The counting of holes is gone, so a viewer of a relay that has not been upgraded stays. On real processes (`TestSequences/edges-link-slows`), with the link at two thirds of the bitrate, six viewers in two runs skipped nothing, and had one group up to 1.4 s late.
 Both marked tests pass, with a model relay that sends the notice. A crowd of 25,000 still takes up to 25 s to leave, which was not run.
 
-**Open at two fifths of the bitrate.** The notice comes 1.4 s or more after the link slows, which is often too late. On real processes, with a 1 Mbit/s channel and the fault at six times in a group,
+**Once open at two fifths of the bitrate.** The notice comes 1.4 s or more after the link slows, which is often too late. On real processes, with a 1 Mbit/s channel and the fault at six times in a group,
 four broke P2: the worst viewers skipped two groups and resumed after 5.5 s. At 2a768fc0 three did, resuming after about 3.4 s. ae1f77f5 broke it in three of three, after up to 7.4 s.
-`TestViewersLeaveAnEdgeWhoseLinkFallsToTwoFifthsInTime` in `internal/check/world` is marked as expected to fail.
 At 69efab40, after [more work on it](slow-link-that-drops-packets.md), the same four broke it, and the worst resumed after 4.8 s.
+
+**That is fixed.** The notice was in time, but even one viewer then waited up to a period. Only a crowd does now. All six runs on real processes keep the promises.
+The test is `TestViewersLeaveAnEdgeWhoseLinkFallsBelowTheBitrateInTime` in `internal/check/world`, and [narrow-kinds](../narrow-kinds.md#slow-links) has the figures.

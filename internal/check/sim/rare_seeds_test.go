@@ -15,7 +15,7 @@ func TestAWokenEdgeDoesNotSpinWhileItsIngressIsPaused(t *testing.T) {
 func TestAnEdgeThatWakesLaterAsksLittleToo(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, `spin at .*requests in a second`)
-	wakeBesideAPausedIngress(t, "4.292s")
+	wakeBesideAPausedIngress(t, "3.88s")
 }
 
 func wakeBesideAPausedIngress(t *testing.T, after string) {

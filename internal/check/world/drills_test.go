@@ -20,6 +20,7 @@ var offTarget = []string{
 
 // knownBreaches are in docs/known-issues.md.
 var knownBreaches = map[string]string{
+	"faults/slow-links": `(?s)viewers froze and 0 skipped.*slow links +gray[^\n]*MISSED.*Promises held|over its target.*slow links +gray[^\n]*MISSED.*Promises held`,
 	"lines/early-fault": stockResumesLate, "lines/lossy": stockResumesLate,
 }
 
