@@ -36,3 +36,5 @@ Nor can all of them have their signal. `overloaded` takes a handshake, and 6,000
 `TestAFullRelayPacesItsRefusalsOfOtherClients` is expected to fail.
 
 **Since.** A refused stock viewer now waits 3 s for its next refusal. A ration on its handshakes was tried again, and failed again: see [one-measure.md](../one-measure.md#refused-stock-viewers).
+
+With the relay's own QUIC server, 2,000 stock viewers beside 1,300 others froze 59, 20 and 3 in three runs on a busy machine. The first two were void, and the first breached P2.
