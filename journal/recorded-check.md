@@ -1,0 +1,76 @@
+# The recorded check of low latency, overload and QUIC
+
+A model that wrote none of the changes after b1cbac16 made this check. It used the [earlier checks'](independent-check.md#successors-takes-and-previews) recorder, which is outside the tree
+and shares no judge with the project. Relays, sources and viewers were separate processes on a secured mesh. Every byte that a viewer got was compared with what a source had sent.
+
+The recorder gained a UDP proxy with delay, loss, a queue of 100 ms, one-way cuts and new NAT ports. It also gained low-latency viewers, bridges, released libraries beside new ones,
+and newcomers who may be refused. Its judge caught all 14 breaches that were planted in a clean record.
+
+The machine's 32 cores were shared, at load averages of 35 to 115. A run is void if it has a finding about time near which the recorder ran 80 ms late. A void run is no pass.
+
+## What is promised, and how it was checked
+
+| Promise | Made in | Checked with |
+|---|---|---|
+| P1 to P5 | guarantees | Every run. Sources and relays were killed, paused, stalled, cut, drained and restarted, alone and in random bursts. |
+| Early frames are one source's, are withdrawn with notice, are within the budget and never follow their whole group | guarantees, moq-lite | The Go library, the browser library and a stock client, with buffers of 1, 300 and 30,000 ms |
+| A bridge is from another source while one works, at any relay, and only for listed tracks and sources | moq-lite, line-up | Bridges that avoid each source, through those faults and takes; 12 requests that must get nothing; a released relay in between |
+| The player shows no picture twice or over its budget, tells of outages, returns by itself and names mistakes | player | Chromium, in both modes: 11 faults on new and on released relays, 14 odd settings, frozen pages, 60 remounts and 8 formats |
+| QUIC keeps the promises at 80 ms and 1% loss | The targets | Thin channels and 3 Mbit/s, sources and viewers, both libraries |
+| Fewer keep-alives lose no connection | moq-lite | Spares idle for 60 s and a channel off for 40 s, with each library on each release |
+| A mesh upgrades one relay at a time | changelog | Seven relays of ae1f77f5 and its sources, under 200 old and new viewers |
+| A drain skips nothing | guarantees, moves | Edges, transits and ingresses, also two at once |
+| A full relay refuses newcomers and serves its own; all return after an overload | capacity, moves | 740 viewers for about 510 seats; two of three full edges paused for 15 s; a crowd of 600 whose successor fails first |
+| A revoked or expired token is refused at a successor, pass or no pass | configuration | Parked viewers on four transports |
+| Links of 1.3 to 2 times the bitrate lose no more than P2 allows | failover | Faults and takes behind them, and an edge's link that falls to 40% |
+| A cold relay serves HLS at once; MP2 is packed audio; a playlist ends at a new codec | hls | Five pairs through a failover, played by ffmpeg. Each index came in 0.4 s, with six segments. |
+| `hitless demo` misses no group | README | One run |
+
+Not checked: loss on TCP, and so the abort of a late end; a host that withholds its cores; more than 740 viewers; Firefox; and the demo's page.
+
+## What it found
+
+| Finding | Now |
+|---|---|
+| With a bridge at an edge, the channel's other viewers never learnt of a drain, a healed link or a new cost. A transit's drain took 8 s, not 0.1 s, and then cut their groups. The bridge renewed the shared plan before the sweep could report it. | Fixed. `TestABridgeKeepsNoBetterPathFromItsChannel` |
+| **P1:** the browser library gave early frames of groups that it had already delivered, in 5 of 16 random schedules. | Fixed. Three of those schedules were run again, and held. |
+| The player stayed up to 0.9 s over its budget after a source came back later. | Fixed, with a test in virtual time |
+| **P2:** [a viewer on QUIC whom its relay can't hear](bugs/unheard-viewer-of-thin-groups-plays-late.md) gets thin groups 3.5 s late. | Open, and as old as b1cbac16 |
+| [Viewers of 3 Mbit/s on a lossy line freeze at a move](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md). One low-latency viewer broke **P2**. | Open, and the freezes are as old |
+| On a line of 300 kbit/s that queues three packets, QUIC lost 27% of its datagrams. Groups of 64 kbit/s came 0.3 to 1.2 s later than on TCP, and one was skipped with no fault. At 600 kbit/s the promises held. | Seen with b1cbac16 too |
+| A bridge stayed on the avoided source for 26 s after the other had failed twice. A running bridge also outlives its removal from the line-up. | Left |
+| Any near relay can make a pass for a watch token that nobody signed. | By design, since a relay can watch everything. Such a session would outlive that relay's removal. |
+
+When two of three full edges paused, the third's 140 viewers lost nothing. It took 39 more, and the rest played again within 5 s of the wake.
+
+The recorder's own rules were wrong twice. It expected 550 spares sooner than a relay's pace allows. And it gave a bridge 20 s to return, though the hold grows after a second failure.
+It is also stricter than P2: it wants every group near a fault within 1 s of its end, and not only the first.
+
+## A second reading of the changed tests
+
+This covers b1cbac16 to a8c556be.
+
+| Change | Verdict |
+|---|---|
+| The judge's `cutShort` | Looser, and right: a stock viewer is owed nothing once its relay is dead. It excuses only undelivered groups that stayed out of reach until they were stale. It forgives a whole burst, even at its head. |
+| The judge follows a link's new cost | As strict. Both other readers of that list of faults filter by kind. |
+| `BeyondAnyMesh` | Excuses more, for sound reasons. Only `bench/sim` uses it. Counts compare only if both builds have the same arithmetic. |
+| `TestAConnectionIsAbortedIfExpiredBytesAreHeldUp`, `TestAStarvedRelayStillConfirmsAStockViewersGroups`, `TestFloodOfOneByteFramesHoldsLittle` | Stricter than what they replace |
+| `TestAGroupsEndOnTCPExpiresWithItsBudget` | 25 ms stricter for stock viewers. 150 ms looser for libraries, which check ages themselves. |
+| `room/burst_test.go` | The same assertions. One new test left with the rule that it tested. |
+| `TestRecoveryFromOverload` | Its proof of an overload is now the viewers kept out. The limits on recovery stand. |
+| `TestARelayWhoseHostSlowsDownHarmsNobody` | Looser. It passed, and then got a mark for up to 40 harms that also hid any breach. |
+| `desk.test.ts` | Took one still picture for a preview. Mended. |
+| `TestNoViewerIsSentToARelayWhoseCoresAreBusy`, `TestViewersParkOnceEachAtTheirRelaysPace` | Looser by one viewer in 50, and by one trip of the line |
+| `glance_test.go`, `strain_test.go`, `alarm_test.go`, `TestAMoverKeepsItsPlayersPace` | They follow changed rules. The first two each lost an assertion. |
+| The example's tests | As strict about pictures. A stop is now the player's own `waiting`, and no longer the browser's. |
+
+These, from 2a768fc0 to b1cbac16, had had no reader.
+
+| Change | Verdict |
+|---|---|
+| `move`'s traces | They are the Go tests' output, which the browser library must repeat, so the tests were read and not the traces. One test and one assertion left with the old rule for spares. No limit moved. |
+| `driver.test.ts` | Lost only what tested `others=` and `stranded`, which are gone |
+| `hls-steering.test.ts` | Stricter: two players, a secured mesh and no freeze. Its skip voids only that new assertion. |
+| `cli/root_test.go`, `revoke_test.go`, `core/lineup_test.go` | Stricter |
+| `restart_test.go`, core's rig, and the drill's `line.go`, `network.go` and `fleet/relay.go` | The same |
