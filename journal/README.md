@@ -108,6 +108,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [slow-paths](slow-paths.md) | Finding the one good path among slow ones, and what to do when there is none |
 | [long-shots](long-shots.md) | Detours that all cross one slow gateway drowned it, so they have a small ration of their own |
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
+| [recorded-check](recorded-check.md) | That check on low latency, overload and lossy QUIC |
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
 | [full-size](full-size.md) | The full-size drill, rehearsed on one machine |
@@ -326,6 +327,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A viewer of state tracks alone waits ever longer after refusals](bugs/a-viewer-of-a-catalog-waits-ever-longer.md)
 - [A viewer on QUIC resumes late after its only relay wakes](bugs/quic-viewer-resumes-late-after-its-only-relay-wakes.md)
 - [A viewer skips a group, or resumes late, when it moves on a lossy line](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
+- [A viewer on QUIC whom its relay can't hear gets thin groups 3.5 s late](bugs/unheard-viewer-of-thin-groups-plays-late.md)
+- [Viewers of 3 Mbit/s on a long, lossy line freeze when their relay goes silent](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md)
 - [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
 - [A viewer stays too long on a count that can't serve it, beside a punctual one](bugs/viewer-stays-on-a-count-that-is-too-late.md)
 - [A viewer stops for good on a token that a relay would take](bugs/refusal-that-would-pass-ends-a-watch.md)
