@@ -11,6 +11,11 @@ func TestARelayWhoseHostSlowsDownHarmsNobody(t *testing.T) {
 	t.Parallel()
 	const beforeItHadShed = "up to 40 freezes and skips"
 	sweep(t, "slow-host", world.Run{Scenario: "testdata/slow-host.yaml"}, 1, beforeItHadShed, func(t *testing.T, r *judge.Report) {
+		for _, p := range r.Promises {
+			if !p.Held && p.Name != "P2" {
+				t.Fatal(r)
+			}
+		}
 		if harm := r.Froze + r.Missed; harm > 0 && harm <= 40 {
 			t.Fatal(beforeItHadShed)
 		}
