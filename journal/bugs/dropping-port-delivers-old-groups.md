@@ -18,13 +18,17 @@ On QUIC, an end now allows for any queue that the frames met, and not only for i
 | TCP's rule | 0, 1, 1 | 17,859, 17,651, 18,057 |
 | And QUIC's, run later | 0, 1, 1 | 17,979, 18,309, 17,651 |
 
-**Cost.** An aborted viewer must dial again through the same port, so 2% fewer fresh groups came. It also loses its seat. In two of thirteen runs a viewer was out for 25 and 36 s; in the one that was read, the relay, which had no `egress`, refused hundreds.
+**Cost.** An aborted viewer must dial again through the same port, so 2% fewer fresh groups came. In two of thirteen runs a viewer was out for 25 and 36 s.
 
-**Left.** The remaining groups went to stock viewers on QUIC, up to 27 ms over the budget: two in nine runs with QUIC's rule, and four in four without. That queue holds 85 ms, and the relay allows 50 ms for a packet that has left it. On TCP, an end that is lost at its last moment can be a round trip late.
+**On QUIC.** The remaining groups went to stock viewers on QUIC, up to 27 ms over the budget: two in nine runs with QUIC's rule, and four in four without. That queue holds 85 ms, and the relay allows 50 ms for a packet that has left it.
+They were probably sent again after a loss, at the last moment. Stopping that earlier by the queue that had been measured changed nothing: five in six runs. A connection that loses everything measures nothing.
+It now stops 100 ms earlier, and twelve runs had none, against three in three before. So a stock viewer loses a group that a repair would have brought in those 100 ms.
+
+**Left.** On TCP, an end that is lost at its last moment can be a round trip late. On QUIC, a queue can form between the frames and their end; `TestAQueueThatFormsBehindTheFramesMakesNoFinLate` is marked as expected to fail.
 
 **Not chosen.** Aborting whenever TCP is repairing a loss at the deadline: at 3 Mbit/s, 80 ms and 1% loss it is a fifth of the time, and most of those groups are on time. `TCP_USER_TIMEOUT` is one time for all bytes, and also ends a paused viewer's connection.
 
-**Tests.** `TestAConnectionIsAbortedIfExpiredBytesAreHeldUp` and `TestEachEndExpiresAtItsOwnTime`, in `internal/transport/qmux`; `TestAFinIsNotSentIntoAQueueThatWouldMakeItLate`, in `internal/transport/quic/server`.
+**Tests.** `TestAConnectionIsAbortedIfExpiredBytesAreHeldUp` and `TestEachEndExpiresAtItsOwnTime`, in `internal/transport/qmux`; `TestAFinIsNotSentIntoAQueueThatWouldMakeItLate` and `TestALostFinIsNotSentAgainIntoAQueueThatWouldMakeItLate`, in `internal/transport/quic/server`.
 
 ## A starved relay and a slow reader
 

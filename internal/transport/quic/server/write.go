@@ -140,9 +140,13 @@ func (s *Stream) FinishConfirmed(head []byte, frames []media.Frame) error {
 	}
 	// The FIN must pass any queue that the frames met, which in slow start doubles with each round trip.
 	if s.inSeries && s.writeBy != 0 {
-		if stats := c.state.Stats(); s.writeBy-c.loop.server.now() < 2*(stats.LatestRTT-stats.MinRTT) {
+		stats, left := c.state.Stats(), s.writeBy-c.loop.server.now()
+		if left < 2*(stats.LatestRTT-stats.MinRTT) {
 			s.torn = os.ErrDeadlineExceeded
 		}
+		// A loss may mean a full queue that no round trip has shown yet, so nothing is sent again at the last moment.
+		const fullQueue, ackDelay = 100 * time.Millisecond, 25 * time.Millisecond
+		s.writeBy -= min(max(left-stats.LatestRTT-ackDelay, 0), fullQueue)
 	}
 	return s.close()
 }
