@@ -77,7 +77,8 @@ func (r *Room) overflows(now time.Time) bool {
 // squeezesIn reports whether a relay that is full can still take a viewer who is Stranded. It can hand over others in its place.
 func (r *Room) squeezesIn(now time.Time) bool {
 	const overdraft = 1.02
+	const cores = 0.72 // sources on a slow host can keep them at a newcomer's limit with hardly a viewer
 	own := newcomerLimits
-	own.sibling = 0
+	own.sibling, own.cores = 0, cores
 	return r.used(own, false, now) <= overdraft
 }
