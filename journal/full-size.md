@@ -45,6 +45,32 @@ The load was left as it is. Each relay's sources get a process of their own, so 
 
 The question: one region no longer collapses, though it does not pass. What breaks only with five regions, lists of 60 relays, and 400 sources at a relay that has its own 25,000 viewers?
 
+One run, of 796f4ef4 with `--egress 1000Mbit`. The relays were the 12 fastest of each site's 17 large machines. **It did not collapse, and it did not pass.** It is also void, for one fault's hits.
+
+| Of 1.5 million viewers | |
+|---|---|
+| Groups delivered; skipped | 190,484,987; 13,619 |
+| Viewers who froze; skipped | 31,782; 10,606 |
+| Promises | P1 held. P2 to P5 were breached. |
+| Raw lateness away from faults | 150 ms at p50, 815 at p99 |
+| Moves between relays | 755,372 |
+
+Three relays had 94% of the skips and 76% of the freezes. The crashes of a transit relay and of an edge, and all three pauses, cost their own viewers no skip, and froze 2 to 168 of them.
+
+| What was seen | Cause |
+|---|---|
+| Gateway r4-0 at 143 s: 6,345 skips and 19,169 freezes | Its host went from withholding about 1.7 cores to 4.4 within 3 s, just after a collection. No fault was under way. |
+| Gateway r3-0 at 287 s: 4,828 and 9,492 | Its host went from 0.8 to 3.9 in one second. The drain was in another region. |
+| Edge r0-10 at 198 s: 1,992 and 1,273 | **Not the host**, which withheld under 0.5. It had 27,300 viewers and 8% of headroom, and took 1,450 of the crashed ingress's. Its port then dropped packets, TCP repeated 20,000 segments a second, and it was empty 8 s later. Why it gave out at that load is not known. |
+| Their stock viewers were out for 10 to 14 s | They can't leave, and such a relay needs that long to lose its library viewers and empty its queues. Those left 2.5 to 4 s after their last group, in the three stories read. |
+| r0-2, the ingress of 400 sources, refused newcomers from 8 s on, with under 1,200 viewers | Its host withheld 4.3 to 5.6 cores throughout the joins. The 1.7 that it used therefore counted as 52% to 67% of its cores, around a newcomer's limit of 60%. Stock viewers are now let in up to 73% while the site has room. That has only a unit test. |
+| P5: 1,639 viewers changed source four times with no fault | Nearly all watched r0-2's channels. Edges left those sources for silence or lateness again and again during the joins, twice in over 1,000 switches within a second, and later failed back. The sources' own machine lost no time then, so the starved ingress is the likely cause. |
+| P2: 2,981 "after" the hottest source's death, and 708 after the flaps | The judge names the channel's last fault. Going by each process's first breach, about 2,975 of the former were r4-0's trouble 40 s later, and 600 of the latter r0-10's. Six stock viewers really resumed about 0.1 s late. |
+| P2: 724 after the transit relay's crash | It came just after a group of the hottest channel had ended, so the next had to arrive within 1 s of its end. At r0-6 and a few others the last viewers already got theirs after 1.05 to 1.15 s. The median excess was 60 ms. |
+| Void: the 400 sources' process was late by 464 ms as they restarted | It makes their 400 handshakes at once, on a machine whose host then withheld 1.2 to 1.6 of its 4 cores. It used 26% of them, and collected twice. |
+
+A relay hands over its excess in about 8 s, and hosts here halved a machine in 1 to 3. A pass needs steadier hosts, or relays that are less full.
+
 ## Joins behind the burst
 
 On real machines a join took 1.15 to 1.3 s at p99. A newcomer's turn was due in 1 s, so it waited for the aligned burst and for all that fell due meanwhile.
