@@ -30,6 +30,22 @@ It now stops 100 ms earlier, and twelve runs had none, against three in three be
 
 **Tests.** `TestAConnectionIsAbortedIfExpiredBytesAreHeldUp` and `TestEachEndExpiresAtItsOwnTime`, in `internal/transport/qmux`; `TestAFinIsNotSentIntoAQueueThatWouldMakeItLate` and `TestALostFinIsNotSentAgainIntoAQueueThatWouldMakeItLate`, in `internal/transport/quic/server`.
 
+## Viewers who were slow to return
+
+The first guess was that they had lost their seats. Only after three cures for that had failed were the refusals logged: all were of movers' handshakes, at a relay that had room.
+Their ration followed the rate that the outage had left, and was as low as 42 a second. Without `egress` it is now four times as large, as movers' seats already were. The handshakes' bits still take their place in the pace.
+
+| | Runs | Refusals | Longest gap, s | Groups delivered |
+|---|---|---|---|---|
+| Before | 10 | 199 to 1,196 | 10.9 to 14.1 | 17,325 to 18,268 |
+| An aborted stock viewer's address counts as a mover's | 3 | 399 to 834 | 11.6 to 13.8 | 17,771 to 17,950 |
+| Its seat is kept for 15 s | 3 | 328 to 1,423 | 11.7 to 26.2 | 17,154 to 17,971 |
+| The load before the outage always fits | 4 | 193 to 1,053 | 10.7 to 24.0 | 17,306 to 18,259 |
+| **Four times the handshakes** | 8 | 0, and once 5 | 8.8 to 9.7 | 18,698 to 18,804 |
+
+A real port of 40 Mbit/s gained too, in virtual time. When 400 movers without spares came to 700 viewers, 64 to 77 of them had skipped in three seeds. Now none does, and the others' worst lateness is up to 90 ms more.
+`TestARateThatWasFoundHoldsNoMoversHandshakesBack` holds that. With `egress` the ration is as it was, and was not drilled with an outage.
+
 ## A starved relay and a slow reader
 
 Seed 1 of `faults/mixed.yaml` in virtual time gave a stock viewer a group 7.07 s old, and others no signal for 10.3 s. They had begun to read slowly just as their relay was starved,

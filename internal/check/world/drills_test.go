@@ -55,6 +55,11 @@ func TestDrills(t *testing.T) {
 	}
 }
 
+func TestARateThatWasFoundHoldsNoMoversHandshakesBack(t *testing.T) {
+	t.Parallel()
+	sweep(t, "found-port", world.Run{Scenario: "testdata/found-port.yaml"}, 1, "", unharmed)
+}
+
 func TestNarrowLinesAreNotTakenForThePort(t *testing.T) {
 	t.Parallel()
 	sweep(t, "narrow-crowd", world.Run{Scenario: scenarios + "lines/narrow-crowd.yaml"}, 3, "", func(t *testing.T, r *judge.Report) {

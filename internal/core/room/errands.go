@@ -102,6 +102,9 @@ func (r *Room) Handshake(rank Rank, lag time.Duration, now time.Time) (wait time
 	if lag > contendedLag {
 		share = s.contended
 	}
+	if rank == Mover && r.cfg.Egress == 0 {
+		share *= untestedGain // a rate that was found may be far too low, as after an outage, and a mover who is refused skips
+	}
 	step := over(r.portTime(handshakeErrand.packets), share/(1+r.brake.stretch))
 	if r.Late(lag) {
 		step = max(step, over(handshakeErrand.cpu, s.late*r.cores.count))
