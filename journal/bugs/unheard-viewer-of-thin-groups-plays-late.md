@@ -3,7 +3,7 @@
 **Found by** [the recorded check](../recorded-check.md), once its proxies carried UDP. b1cbac16's relay does the same.
 
 The line from a library viewer to its relay is cut, and the way back works. With one track of 60 kbit/s in groups of 250 ms, 3.6 s pass between two deliveries.
-The viewer then plays that late for 2.5 s, skips a group and moves. Its other relay had every group. That breaks P2.
+The viewer then plays that late for 2.5 s, skips one to three groups and moves. Its other relay had every group. That breaks P2.
 
 | Track | Longest gap on QUIC | On TLS |
 |---|---|---|
