@@ -14,7 +14,8 @@
 6. With whole groups, and a crowd that stays while its site has no room: does the region recover from a pause of half its relays? Its relays' machines also give quiet cores for the capacity drill.
 7. What do a healthy relay's cores do while movers collapse it? Six relays are enough to overload one, so profile those, and try each cure there.
 8. Six relays now hold. Does the whole region, through all seven faults?
-9. Do six relays keep their viewers when twice what fits is offered?
+9. Do six relays keep their viewers when twice what fits is offered? The same machines then run the six sweeps of 100,000 seeds, which would take the shared one for a quarter of an hour.
+10. Does `tenth-size-site.yaml` survive the loss of a site? Its 30,000 dials at once are more than one machine can both make and answer.
 
 ## Runs
 
