@@ -106,7 +106,8 @@ mkdirSync(out, { recursive: true });
 execFileSync("go", ["build", "-o", out, "../../bench/audience"], { cwd: import.meta.dirname });
 for (const [player, skews] of [["bridge", [100, 0, -100]], ["no bridge", [0]], ["moq-watch", [0]]] as const) {
   for (const skew of skews) {
-    for (const mbit of [1, 6] as const) {
+    // The stock player takes no rendition that is larger than its canvas.
+    for (const mbit of player === "moq-watch" ? ([1] as const) : ([1, 6] as const)) {
       for (const [signal, phase] of [["SIGKILL", 300], ["SIGKILL", 1700], ["SIGSTOP", 300], ["SIGSTOP", 1700]] as const) {
         const name = `${player}, skew ${skew}, ${mbit} Mbit, ${signal} at ${phase}`;
         if (new RegExp(process.env.ONLY ?? "").test(name)) test(name, (t) => trial(t, player, mbit, signal, phase, skew));
