@@ -27,6 +27,8 @@ In [the region](region.md) a relay has 9,000 viewers and 25,000 parked connectio
 
 ## Speed
 
+[A later round](quic-speed.md) has newer figures, and changed the loop's waiting and the records.
+
 `bench/fanout --cores 1`, in turn with ae1f77f5. To stand in for browsers, both relays were built with `bbr`'s pace capped at 100 Mbit/s, and the viewers with a quic-go that acknowledges every 10 packets.
 These are of 4bae20de, with 300 viewers. The four rows ran side by side, on a machine that ran nothing else. ae1f77f5 delivered 18-47% too few groups in ten runs of twelve, and ours all.
 
