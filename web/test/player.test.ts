@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Resampler } from "../src/player/core/resampler.ts";
+import { knownBug } from "./known-bug.ts";
 import { Theatre } from "./theatre.ts";
 
 type Record = Theatre["shown"];
@@ -331,6 +332,16 @@ test("the bridge covers a source that fails in its first group after a failback"
   assertUnbroken(theatre, theatre.now - 10_000);
   finish(theatre);
 });
+
+test("the bridge covers a stock source that fails in its first group after a failback", knownBug(/the longest still is [3-7]\d\d,/, "always", async () => {
+  const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], source: "b", stock: true }).open(true);
+  await theatre.run(11_992);
+  theatre.source = "a";
+  await theatre.run(400);
+  await theatre.failOver(740);
+  await theatre.run(5000);
+  assertUnbroken(theatre, theatre.now - 10_000);
+}));
 
 test("the bridge plays on while a narrow line is slow to catch up", async () => {
   const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], line: 12e6 }).open(true);

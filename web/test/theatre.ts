@@ -38,11 +38,10 @@ function box(type: string, ...parts: (Buffer | number)[]): Buffer {
 
 const container = { kind: "cmaf", init: box("moov", box("trak", box("mdia", box("mdhd", 0, 0, 0, 1000)))).toString("base64") };
 
-/** A group's first frame states its source's run. */
-function fragment(mark: Mark, stamp: number): Buffer {
+function fragment(mark: Mark, stamp: number, stock: boolean): Buffer {
   const data = Buffer.from(JSON.stringify(mark));
   const moof = box("moof", box("traf", box("tfhd", 0, 1), box("tfdt", 0, stamp), box("trun", 0x200, 1, data.length)));
-  return Buffer.concat([moof, box("mdat", data), ...(mark.index === 0 ? [box("skip", Buffer.from("hrun"), mark.source.charCodeAt(0), 0, 0, 0, 0)] : [])]);
+  return Buffer.concat([moof, box("mdat", data), ...(mark.index === 0 && !stock ? [box("skip", Buffer.from("hrun"), mark.source.charCodeAt(0), 0, 0, 0, 0)] : [])]);
 }
 
 type Entries = Record<string, { codec: string; bitrate: number; language?: string; role?: string }>;
@@ -64,6 +63,8 @@ export class Theatre {
   readonly silent = new Set<string>();
   /** The relay has no open group for a joiner, and sends the last whole one, which it dates only at its end. */
   cold = false;
+  /** A stock source states no run on a group's first frame. */
+  stock = false;
   visible = true;
   /** Milliseconds to decode a picture, for each Mbit/s. */
   decoding = 1;
@@ -169,7 +170,7 @@ export class Theatre {
       sub.sent += (this.line * step) / 1000 / busy.length;
       for (let mark; (mark = this.#next(sub)) && sub.sent >= bits; sub.sent -= bits) {
         const [stamp, age] = [mark.time + (this.offset[mark.source] ?? 0), this.camera() - sub.sequence * period];
-        sub.frames.push({ payload: fragment(mark, stamp), timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
+        sub.frames.push({ payload: fragment(mark, stamp, this.stock), timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
         sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: this.cold && age > period ? Infinity : age, withdrawn: false });
         if (sub.frames.length < count) continue;
         sub.inbox.push({ type: "group", sequence: sub.sequence++, frames: sub.frames, source: sub.source, relay: sub.relay, born: this.now - age });

@@ -1,0 +1,9 @@
+# The bridge is late to change after a failback (open)
+
+**How it shows.** After a failback the bridge is from the source that is now on the air, until the player has asked for another. If that source dies meanwhile,
+the picture stops as it does with no bridge: for 820 ms in Chromium, on an edge that was half full.
+
+**Why.** A relay names a group's source only at its end. Our publishers' runs tell the player at its start, which leaves about 0.3 s for the new subscription. A stock source leaves its whole first group.
+The cure for that is to name the source in the `open` notice, which `port.Sink.Open` would have to be told.
+
+**Test.** "the bridge covers a stock source that fails in its first group after a failback", in `web/test/player.test.ts`, is marked as expected to fail.
