@@ -77,6 +77,8 @@ Groups skipped by those who were watching, in the world. Other changes to admiss
 The second row was run U on six real relays, at 1,200 a second. Three relays whose hosts withheld cores went dark, two of them after filling to 30,000 or more, and a third of the earlier viewers were still out 28 s after the flood.
 Those relays were then nearly empty and had no late turns, so they were the only ones that no refusal named. A relay now counts as late while most of its handshakes never end.
 
+Run V repeated U with the third row, on quieter hosts. Five relays' viewers were unharmed. The sixth had the slowest processor: 6,001 of its viewers skipped, mostly within 10 s. When the flood left, 149,933 of 150,000 were playing.
+
 At 8,300 a second, with a queue of 1 s and before both changes, 80% played 10 s after the flood and 94% after 16 s.
 
 ## A whole site
@@ -91,6 +93,9 @@ Four sites of three relays, so the others take a third more. 1,350 viewers move,
 | The same, with that patience | 317 | 400 | None harmed |
 
 All library viewers played again within 8 s. **P2 is not kept:** the handshakes take longer than it allows. A second spare in another site would keep it, at half as many connections again. That was not built.
+
+On real machines, one site of five was cut off at a tenth of full size. 977 viewers skipped one group, 6,654 froze, and the library's all played again within 4 s. Elsewhere two groups were skipped.
+That run was inconclusive: its 50 breaches came while the load ran late.
 
 ## What is left
 
