@@ -286,6 +286,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A source that skips groups passes for one whose numbers rise by more than one](bugs/source-that-skips-groups-passes-for-a-stride.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
+- [A young track waits longer for a silent source](bugs/young-track-waits-longer-for-a-silent-source.md)
 - [A source whose numbers rise by more than one loses most groups](bugs/numbers-that-rise-by-more-than-one.md)
 - [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
 - [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)

@@ -60,6 +60,15 @@ func TestARateThatWasFoundHoldsNoMoversHandshakesBack(t *testing.T) {
 	sweep(t, "found-port", world.Run{Scenario: "testdata/found-port.yaml"}, 1, "", unharmed)
 }
 
+func TestAYoungTrackLeavesAStalledSourceWithinTheTarget(t *testing.T) {
+	t.Parallel()
+	sweep(t, "young-tracks", world.Run{Scenario: "testdata/young-tracks.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+		if unharmed(t, r); len(r.Hits) == 0 || slices.ContainsFunc(r.Hits, func(h judge.Hit) bool { return h.P99 > h.TargetP99 }) {
+			t.Fatal(r)
+		}
+	})
+}
+
 func TestNarrowLinesAreNotTakenForThePort(t *testing.T) {
 	t.Parallel()
 	sweep(t, "narrow-crowd", world.Run{Scenario: scenarios + "lines/narrow-crowd.yaml"}, 3, "", func(t *testing.T, r *judge.Report) {

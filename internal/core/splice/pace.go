@@ -77,6 +77,9 @@ func (c *candidate) learnDelay(now time.Time) {
 	}
 	// The last frame is sent a frame before the period is over. Until a group has been delivered, only the gap tells how long that is.
 	took := max(now.Sub(r.Born)-r.Period, -cmp.Or(frame, r.Gap))
+	if c.transit == firstTransit { // which was only a guess
+		c.transit = min(c.transit, max(took+frame, 0))
+	}
 	c.transit = min(max(took, (took+c.transit)/2), took+firstTransit, c.transit+r.Period/50, unknownSkew)
 	c.lateBy = max(took-c.transit-heldUp, 0)
 	if c.usualGap += r.Period / 200; r.Gap > 0 {
