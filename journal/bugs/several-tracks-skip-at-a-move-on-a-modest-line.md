@@ -46,3 +46,4 @@ In virtual time, each of eight seeds of `narrow-move.yaml` skipped 8 to 29 group
 2. [Losses on the lines passed for the port's.](../lines-or-port.md)
 
 **Left.** A busier relay still sends such groups whole, since three writes would cost about half as much CPU again. Deciding that for each viewer would need its line to be timed without batches.
+`TestMoversOnANarrowLineSkipNothingAtABusyRelay` is marked as expected to fail. The drill on real processes skipped nothing in three runs, and has lost its mark.

@@ -1,6 +1,7 @@
 package world_test
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -67,6 +68,16 @@ func TestAYoungTrackLeavesAStalledSourceWithinTheTarget(t *testing.T) {
 			t.Fatal(r)
 		}
 	})
+}
+
+func TestMoversOnANarrowLineSkipNothingAtABusyRelay(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile(scenarios + "lines/narrow-move.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	busy := strings.Replace(string(text), "\nmesh:", "\nmesh:\n  machine: {cores: 1, speed: 3%}", 1)
+	sweep(t, "narrow-move", world.Run{Scenario: saved(t, busy)}, 1, `delivered, [1-9]\d* skipped(?s:.*)P1 held(?s:.*)P3 held\s+P4 held\s+P5 held`, whole)
 }
 
 func TestNarrowLinesAreNotTakenForThePort(t *testing.T) {
