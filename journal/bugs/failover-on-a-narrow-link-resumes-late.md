@@ -30,7 +30,7 @@ A copy that turns out to be too late is given up, but what the sockets hold of i
 
 The joiner's old first groups, and the copies that are started before a backlog shows, are not of this kind.
 
-**Test.** `TestALinkWithATenthToSpareResumesInTime` in the simulator, expected to fail.
+**Test.** `TestALinkWithATenthToSpareResumesInTime` in the simulator now passes, as it did with either fault at twenty places in the group, and has no mark. What is left shows in `bench/sim -narrow -first 881000`, which fails 3 seeds of 500.
 
 **Tried.** Giving up a hopeless first group after 300 ms instead of 1 s, and restarting a standby that is still sending a settled group, which are both kept. Asking sooner would change the source for
 delays that players can wait out, on every link, since nothing shows that a link is narrow until it is full.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -86,7 +85,6 @@ func TestALinkWithATenthToSpareResumesInTime(t *testing.T) {
 	for name, fault := range map[string]string{"stall": sourceStalls + ", at: 21.9s", "slow": sourceSlows + ", at: 20.5s"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.Sometimes(t, `P2 at .*(came within 3s|second skipped)`)
 			if r, err := Run(name, narrowLink{percent: 110}.with(fault), nil); err != nil || r.Breach != nil {
 				t.Error(err, r.Breach)
 			}
