@@ -42,7 +42,8 @@ type client struct {
 	gave, took map[Route]int
 	answered   map[Route]bool // the client has shown that it can read there
 	heard      []heard
-	crowded    bool // probes are denied
+	crowded    bool  // probes are denied
+	apart      int64 // each stream's pattern is shifted by its ID times this
 	// carries says whether a datagram arrives, and may change its mark.
 	carries func(size int, mark *packet.ECN) bool
 	buffer  [BatchSize]byte
@@ -231,13 +232,16 @@ func (c *client) read(datagram []byte, at Route) {
 		} else if u.Phase() != c.openPhase {
 			c.open[level], c.openPhase = c.open[level].Next(), u.Phase()
 		}
+		if u.Number < (&space{received: c.got[level]}).expected() {
+			c.Fatalf("packet %d may reuse a nonce", u.Number)
+		}
 		c.got[level].add(u.Number, u.Number+1)
 		frames, ok := c.open[level].Open(&u)
 		for frames = slices.Clone(frames); ok && len(frames) > 0; {
 			f := heard{number: u.Number, size: len(datagram), at: at, id: string(h.Destination)}
 			frames, ok = f.Parse(frames)
 			c.heard = append(c.heard, f)
-			ok = ok && (f.Type != packet.Stream && f.Type != packet.Crypto || slices.Equal(f.Data, pattern(f.Offset, int64(len(f.Data)))))
+			ok = ok && (f.Type != packet.Stream && f.Type != packet.Crypto || slices.Equal(f.Data, pattern(f.Offset+c.apart*f.Stream, int64(len(f.Data)))))
 		}
 		if !ok {
 			c.Fatalf("packet %d is bad", u.Number)

@@ -97,13 +97,30 @@ func recycle(records []record) {
 	}
 }
 
-// drop removes the first n records, but for the first kept of those.
-func (h *history) drop(n, kept int) {
-	live := h.live()
-	copy(live[n-kept:], live[:kept])
-	if h.first += n - kept; !h.empty() {
-		return
+// take removes at most so many packets of the oldest record. It moves no other, however many pieces a run is taken in.
+func (h *history) take(packets int64) record {
+	r := h.records[h.first]
+	if packets < r.packets() {
+		r.more = uint8(packets - 1)
+		h.records[h.first].skip(packets)
+	} else {
+		h.first++
 	}
+	return r
+}
+
+// putBack ends some takes, with those of their records that stay in flight.
+func (h *history) putBack(kept []record) {
+	if short := len(kept) - h.first; short > 0 {
+		h.records, h.first = slices.Insert(h.records, 0, kept[:short]...), len(kept)
+	}
+	h.first -= len(kept)
+	if copy(h.live(), kept); h.empty() {
+		h.reset()
+	}
+}
+
+func (h *history) reset() {
 	if h.records, h.first = h.records[:0], 0; cap(h.records) >= pooledRecords {
 		recycle(h.records)
 		h.records = nil

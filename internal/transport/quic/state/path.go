@@ -119,7 +119,7 @@ func (c *Conn) migrate() {
 
 	// What is in flight went to an address that may be gone, which says nothing of congestion.
 	c.repeat(&c.app, math.MaxInt)
-	c.app.history.drop(len(c.app.history.live()), 0)
+	c.app.history.reset()
 	c.inFlight, c.timeouts, c.leastWait, c.app.lossAt = 0, 0, 0, 0
 	if c.Ping(); c.path.Remote.Addr() != old.Remote.Addr() {
 		c.sender = bbr.New(c.rtt.smoothed)

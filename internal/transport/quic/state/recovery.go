@@ -202,16 +202,16 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 		patience += patience / 4
 	}
 	patience = max(patience+patience/8, granularity)
-	h, n, kept, lostLarge := &s.history, 0, 0, false
-	for s.lossAt = 0; n < len(h.live()) && h.live()[n].number <= s.acked; n++ {
-		number, arrived := h.live()[n].number, int64(0)
+	h, kept, lostLarge := &s.history, make([]record, 0, leastReordering), false
+	for s.lossAt = 0; !h.empty() && h.live()[0].number <= s.acked; {
+		number, arrived := h.live()[0].number, int64(0)
 		for len(acked) > 0 && acked[len(acked)-1].To <= number {
 			acked = acked[:len(acked)-1]
 		}
 		if len(acked) > 0 && acked[len(acked)-1].From <= number {
 			arrived = acked[len(acked)-1].To - number
 		}
-		switch r := h.split(n, max(arrived, 1)); {
+		switch r := new(h.take(max(arrived, 1))); {
 		case arrived > 0:
 			if c.onFrameAcked(s, r); r.size > 0 {
 				c.onPacketAcked(now, s, r)
@@ -225,11 +225,10 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 				lostLarge = lostLarge || r.size > packet.MinSize && r.kind != mtuProbe
 			}
 		default:
-			s.lossAt, h.live()[kept] = sooner(s.lossAt, r.sentAt+patience), *r
-			kept++
+			s.lossAt, kept = sooner(s.lossAt, r.sentAt+patience), append(kept, *r)
 		}
 	}
-	if s.history.drop(n, kept); lostLarge {
+	if h.putBack(kept); lostLarge {
 		c.mtu.onLoss()
 	}
 	return marked
