@@ -28,7 +28,8 @@ func newFairLimit(perSecond int) *fairLimit {
 
 func (f *fairLimit) allow(now time.Duration, from netip.AddrPort) bool {
 	const oneSubscriber = 56 // bits of an IPv6 address
-	network, _ := from.Addr().Prefix(min(from.Addr().BitLen(), oneSubscriber))
+	address := from.Addr().Unmap()
+	network, _ := address.Prefix(min(address.BitLen(), oneSubscriber))
 	hash, modest := maphash.Comparable(f.seed, network), false
 	for row := range f.paidUntil {
 		paid := &f.paidUntil[row][hash>>(16*row)%uint64(len(f.paidUntil[row]))]
