@@ -556,3 +556,4 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay that announces groups and sends none is left late](bugs/relay-that-only-announces-is-left-late.md)
 - [A source of whole groups seems silent at its second group](bugs/source-of-whole-groups-seems-silent-at-its-start.md)
 - [The bridge is late to change after a failback](bugs/bridge-is-late-after-a-failback.md)
+- [A relay that was removed can still make passes](bugs/removed-relay-can-still-make-passes.md)

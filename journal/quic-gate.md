@@ -80,6 +80,18 @@ The eight fuzzers ran for one to four minutes each, with no failure. With what t
 - `TestFloodsSpareTheLargestSourceAndViewers` runs only with `-floods`, and had been failing on every transport because its source declared no clock. It now gives a period.
 - `TestFloodAtARelayThatIsOutOfFilesIsReportedAndHoldsUpNoSource`, which uses only TLS, failed once on a busy machine: the headroom stayed at 0.54. The cause was not found.
 
+## A second reading
+
+Another model read what came later: runs of packets, copies of tails, the doorbell, the door's reserve, sparse acknowledgements, the longer max_ack_delay, the rarer probes, shared timers, and passes. The other stacks were not tried again.
+
+| Fault | Shown by | Now |
+|---|---|---|
+| Each lost packet of a run moved every later record (RFC 9000, 21.9). After 16 MB in runs and 16,000 frames of one byte, one acknowledgement held the loop for 100-130 ms | `TestLosingLongRunsAddsNoRecordForEachPacket` | 0.5-0.8 ms |
+| Outside Linux, all IPv4 clients of a socket of both families counted as one address at the door | `TestAddressesOfIPv4WithinIPv6AreToldApart` | Fixed |
+| A relay that was removed [can still make passes](bugs/removed-relay-can-still-make-passes.md) | `TestARelayThatWasRemovedCanMakeNoPass` | Open |
+
+No wrong or lost byte, reused nonce, amplification, lost wake-up or panic was found. The tests' client now requires each packet's number to be greater than the last. `FuzzGroupsOnALongLossyLine` gives each stream its own bytes, on a line that loses up to 19% and narrows: about 2,000 runs passed. `TestNoRingIsLostWhileDeadlinesComeAndGo` tries the doorbell. The sparse acknowledgements, max_ack_delay and shared timers were only read.
+
 ## What stays open
 
 - Past about 5,000 first packets a second for each loop, from forged addresses, honest newcomers are dropped with the junk. A few real addresses can no longer do that: `server/fair.go` keeps a reserve for those that ask seldom.

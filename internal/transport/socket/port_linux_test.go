@@ -80,3 +80,32 @@ func TestAStormOfFirstPacketsLeavesTheOtherSocketsEmpty(t *testing.T) {
 		}
 	}
 }
+
+// Each datagram is the only one on its way, so a ring that is lost stops the rally.
+func TestNoRingIsLostWhileDeadlinesComeAndGo(t *testing.T) {
+	server, number := openPorts(t, "127.0.0.1:0", 1)
+	client, _ := openPorts(t, "127.0.0.1:0", 1)
+	go func() {
+		for {
+			in, _, err := server[0].Receive()
+			if err != nil {
+				return
+			}
+			_ = server[0].SetReadDeadline(time.Time{})
+			for _, d := range in {
+				server[0].Send(d, 1)
+			}
+		}
+	}()
+	for i := range 2000 {
+		if i%3 == 0 {
+			_ = server[0].SetReadDeadline(time.Now().Add(time.Duration(i%50) * time.Microsecond))
+		}
+		client[0].Send(Datagram{Bytes: []byte("?"), Remote: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), number)}, 1)
+		_ = client[0].SetReadDeadline(time.Now().Add(30 * time.Second))
+		began := time.Now()
+		if receive(t, client[0]); time.Since(began) > 25*time.Second {
+			t.Fatal("only the deadline woke the reader")
+		}
+	}
+}
