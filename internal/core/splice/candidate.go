@@ -225,6 +225,7 @@ func (s *Splicer) release(now time.Time, c *candidate, cause string) {
 	}
 	if c == s.contest.primary {
 		s.contest.primary = nil
+		s.lookAgain(now)
 	}
 	if c == s.failback.successor {
 		s.failback.successor = nil

@@ -179,15 +179,31 @@ func (s *Splicer) planMove(now time.Time) choice {
 	case c != f.successor:
 		f.successor, f.since, f.awaited, f.passed, f.quickest = c, now, s.output.Floor(), 0, forever
 	case s.replacesPath(c):
-		behind := s.output.Started && s.active.healthy() && !c.Finished(s.output.Last.Seq) // between two groups, only its reports show that
-		if ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false); c.answered && c.healthy() && !behind && s.trouble(now, c) == "" &&
-			(ours == nil || theirs != nil && theirs.Seq == ours.Seq && len(theirs.Frames)+5 >= len(ours.Frames)) {
+		if s.hasCaughtUp(now, c) {
 			return choice{route: c, cause: causeReroute}
 		}
 	default:
 		s.followTrial(now, c)
 	}
 	return choice{}
+}
+
+// hasCaughtUp reports whether a new path to the active source can take over within the group.
+func (s *Splicer) hasCaughtUp(now time.Time, c *candidate) bool {
+	behind := s.output.Started && s.active.healthy() && !c.Finished(s.output.Last.Seq) // between two groups, only its reports show that
+	if !c.answered || !c.healthy() || behind {
+		return false
+	}
+	ours, theirs := s.offered(now, s.active, false), s.offered(now, c, false)
+	if ours == nil {
+		return s.trouble(now, c) == ""
+	}
+	if theirs == nil || theirs.Seq != ours.Seq {
+		return false
+	}
+	// If it has every frame that the old path has, any trouble is the source's.
+	lacks := len(ours.Frames) - len(theirs.Frames)
+	return lacks <= 0 && len(theirs.Frames) > 0 || lacks <= 5 && s.trouble(now, c) == ""
 }
 
 // mayStartTrial reports whether the links can spare a second copy of the track, and

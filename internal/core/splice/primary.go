@@ -29,6 +29,14 @@ type contest struct {
 	since   time.Time // from when frames show their speeds; zero while only one carries
 }
 
+// spare reports whether c gives way on the links. Between a primary's release and the next step, each route stays as it was.
+func (k *contest) spare(c *candidate) bool {
+	if k.primary == nil {
+		return c.Want.Spare
+	}
+	return c != k.primary
+}
+
 // progress is how much of a group a route lacked when one of its frames came.
 type progress struct {
 	seq   media.Seq

@@ -50,7 +50,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		if want.Timed = s.timed(now, c); s.least > 0 && max(s.least, media.DefaultBudget) < s.budget {
 			want.Need = max(s.least, media.DefaultBudget)
 		}
-		want.Spare, want.Behind = s.contest.primary != nil && c != s.contest.primary, s.slowLink(now, c)
+		want.Spare, want.Behind = s.contest.spare(c), s.slowLink(now, c)
 		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
 			want.From, want.Margin = s.needsFrom(now, c), s.margin(c)
 		}
