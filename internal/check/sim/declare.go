@@ -19,6 +19,17 @@ func (p puller) Content(string) port.Content { return port.Content{MediaTime: p.
 // Unclocked implements port.Voucher. These relays guess.
 func (puller) Unclocked(string, lineup.Timing) {}
 
+// HadPartner implements port.Pairer.
+func (p puller) HadPartner() bool { return p.paired }
+
+// hearOfPartner has the ingress tell a library of a partner, as seldom as a real session does.
+func (s *source) hearOfPartner() {
+	const toldEvery = 3 * time.Second
+	if s.Elapsed()%toldEvery < s.frameTime(1)+s.Jitter && s.usesLibrary() && s.conn != nil && s.host.Working() {
+		s.paired = s.paired || s.host.node.Routes.Partnered(s.spec.Path, s.Name)
+	}
+}
+
 // publisher is what the process between an encoder and its connection knows of one track.
 type publisher struct {
 	timetable timetable.Timetable
@@ -28,6 +39,7 @@ type publisher struct {
 }
 
 func (s *source) startPublisher() {
+	s.paired = false
 	for t := range s.tracks {
 		s.tracks[t].publisher = publisher{timetable: timetable.Timetable{Period: s.period, OwnStamps: true}, onTimeAt: never, datable: map[int]bool{}}
 	}

@@ -92,6 +92,7 @@ type source struct {
 	life     int // counts connections
 	hostLife int
 	tracks   []sourceTrack
+	paired   bool // a relay has told its library of a partner
 }
 
 // sourceTrack is the state of one subscription.
@@ -149,6 +150,7 @@ func (s *source) tick() {
 	if s.conn == nil && s.offline == 0 && s.host.Working() {
 		s.connect()
 	}
+	s.hearOfPartner()
 	if (s.due+1)%s.Batch == 0 {
 		for t := range s.catalog {
 			s.handOver(t)
@@ -162,7 +164,7 @@ func (s *source) connect() {
 	s.hostLife, s.sent.Connects = s.host.Life, append(s.sent.Connects, s.Elapsed())
 	s.host.Do(func() {
 		var err error
-		if s.conn, err = s.host.node.Sources.Attach(s.Now(), s.spec.Path, s.Name, uint32(s.Cost), puller{s, s.life}); err != nil {
+		if s.conn, err = s.host.node.Sources.Attach(s.Now(), s.spec.Path, s.Name, uint32(s.Cost), puller{s, s.life, s.paired}); err != nil {
 			s.breach("refused", "%s: %v", s.Name, err)
 			return
 		}
@@ -352,7 +354,7 @@ func (s *source) subscribed(t int) {
 	if p := &k.publisher; s.usesLibrary() && p.handed%s.frames == 0 {
 		k.next = max(k.next, p.handed) // the library sends no group that is already whole
 	}
-	if k.idle, k.awaited = s.stalled == 0 && k.next >= s.sendable(t), false; s.stalled == 0 {
+	if k.idle, k.awaited = s.stalled == 0 && (k.muted > 0 || k.next >= s.sendable(t)), false; s.stalled == 0 {
 		s.pump(t)
 	}
 }
@@ -368,6 +370,7 @@ func (s *source) healthy(t int) bool {
 type puller struct {
 	source *source
 	life   int
+	paired bool // as it said when it connected
 }
 
 func (p puller) later(track string, do func(t int)) {
