@@ -17,3 +17,5 @@ Each was on a range that no fix had seen. [simulator.md](../docs/simulator.md#re
 | `-seeds 100000 -first 1002000000`, at 2a4d492 | 2, in which too few groups cross a link that carries 90% |
 | `-seeds 30000 -first 1240000000`, at 0d61b0f | 1, of the same kind |
 | The same with `-crowded`, `-sources mixed`, and both | 1, 3 and 3, which now pass |
+| 100,000 each of plain, `-crowded` and `-sources mixed`, with and without `-lineup`, at bdb2ce0f | 23 |
+| 30,000 in all of the same, at 7b48fdb1 | [2](bugs/two-rare-seeds-of-overlapping-faults.md) |

@@ -60,3 +60,23 @@ from one of its dead lives, which was the first guess. The simulator can't have 
 ## Mixed sources
 
 With `-sources mixed`, 3 of 10,000 seeds from 240,000,000 failed before these fixes, each by a source that gives no births. That sweep was not repeated.
+
+## The sweep at d24189b3
+
+Six sweeps of 100,000 seeds from 6,100,000,000 (plain, `-crowded` and `-sources mixed`, each with and without `-lineup`) failed 14 runs, on nine seeds. The judge was not changed.
+The last column counts failures among 200 neighbours of the shrunk scenario: at b1cbac16, before these changes, and after.
+
+| Seed | Breach | Cause | Change | Neighbours |
+|---|---|---|---|---|
+| 6100029006 | Spin | A lagging source's trouble kept a new path from replacing a withdrawn one. The move was begun and called off at each frame. | A path that has all the old one's frames takes over. | 60, 76, 0 |
+| 6100063615 | Spin | Each time the primary route was dropped, all the others were primary for one step. | They stay as they were. | 4, 14, 0 |
+| 6100010374, 6100069237 | P3, by up to 124 ms | A restarted edge had never heard of the earlier source. The Go library tells a new ingress that it had a partner, but the simulated one did not. | To the model | 122, 122, 0 and 124, 124, 0 |
+| 6100004727 | P4 | A muted track's first whole group was dropped as possibly old. A real session knows from pings that it is new, but the simulated one did not. | To the model | 163, 163, 0 |
+| 6100076946 | P4 | [A source with no clock reconnects often](bugs/single-frames-are-dark-after-a-reconnect.md). | Open | 147 each time |
+| 6100064416 | P5 | [A link carries 90% of the channel](bugs/overfull-link-changes-source-or-wastes-room.md). | Open | 11, 115, 115 |
+| 6100097907 | P5 | The same | Open | 200 each time |
+| 6100009721 | P2 | The same | Open | 198 each time |
+
+The changes to the model mend nothing in a relay. A stock source remembers no partner, so without a line-up or a cost it still meets that P3, which is a [known breach](../docs/guarantees.md#known-breaches).
+
+Afterwards, 3,000 seeds of each sweep from 6,200,000,000 all passed. Of 2,000 from 1,130,000,000, `-narrow` failed 13 and `-floor` 1, both before and after.

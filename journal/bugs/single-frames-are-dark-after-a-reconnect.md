@@ -19,3 +19,6 @@ Its groups after the return would show one, by which the debt could be worked ou
 **Tried.** Leaving out every burst after a silence: sound that comes in long batches was then never seen to, and was misdated by up to 10 s.
 
 **Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.
+
+**Groups of two frames, also open.** In seed 6100076946 with `-sources mixed`, such a source reconnects four times in 15 s, and a group that it then sends on time is lost. The cause was not traced.
+With media time or a line-up, all of 50 variations pass. `TestASourceWithNoClockPlaysAtOnceAfterManyReconnects` in `internal/check/sim` is marked as expected to fail.

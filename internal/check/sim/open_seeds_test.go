@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+func keepsThePromises(t *testing.T, text string) {
+	t.Helper()
+	if r, err := Run("scenario", text, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+func TestTwoTracksKeepTheirSourceOnAnOverfullLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `P5 at .*the source changed`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 12ms}
+    - {between: [r2, r1], rtt: 4ms}
+    - {between: [r3, r2], rtt: 24ms, jitter: 10ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0], skew: 294ms, jitter: 10ms}
+      - {name: spare, at: [r1]}
+viewers:
+  - {at: [r3], join: 28.307s}
+faults:
+  - {do: slow, links: [[r1, r2]], at: 3.397s, rate: 36.864kbit}
+`)
+}
+
+func TestALateSourceAndOneBehindAnOverfullLinkDoNotAlternate(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `P5 at .*the source changed`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 10ms}
+    - {between: [r2, r0], rtt: 10ms}
+    - {between: [r3, r2], rtt: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], skew: 103ms}
+      - {name: spare, at: [r3]}
+viewers:
+  - {at: [r3], join: 2.814s}
+faults:
+  - {do: lag, sources: {name: spare}, at: 12.34s, by: 2.088s}
+  - {do: slow, links: [[r0, r1]], at: 12.34s, rate: 18.432kbit}
+`)
+}
+
+func TestAnOverfullLinkCarriesMostGroupsOfALoneStandby(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `P2 at .*groups came over a link`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r2, r0], rtt: 12ms}
+    - {between: [r3, r1], rtt: 6ms}
+    - {between: [r4, r3], rtt: 18ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], cost: 1}
+viewers:
+  - {at: [r4], join: 573ms}
+faults:
+  - {do: slow, links: [[r4, r3]], at: 13.442s, rate: 18.432kbit}
+`)
+}
+
+func TestASourceWithNoClockPlaysAtOnceAfterManyReconnects(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `P4 at .*playback did not return`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r2, r0], rtt: 24ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 2s
+    frames: 2
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 423ms, guessed: true, unstamped: true}
+viewers:
+  - {at: [r2], join: 2.404s}
+faults:
+  - {do: drop, sources: {name: main}, at: 11.816s, for: 4.677s}
+  - {do: drop, sources: {name: main}, at: 23.821s, for: 3.374s}
+  - {do: drop, sources: {name: main}, at: 28.777s, for: 2.322s}
+  - {do: drop, sources: {name: main}, at: 33.798s, for: 1.605s}
+  - {do: exit, sources: {name: main}, at: 14.272s, for: 6.958s}
+`)
+}
