@@ -47,7 +47,7 @@ func (s *Subscription) subscribe(c *conn, start uint64) {
 	message := lite.Subscribe{ID: r.id, Path: s.channel, Track: s.track}
 	message.Ordered, message.MaxLatency = true, s.budget
 	if start != 0 {
-		message.Start = lite.At(media.Seq(start))
+		message.Start, message.Priority = lite.At(media.Seq(start)), s.pace
 	}
 	r.trace(Trace{Kind: TraceSubscribed, Seq: start})
 	r.askTimescale() // each relay converts timestamps to a timescale of its own choice
@@ -178,6 +178,9 @@ func (r *request) notice(n lite.Notice, now time.Time) {
 	}
 	if kind != move.Opened && kind != move.Vouched {
 		return
+	}
+	if kind == move.Vouched {
+		r.sub.pace = max(r.sub.pace, lite.PacePriority(n.Age))
 	}
 	if f := r.flight(uint64(n.Seq), now); f != nil {
 		f.born, f.dated = n.Now-n.Age, true

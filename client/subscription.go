@@ -37,6 +37,7 @@ type Subscription struct {
 	extent   extent       // of the last group that was finished
 	offered  *flight      // the group that the policy is being asked about
 	bridges  []string
+	pace     uint8  // see lite.PacePriority
 	source   string // that the relay last named
 	// details are the latest words for each signal.
 	details map[move.Cause]error

@@ -134,11 +134,15 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 	if r.busy {
 		conf = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, transport.ErrBusy }}
 	}
+	serve := r.server.Serve
+	if r.standIn != nil {
+		serve = r.standIn
+	}
 	go func() {
 		sock := socket.New(far)
 		conn := tls.Server(sock, conf)
 		if conn.Handshake() == nil {
-			r.server.Serve(qmux.Start(qmux.Config{
+			serve(qmux.Start(qmux.Config{
 				Info: mux.Info{Over: mux.TLS, Speaks: "moq-lite-05"}, Socket: sock, Conn: conn,
 				Limits: qmux.Limits{Session: 1 << 20, Stream: 1 << 20, Streams: 512},
 			}))
@@ -153,8 +157,9 @@ type relay struct {
 	hub    *viewer.Hub
 	server *session.Server
 
-	distance time.Duration // added to each dial
-	unlisted bool          // it refuses every announcement, and slowly
+	standIn  func(transport.Session) // if set, it takes the server's place
+	distance time.Duration           // added to each dial
+	unlisted bool                    // it refuses every announcement, and slowly
 
 	mu      sync.Mutex
 	down    bool

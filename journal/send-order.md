@@ -31,16 +31,15 @@ The brake now lets go in 0.5 s, not 4 s. By itself that changed nothing in these
 ## Movers
 
 A mover's first group went before all others, even if it had asked in good time. That set its player's pace, and its second group could then wait for the whole burst.
-A viewer that moves by choice asks just after a group, so the time of asking now gives its first deadline, and that wait counts like any other.
 
-That was not enough. In run T a few hundred froze on healthy relays that had just been refilled. Most of their viewers shared the movers' last slot, so whole channels changed places by 400 ms from one burst to the next.
-And the time at which a viewer asks after a fault says nothing of its pace, which a leading standby had set 200 ms earlier still. Movers are now ordered by their pace alone, and one whom a fault moved counts as never having waited.
-That replaced a first slot for movers of small channels.
-
-Only unit tests show any of these by itself. Stating the pace on the wire would be exact, but needs a field that moq-lite's subscription lacks.
+| Tried | On real machines |
+|---|---|
+| The time of asking gives the first deadline, since a planned move follows a group | In run T a few hundred froze on healthy relays that had just been refilled. Most of their viewers shared the movers' last slot, so whole channels changed places by 400 ms between bursts. |
+| That time alone orders movers, and one whom a fault moved counts as never having waited | **Worse.** In run W thousands froze on refilled relays, burst after burst. A move that needs a dial asks at any time, so the guess put viewers from the head of a burst at its tail. |
+| **The mover states the least age at which it has had a group, in its subscription's priority (chosen)** | See [run Y](region.md). The guesses are deleted. |
 
 ## What is left
 
 - No order helps a relay whose host takes half of its cores. In a longer real run two such relays had nine tenths of the freezes. Their probes cut the pace to between 0.6 and 0.7 Gbit/s too.
-- A relay only infers a mover's shortest wait at its last relay.
+- While a source is lost its partner's groups are dated earlier, so a pace set then is understated.
 - Waits count from when a group is usually whole, so a change of source still takes its skew out of the margin.

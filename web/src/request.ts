@@ -50,6 +50,11 @@ export function causeOf(code: number | undefined): Verdict | Failure {
   return causes.get(code) ?? "lost";
 }
 
+/** The priority by which a viewer who resumes states the least age at which a group has been sent to it. */
+function pacePriority(age: number): number {
+  return 255 - Math.min(Math.max(Math.floor(age / 20), 0), 254);
+}
+
 const noticeEvents = new Map<number, NoticeKind | "closing" | "behind">([
   [Kind.alive, "alive"],
   [Kind.open, "opened"],
@@ -116,6 +121,7 @@ export class Request {
     if (notice.kind === Kind.bridge) this.track.options.onBridge?.(notice.text.split("\n").filter(Boolean));
     if (!kind) return;
     if (kind === "opened" || kind === "vouched") this.#date(notice);
+    if (kind === "vouched") this.track.pace = Math.max(this.track.pace, pacePriority(notice.age));
     if (!Number.isSafeInteger(notice.sequence)) this.track.unreadable = "its source numbers groups from 2^53, which @moq/net cannot read";
     const at = Math.floor(clock.latest(notice.now));
     this.#tell({
@@ -198,7 +204,7 @@ export class Request {
     const { channel, name, budget } = this.track;
     const broadcast = connection.consume(Moq.Path.from(channel));
     try {
-      this.#subscriber = subscribe(broadcast, name, { latencyMax: budget, startGroup: start || undefined, ordered: true });
+      this.#subscriber = subscribe(broadcast, name, { latencyMax: budget, startGroup: start || undefined, priority: start && this.track.pace, ordered: true });
       for (let group; (group = await this.#subscriber.recvGroup()); ) {
         if (group.sequence < this.#floor) continue;
         const cut = this.#cut;

@@ -56,6 +56,8 @@ export class Track implements Watch {
   readonly details = new Map<Signal, string>();
   /** Why groups that came since the last delivery could not be read. It explains `unavailable` before any other words. */
   unreadable: string | undefined;
+  /** See `pacePriority`. */
+  pace = 0;
 
   /** When it began; undefined once it has had a group. */
   since: number | undefined;

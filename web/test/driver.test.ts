@@ -366,3 +366,14 @@ test("no early frame is given of a group that another relay has delivered", asyn
   for (const sequence of [6, 7, 8]) await send("y", sequence);
   assert.deepEqual([...new Set(told)], [8]);
 });
+
+test("a mover states the least age at which a group was sent", async (t) => {
+  const { send, welcome, video, relay } = await scene(t);
+  await send("x", 7, { age: 2305, period: 2000 });
+  await send("x", 8, { age: 2900, period: 2000 });
+  assert.equal(video.subscription.peek()?.priority, 0);
+  video.close(new Moq.RemoteError(Code.draining));
+  await settle();
+  await welcome("y");
+  assert.equal(relay("y").video.subscription.peek()?.priority, 255 - 2300 / 20);
+});

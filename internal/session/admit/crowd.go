@@ -42,14 +42,14 @@ func (g *Gate) WasLate() bool {
 
 // StayAdvice is the code in a sign of life. CodeOverloaded tells a library that the site has no room for it elsewhere.
 func (p *Party) StayAdvice() lite.Code {
-	if p.Parks && p.gate.siteFull(true) || p.Guarded.Load() && p.gate.SiteMoves() {
+	if p.Parks && p.gate.siteFull(true) || p.Guarded.Load() && p.gate.siteMoves() {
 		return lite.CodeOverloaded
 	}
 	return 0
 }
 
-// SiteMoves reports whether a silent neighbour's crowd is arriving, and so makes every relay of the site late alike.
-func (g *Gate) SiteMoves() bool {
+// siteMoves reports whether a silent neighbour's crowd is arriving, and so makes every relay of the site late alike.
+func (g *Gate) siteMoves() bool {
 	const lasts = 5 * time.Second
 	at := g.alarmedAt.Load()
 	return at != nil && time.Since(*at) < lasts

@@ -28,8 +28,6 @@ type Contract struct {
 	State bool
 	// Mover says that it was watching already, and Rejoins that it has had a state at another relay.
 	Mover, Rejoins bool
-	// Displaced says that it came as a neighbouring relay failed.
-	Displaced bool
 }
 
 // takesFramesBack reports whether the viewer can do without a group of which it has had a part. A stock player shows frames as they come.

@@ -160,7 +160,7 @@ func (t *Turn) write(end int, then Then, awaits step) {
 		a.InParts = p.Group != nil && !t.Line.Revocable && a.At.Before(t.deadline(p.Born))
 	}
 	if !t.joined {
-		t.first, t.shortestWait = p.Seq, min(t.shortestWait, t.expectedWait(&t.View))
+		t.first = p.Seq
 	}
 	if !t.writing {
 		t.writing, t.joined, t.placed, t.next, t.seq, t.since = true, true, true, p.Seq, p.Seq, t.now

@@ -35,11 +35,10 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	latest, calm := v.Latest(), v.FailedAt.IsZero() && v.Open.CutAt.IsZero()
 	slot := room.Turn(c.Slot, c.lineTime(v), !c.HoldsEnds)
 	if !c.HoldsEnds { // a player runs a fixed margin behind the earliest that a group has come
-		expected := c.expectedWait(v)
-		if c.Terms.Start != 0 && c.Mover { // movers share a few slots, and would take each other's places
-			slot = room.Turn(expected, c.lineTime(v), true)
+		if expected, stated := c.expectedWait(v); stated { // movers share a few slots, and would take each other's places
+			slot = room.Turn(min(expected, c.shortestWait), c.lineTime(v), true)
 		}
-		slot = min(slot, expected)
+		slot = min(slot, c.shortestWait)
 	}
 	if offset = slot; c.HoldsEnds && calm {
 		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
@@ -48,7 +47,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	switch rest := v.From(c.next); {
 	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
 		return now.Add(catchUpPatience), 0
-	case !c.joined && c.Mover && !c.HoldsEnds && c.awaited(v):
+	case !c.joined && c.Mover && !c.HoldsEnds && c.Terms.Priority != 0 && c.awaited(v):
 		return v.UsuallyWhole, slot
 	case !c.joined && c.Mover:
 		return now, -moverLead
@@ -80,17 +79,13 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	return from, offset
 }
 
-// expectedWait is the shortest wait that the viewer's player has known, here or at its last relay. One who moves
-// by choice asks just after a group, which shows that. One who had to move may have known none.
-func (c *Cursor) expectedWait(v *fanout.View) time.Duration {
-	switch asked := c.since.Add(v.Period).Sub(v.UsuallyWhole); {
-	case c.joined || !c.Mover || c.Terms.Start == 0:
-		return c.shortestWait
-	case c.Displaced || !c.awaited(v) || asked > v.Period/2:
-		return 0
-	default:
-		return max(asked, 0).Truncate(waitGrain)
+// expectedWait is the wait that would bring the latest group as early as a mover says that any has come.
+func (c *Cursor) expectedWait(v *fanout.View) (wait time.Duration, stated bool) {
+	age, stated := c.Terms.Pace()
+	if g := v.Latest(); stated && g != nil && c.Notices {
+		return max(g.Born.Add(age).Sub(v.UsuallyWhole), 0).Truncate(waitGrain), true
 	}
+	return 0, false
 }
 
 // awaited reports whether a viewer who has been sent nothing yet asked for the latest group before that had ended.

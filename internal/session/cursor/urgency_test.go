@@ -56,16 +56,14 @@ func TestAGroupIsOwedWhenThePlayerExpectsIt(t *testing.T) {
 func TestAMoverKeepsItsPlayersPace(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		asked, first, second time.Duration
-		displaced            bool
+		asked, pace, first, second time.Duration
 	}{
-		"from the head of a burst": {asked: 100 * ms, first: 50 * ms, second: 50 * ms},
-		"from its tail":            {asked: 800 * ms, first: 400 * ms, second: 400 * ms},
-		"whose relay has failed":   {asked: 800 * ms, displaced: true},
+		"from the head of a burst": {asked: 800 * ms, pace: 100 * ms, first: 50 * ms, second: 50 * ms},
+		"from its tail":            {asked: 100 * ms, pace: 800 * ms, first: 400 * ms, second: 400 * ms},
 		"whose group is late":      {asked: period + 100*ms, first: -1900 * ms},
 	} {
 		asked := start.Add(period + c.asked)
-		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1)}, Notices: true, Mover: true, Displaced: c.displaced}
+		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period + c.pace)}, Notices: true, Mover: true}
 		r := run{Cursor: cursor.New(contract, asked, asked)}
 		r.StartAt(1)
 		r.Slot = 500 * ms

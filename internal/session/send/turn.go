@@ -77,7 +77,6 @@ func (s *Subscription) reviewContract() {
 	c := &s.cursor
 	if c.Notices = s.peer.Notices.Taken(); c.Joining() {
 		c.Mover, c.Line.Before = s.isMover(), cursor.Pace(math.Float64frombits(s.peer.linePace.Load()))
-		c.Displaced = s.peer.sender.Gate.SiteMoves()
 	}
 }
 
