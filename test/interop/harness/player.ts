@@ -31,9 +31,7 @@ export async function followPlayer(t: TestContext, name: string, page: Page): Pr
     await page.screenshot({ path: artifact(t, `${name}.png`) });
     t.diagnostic(`${name}: painted ${seen.pictures.length} of ${seen.decoded.length} pictures, ${Math.round(seen.delay ?? NaN)} ms old`);
     assert.deepEqual(seen.events.filter(({ type }) => ["waiting", "unavailable", "error"].includes(type)), []);
-    const advances = steps(seen.decoded).map((step) => Math.round((step * frameRate) / 1000));
-    // As for a video element. A page that is held up leaves out the last few of a group.
-    assert.ok(advances.every((advance) => advance > 0) && advances.reduce((sum, advance) => sum + advance - 1, 0) < 10, "no frame is missing or repeated");
+    assert.deepEqual(steps(seen.decoded.toSorted((a, b) => a - b)).filter((step) => Math.abs(step - 1000 / frameRate) > 2), [], "no picture is missing or repeated");
     assert.ok(steps(seen.pictures.map(({ time }) => time)).every((step) => step > 0), "the picture never goes back");
     return seen;
   };
