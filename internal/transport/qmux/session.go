@@ -153,7 +153,9 @@ func Start(cfg Config) *Session {
 	s.queueRaw(ws.OpBinary, append(appendVarints(nil, frameParameters, uint64(len(params))), params...))
 	s.flush()
 	if s.tick = s.limits.Idle / idleTicks; s.tick > 0 {
-		s.sock.StopKeepAlives()
+		if !cfg.Client || cfg.Gathers { // other clients learn from them first that a crashed relay's close was lost
+			s.sock.StopKeepAlives()
+		}
 		s.ticker = s.timers.AfterFunc(s.untilTick(), s.checkIdle)
 	}
 	go s.readLoop()
