@@ -493,6 +493,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A flood of newcomers harms the viewers of a weak relay](bugs/a-flood-of-newcomers-harms-a-weak-relay.md)
 - [A viewer can freeze when a crowded relay drains](bugs/viewer-freezes-at-a-crowded-drain.md)
 - [A slowed relay harms viewers before it has shed them](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md)
+- [Short groups never catch up after one is given up](bugs/short-groups-never-catch-up-after-one-is-given-up.md)
 - [A woken edge says `ended` of a source that has come back](bugs/woken-edge-says-ended.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)

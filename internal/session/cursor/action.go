@@ -34,7 +34,9 @@ const (
 	Cut
 	// GiveUp follows a group that would be late, and resets it if it is under way.
 	GiveUp
-	// Unread follows that, unless the subscription ends.
+	// Mark follows that, and notes how much has been written, for Host.Cleared.
+	Mark
+	// Unread follows a GiveUp, unless the subscription ends.
 	Unread
 	// Restart has TCP search for the line's rate afresh, if it sends under Size bytes a second.
 	Restart
@@ -98,7 +100,7 @@ type Host interface {
 	StormedSince(t time.Time) bool
 	// ResumeTime is room.Room.ResumeTime.
 	ResumeTime() time.Duration
-	// Cleared reports whether the viewer has read all that was written before the last GiveUp.
+	// Cleared reports whether the viewer has read all that was written before the last Mark.
 	Cleared() bool
 	// MinRTT is the connection's least round trip, or 0.
 	MinRTT() time.Duration

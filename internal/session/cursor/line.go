@@ -42,6 +42,8 @@ type Line struct {
 	wroteAt time.Time // when the latest write began
 	wrote   int       // and its size
 	free    time.Time // when it will have carried all that was written
+
+	unmarked bool // it has been written to since the last Mark
 }
 
 // Pace returns the latest.
@@ -57,7 +59,7 @@ func (l *Line) arrival(n, size int, now time.Time) time.Time {
 
 // write takes one that begins now.
 func (l *Line) write(n, size int, now time.Time) {
-	l.wroteAt, l.wrote, l.free = now, n, l.arrival(n, size, now)
+	l.wroteAt, l.wrote, l.free, l.unmarked = now, n, l.arrival(n, size, now), true
 }
 
 // measure takes how long the latest write kept the line busy.

@@ -233,13 +233,18 @@ func (t *Turn) timeLine(outcome Outcome, took time.Duration) {
 // giveUp drops the Parcel. tooSlow says that another group would hold up the signal that the viewer is about to be owed.
 func (t *Turn) giveUp(tooSlow bool) {
 	t.abandon()
-	t.next, t.failedAt, t.Line.clogged = t.Parcel.Seq+1, t.View.FailedAt, true
+	t.next, t.failedAt = t.Parcel.Seq+1, t.View.FailedAt
 	t.failures++
 	// The next group of a stream now starts late too. If it went untried, and was too late as well, so would every one be.
 	if t.brokeOff = (time.Time{}); t.Delivery == fanout.Early {
 		t.brokeOff = t.now
 	}
 	t.do(Action{Kind: GiveUp})
+	// Only a write clogs the line. If each group renewed the mark, those shorter than a round trip would all run out waiting for it.
+	if l := &t.Line; l.unmarked {
+		l.clogged, l.unmarked = true, false
+		t.do(Action{Kind: Mark})
+	}
 	if tooSlow || t.OwedSignal() && t.failures >= 2 && t.now.Sub(t.served) > t.longestWait()-time.Second {
 		t.fail(FailAlone, lite.CodeUnavailable, "the viewer's line is too slow for this track")
 		return

@@ -151,6 +151,7 @@ func (s *Subscription) apply(a *cursor.Action, t *cursor.Turn) {
 	case cursor.GiveUp:
 		sender.stale.Add(1)
 		s.abandon(lite.CodeStale)
+	case cursor.Mark:
 		s.cleared = s.peer.Session.Mark()
 	case cursor.Unread:
 		s.noteUnread(&t.View)
