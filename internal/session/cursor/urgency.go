@@ -94,9 +94,9 @@ func (c *Cursor) awaited(v *fanout.View) bool {
 	return g != nil && c.placed && c.next == g.Seq && c.since.Before(g.Born.Add(v.Period))
 }
 
-// noteWait learns from the turn in which the latest group is sent. One from the cache says nothing of the player's pace.
+// noteWait learns from the turn in which the latest group is sent. A newcomer's first group sets no pace.
 func (t *Turn) noteWait() {
-	if v := &t.View; (t.joined || t.awaited(v)) && t.Parcel.Group == v.Latest() {
+	if v := &t.View; (t.joined || t.Terms.Start != 0) && t.Parcel.Group == v.Latest() {
 		t.shortestWait = min(t.shortestWait, t.now.Sub(v.UsuallyWhole).Truncate(waitGrain))
 	}
 }

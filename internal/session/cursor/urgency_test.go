@@ -102,3 +102,18 @@ func TestLiveFramesGoBeforeMoversWhoHaveWaited(t *testing.T) {
 		t.Errorf("a live frame is owed %v after the first group of a mover who came a period ago", from.Add(offset).Sub(asked.Add(lead)))
 	}
 }
+
+func TestAMoversFirstGroupSetsItsPaceToo(t *testing.T) {
+	terms := lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period + time.Second)}
+	asked := start.Add(2 * period)
+	r := run{Cursor: cursor.New(cursor.Contract{Terms: terms, Notices: true, Mover: true}, asked, asked), now: asked}
+	r.StartAt(1)
+	r.lines[2] = 1e6
+	r.play()
+	r.turn(new(cursor.Turn))
+	r.now = asked.Add(period)
+	r.play()
+	if _, offset := r.Urgency(&r.track, r.now); len(r.got) != 1 || offset != 0 {
+		t.Errorf("after groups %v with no wait, the next is owed after %v", r.got, offset)
+	}
+}
