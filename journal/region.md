@@ -17,6 +17,7 @@
 9. Do six relays keep their viewers when twice what fits is offered? The same machines then run the six sweeps of 100,000 seeds, which would take the shared one for a quarter of an hour.
 10. Does `tenth-size-site.yaml` survive the loss of a site? Its 30,000 dials at once are more than one machine can both make and answer.
 11. Does the region pass, three times of three?
+12. Do the fixes that those three led to hold at that size? The world shows neither fault.
 
 ## Runs
 
