@@ -58,7 +58,7 @@ Go has no setting for that. A lull also followed the batches, which put a collec
 
 That is a quarter, not a half. The profile is flat: the token's signature is 9% on TLS, and the certificate's 9%. Tickets help only a second connection, and only between relays with one certificate, since crypto/tls checks the name.
 
-**A pass** came later. A viewer's relay vouches for its token's signature, under a secret that only its site hears. The pass rides in the word that both libraries already repeat to a successor, so neither changed.
+**A pass** came later, and was [taken out again](bugs/removed-relay-can-still-make-passes.md). A viewer's relay vouches for its token's signature, under a secret that only its site hears. The pass rides in the word that both libraries already repeat to a successor, so neither changed.
 Its price is that any relay of a site can let a viewer in at its neighbours, and that session outlasts the relay's removal.
 The token was 17% of a resumed connection's profile by then. Three alternating runs on a busy machine, in µs:
 

@@ -88,7 +88,7 @@ Another model read what came later: runs of packets, copies of tails, the doorbe
 |---|---|---|
 | Each lost packet of a run moved every later record (RFC 9000, 21.9). After 16 MB in runs and 16,000 frames of one byte, one acknowledgement held the loop for 100-130 ms | `TestLosingLongRunsAddsNoRecordForEachPacket` | 0.5-0.8 ms |
 | Outside Linux, all IPv4 clients of a socket of both families counted as one address at the door | `TestAddressesOfIPv4WithinIPv6AreToldApart` | Fixed |
-| A relay that was removed [can still make passes](bugs/removed-relay-can-still-make-passes.md) | `TestARelayThatWasRemovedCanMakeNoPass` | Open |
+| A relay that was removed [can still make passes](bugs/removed-relay-can-still-make-passes.md) | `TestARelayThatWasRemovedCanMakeNoPass` | The pass was taken out |
 
 No wrong or lost byte, reused nonce, amplification, lost wake-up or panic was found. The tests' client now requires each packet's number to be greater than the last. `FuzzGroupsOnALongLossyLine` gives each stream its own bytes, on a line that loses up to 19% and narrows: about 2,000 runs passed. `TestNoRingIsLostWhileDeadlinesComeAndGo` tries the doorbell. The sparse acknowledgements, max_ack_delay and shared timers were only read.
 

@@ -32,7 +32,7 @@ var (
 	rounds  = flag.Int("rounds", 3, "how many times they do")
 	schemes = flag.String("schemes", "tls,wss,moql,https", "the transports to measure")
 	cores   = flag.String("cores", "", "the relay's own cores, as taskset lists them")
-	resume  = flag.Bool("resume", false, "viewers have a session ticket and a pass, as at their second relay")
+	resume  = flag.Bool("resume", false, "viewers have a session ticket, as at their second relay")
 	profile = flag.String("profile", "", "a directory for both ends' CPU profiles")
 	serve   = flag.String("serve", "", "internal: be the relay, with this mesh directory")
 )

@@ -19,16 +19,11 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/format/lite"
 	hitless "github.com/hitless/hitless/internal/relay"
-	"github.com/hitless/hitless/internal/session/link"
-	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 const (
 	name, channel, track = "edge", "tv", "video"
-	// The neighbour is idle, and only vouches for passes.
-	neighbour, passSecret = "home", "secret"
 
 	period    = 2 * time.Second
 	frames    = 60
@@ -38,16 +33,8 @@ const (
 // runRelay prints its address, and then its usage for each line on stdin.
 func runRelay(dir string) {
 	defer startProfile("relay")()
-	start := func(name string, peers ...link.Peer) *hitless.Relay {
-		return must(hitless.Start(hitless.Config{
-			Name: name, Listen: "127.0.0.1:0", Auth: storeOf(auth.Mesh(dir), name), Peers: peers,
-			Viewers: viewer.Options{PassSecret: passSecret}, Log: slog.New(slog.DiscardHandler),
-		}))
-	}
-	r := start(name)
-	if *resume {
-		start(neighbour, link.Peer{Addr: r.Addr().String(), Cost: 1})
-	}
+	store := must(auth.Load(auth.Options{Name: name, Dir: auth.Mesh(dir).RelayDir(name)}))
+	r := must(hitless.Start(hitless.Config{Name: name, Listen: "127.0.0.1:0", Auth: store, Log: slog.New(slog.DiscardHandler)}))
 	fmt.Println(r.Addr())
 	for in := bufio.NewScanner(os.Stdin); in.Scan(); {
 		if in.Text() == "held" {
@@ -57,10 +44,6 @@ func runRelay(dir string) {
 		u := usage()
 		fmt.Println(int64(u.CPU), u.Allocated)
 	}
-}
-
-func storeOf(dir auth.Mesh, name string) *auth.Store {
-	return must(auth.Load(auth.Options{Name: name, Dir: dir.RelayDir(name)}))
 }
 
 func held() uint64 {
@@ -82,7 +65,6 @@ type relay struct {
 	out      io.Reader
 	tls      *tls.Config
 	token    string
-	query    string
 	finished chan struct{}
 }
 
@@ -90,13 +72,9 @@ func startRelay() *relay {
 	r := &relay{dir: auth.Mesh(must(os.MkdirTemp("", "moves"))), finished: make(chan struct{})}
 	check(r.dir.Init())
 	check(r.dir.IssueRelay(name, nil))
-	check(r.dir.IssueRelay(neighbour, nil))
 	r.tls = &tls.Config{RootCAs: must(auth.LoadRoots(r.dir.Path(auth.CAFile)))}
 	r.token = r.sign(auth.Scope{Watch: []string{""}})
-	if *resume {
-		r.query = "/?standby=" + neighbour + lite.BeforePass + must(storeOf(r.dir, neighbour).Authorize("/", r.token)).Pass(passSecret)
-	}
-	r.cmd = exec.Command(must(os.Executable()), "-serve", string(r.dir), "-profile", *profile, fmt.Sprint("-resume=", *resume))
+	r.cmd = exec.Command(must(os.Executable()), "-serve", string(r.dir), "-profile", *profile)
 	if *cores != "" {
 		r.cmd = exec.Command("taskset", append([]string{"-c", *cores}, r.cmd.Args...)...)
 	}
@@ -114,7 +92,7 @@ func (r *relay) sign(scope auth.Scope) string {
 }
 
 func (r *relay) mesh(url string, dial func(context.Context, string, string) (net.Conn, error)) client.Mesh {
-	return client.Mesh{Relays: []string{url + r.query}, Token: r.token, TLS: r.tls, Dial: dial}
+	return client.Mesh{Relays: []string{url}, Token: r.token, TLS: r.tls, Dial: dial}
 }
 
 func (r *relay) publish() {

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -160,17 +159,13 @@ type verified struct {
 	claims jwt.RegisteredClaims
 	id     string
 	key    string // the material of the key that signed it
-	digest [sha256.Size]byte
 }
 
-func (c *credentials) verify(token string) (*verified, error) { return c.verifyWith(Pass{}, token) }
-
-func (c *credentials) verifyWith(pass Pass, token string) (*verified, error) {
+func (c *credentials) verify(token string) (*verified, error) {
 	if len(token) > MaxToken {
 		return nil, errTooLong
 	}
-	digest := sha256.Sum256([]byte(token))
-	claims, key, err := c.parse(token, func(k *tokenKey) bool { return pass.vouches(k.material, digest) })
+	claims, key, err := c.parse(token)
 	if err != nil {
 		// The parser's own messages may quote parts of the token.
 		for _, known := range []error{errUnknownKey, jwt.ErrTokenExpired, jwt.ErrTokenNotValidYet, jwt.ErrTokenSignatureInvalid} {
@@ -180,7 +175,7 @@ func (c *credentials) verifyWith(pass Pass, token string) (*verified, error) {
 		}
 		return nil, jwt.ErrTokenMalformed
 	}
-	v := &verified{claims: claims.RegisteredClaims, id: claims.id(token), key: key.material, digest: digest}
+	v := &verified{claims: claims.RegisteredClaims, id: claims.id(token), key: key.material}
 	if v.rights, err = parseRights(claims.raw, c.otherClaims, key.prefixes); err != nil {
 		return nil, fmt.Errorf("in the token, %w", err)
 	}
@@ -190,28 +185,23 @@ func (c *credentials) verifyWith(pass Pass, token string) (*verified, error) {
 	return v, c.honours(v)
 }
 
-// parse finds the key that signed a token, or is vouched to have. Where the token or a key has no kid, only trying tells.
-func (c *credentials) parse(token string, vouched func(*tokenKey) bool) (*payload, *tokenKey, error) {
-	claims, parser := new(payload), jwt.NewParser()
-	t, parts, err := parser.ParseUnverified(token, claims)
-	if err != nil {
-		return nil, nil, err
-	}
-	signature, err := parser.DecodeSegment(parts[2])
+// parse finds the key that signed a token. Where the token or a key has no kid, only trying tells.
+func (c *credentials) parse(token string) (*payload, *tokenKey, error) {
+	claims := new(payload)
+	t, _, err := jwt.NewParser().ParseUnverified(token, claims)
 	if err != nil {
 		return nil, nil, err
 	}
 	id, _ := t.Header["kid"].(string)
 	err = errUnknownKey
-	for i := range c.keys {
-		k := &c.keys[i]
+	for i, k := range c.keys {
 		if k.Algorithm != t.Method.Alg() || k.KeyID != id && k.KeyID != "" && id != "" {
 			continue
 		}
-		if vouched(k) || t.Method.Verify(parts[0]+"."+parts[1], signature, k.verifier().Key) == nil {
-			return claims, k, jwt.NewValidator().Validate(claims)
+		_, err = jwt.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return k.verifier().Key, nil })
+		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+			return claims, &c.keys[i], err
 		}
-		err = jwt.ErrTokenSignatureInvalid
 	}
 	return nil, nil, err
 }

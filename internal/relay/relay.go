@@ -103,13 +103,10 @@ func Start(cfg Config) (*Relay, error) {
 	cfg.Viewers.Cores, cfg.Viewers.Files, cfg.Viewers.Stolen = m.Cores, m.Files, m.Stolen
 	cfg.Viewers.CPU, cfg.Viewers.Runnable, cfg.Viewers.Lull, cfg.Viewers.Arrived = m.CPU, m.Runnable, m.Lull, m.Arrived
 	cfg.Viewers.Forwarded, cfg.Viewers.Refer = r.forwarded, near.Refer
-	cfg.Viewers.Dropped, cfg.Viewers.PassSecret = m.Dropped, cmp.Or(cfg.Viewers.PassSecret, auth.NewPassSecret())
+	cfg.Viewers.Dropped = m.Dropped
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
 	r.sessions.Takes = sealedTakes{r, cfg.Auth}
-	r.sessions.AuthorizePass = func(relay, pass, path, token string) (auth.Grant, error) {
-		return cfg.Auth.AuthorizeWith(auth.Pass{Text: pass, Secret: near.Secret(relay)}, path, token)
-	}
 
 	meshTLS := cfg.Auth.PeerServerTLS()
 	meshTLS.NextProtos = []string{transport.MeshALPN}

@@ -46,7 +46,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		intake, parking, busy := r.hub.Intake(stats.Pace)
 		room, slowing := r.hub.Open()
 		self := site.Member{
-			Secret: cfg.Viewers.PassSecret, Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(parking),
+			Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(parking),
 			Busy:    busy >= site.Busy,
 			Late:    r.hub.WasLate(),
 			Viewers: stats.Viewers, Open: int(1000 * room), Slow: int(1000 * slowing), Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),

@@ -10,7 +10,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/source"
 )
@@ -31,7 +30,6 @@ type request struct {
 	purpose  string
 	waited   time.Duration
 	standby  string
-	pass     string // that relay's
 	near     bool
 	parks    bool
 	declared source.Declarations
@@ -79,7 +77,7 @@ func parseRequest(target string) (request, error) {
 	// for one that reads notices and can move: it is told of neighbours, and warned of its relay's
 	// silence about 350 ms after a pause (journal/site.md).
 	r.ahead, r.near, r.parks = query.Get("ahead") == "1", query.Get("near") == "1", query.Get("park") == "1"
-	if r.standby, r.pass, _ = strings.Cut(strings.Clone(query.Get("standby")), lite.BeforePass); len(r.standby) > media.MaxName {
+	if r.standby = strings.Clone(query.Get("standby")); len(r.standby) > media.MaxName {
 		return request{}, fmt.Errorf("standby= must be a relay's name, of at most %d bytes", media.MaxName)
 	}
 	// delivery=stream sends frames as they come. It is off because a failover can then withdraw them,

@@ -42,8 +42,6 @@ type Stats struct {
 type Server struct {
 	// Takes, if set before the first session, has our publishers keep their channels' takes.
 	Takes Takes
-	// AuthorizePass, if set before it too, authorises sessions that have a pass from the named relay.
-	AuthorizePass func(relay, pass, path, token string) (auth.Grant, error)
 
 	handshakes *transport.HandshakeQueue
 
@@ -73,13 +71,6 @@ func NewServer(origin port.Origin, hub *viewer.Hub, authorizer Authorizer, log *
 	}
 	srv.handshakes = &transport.HandshakeQueue{Cores: hub.Cores, Busy: srv.busy, Pause: hub.BookHandshake, OnRefusal: hub.CountRefusal}
 	return srv
-}
-
-func (srv *Server) authorize(req *request) (auth.Grant, error) {
-	if req.pass != "" && srv.AuthorizePass != nil {
-		return srv.AuthorizePass(req.standby, req.pass, req.path, req.token)
-	}
-	return srv.auth.Authorize(req.path, req.token)
 }
 
 // Stats returns the Server's present figures.

@@ -120,7 +120,7 @@ func (s *session) authorize(target string) bool {
 		s.fail(err)
 		return false
 	}
-	grant, err := srv.authorize(&req)
+	grant, err := srv.auth.Authorize(req.path, req.token)
 	if err != nil {
 		s.fail(err)
 		return false

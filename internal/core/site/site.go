@@ -38,7 +38,6 @@ const (
 type Member struct {
 	Name    string `json:"name"`
 	Life    uint32 `json:"life,omitempty"`    // differs after a restart
-	Secret  string `json:"secret,omitempty"`  // of its viewers' passes, new in each life
 	Address string `json:"address,omitempty"` // HOST:PORT for viewers
 	Public  bool   `json:"public,omitempty"`  // viewers may go there though they don't list it
 	Links   int    `json:"links,omitempty"`
@@ -159,16 +158,6 @@ func (s *Site) Receive(from string, report []byte) error {
 	return nil
 }
 
-// Secret returns that of a member who is heard, or "".
-func (s *Site) Secret(name string) string {
-	for _, m := range s.heard.Load().members {
-		if m.Name == name {
-			return m.Secret
-		}
-	}
-	return ""
-}
-
 // Quiet says that a link has fallen silent, or has recovered.
 func (s *Site) Quiet(name string, quiet bool) {
 	s.mu.Lock()
@@ -229,7 +218,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 // differs reports whether a change is worth telling. Counts wobble, and a steady site should be quiet.
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y, -x, -y)/50 }
-	return a.Name != b.Name || a.Secret != b.Secret || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
+	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
 		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }

@@ -407,15 +407,6 @@ func TestTheSlowestRelayIsNobodysSuccessorUntilItHasRecovered(t *testing.T) {
 	}
 }
 
-func TestEdgesLearnEachOthersSecretsAndOtherSitesDoNot(t *testing.T) {
-	m := newMesh(t, "ab")
-	m.states["a"].Secret = "of a"
-	m.run(time.Second)
-	if near, far := m.sites["b"].Secret("a"), m.sites["z"].Secret("a"); near != "of a" || far != "" {
-		t.Errorf("a neighbour has %q, and a far relay %q", near, far)
-	}
-}
-
 func TestNeighboursWithLittleRoomRelieveOnlyARelayThatIsFarWorseOff(t *testing.T) {
 	for open, want := range map[int]bool{-30: false, -300: true, -500: true} {
 		m := newMesh(t, "ab")

@@ -10,9 +10,6 @@ type Referral struct {
 	Near []Neighbour // best first
 }
 
-// BeforePass parts the name in a Referral's From from the viewer's pass, if it has one. No name holds it.
-const BeforePass = "~"
-
 // Neighbour is one of those relays. A connection on TCP takes one of its open files, and one on UDP does not.
 type Neighbour struct {
 	Address                string // HOST:PORT

@@ -59,8 +59,6 @@ type Options struct {
 	Crowded int
 	// Runnable, if set, stands in for cores.Waiting.
 	Runnable func() int
-	// PassSecret, if set, makes the passes in referrals. See auth.Pass.
-	PassSecret string
 	// Refer, if set, names the relays near this one. See site.Site.Refer.
 	Refer func(newcomer bool) (lite.Referral, bool)
 }
@@ -104,7 +102,6 @@ type Hub struct {
 	audiences  audiences
 	successors successors
 	refer      func(newcomer bool) (lite.Referral, bool)
-	passSecret string
 	stop       context.CancelFunc
 	hop        uint64
 	started    time.Time // zero of the clock in notices
@@ -131,7 +128,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	})
 	return &Hub{
 		Gate: sender.Gate, Sides: notice.NewSides(), Tracks: sender.Tracks, Cores: opts.Cores, Files: opts.Files,
-		edge: edge, sender: sender, directory: directory, refer: opts.Refer, passSecret: opts.PassSecret, stop: stop, hop: 1 + rand.Uint64N(1<<52), started: time.Now(),
+		edge: edge, sender: sender, directory: directory, refer: opts.Refer, stop: stop, hop: 1 + rand.Uint64N(1<<52), started: time.Now(),
 	}
 }
 

@@ -39,9 +39,6 @@ func (v *Viewer) refer() {
 }
 
 func (v *Viewer) tell(referral lite.Referral) {
-	if word := referral.From + lite.BeforePass + v.pass; v.pass != "" && len(word) <= media.MaxName {
-		referral.From = word
-	}
 	v.notices.Tell(&lite.Notice{Kind: lite.NoticeNear, Text: referral.String()})
 }
 

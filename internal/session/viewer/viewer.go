@@ -62,7 +62,6 @@ type Viewer struct {
 	Publisher *notice.Publisher
 
 	hub      *Hub
-	pass     string // for its spare connections
 	peer     *send.Peer
 	notices  *notice.Stream
 	requests atomic.Int32 // streams being served
@@ -90,12 +89,8 @@ func (h *Hub) NewViewer(cfg Config) *Viewer {
 	party := h.NewParty(cfg.Session, notices, admit.Arrival{
 		Mover: cfg.Mover, Spare: cfg.Spare, Standby: cfg.Standby, Parks: cfg.Parks,
 	})
-	var pass string
-	if cfg.Parks { // other libraries may take the relay's name to one that knows no passes
-		pass = cfg.Grant.Pass(h.passSecret)
-	}
 	return &Viewer{
-		Config: cfg, Publisher: notice.NewPublisher(notices, h.Sides, cfg.Grant.Publishes()), hub: h, pass: pass, notices: notices,
+		Config: cfg, Publisher: notice.NewPublisher(notices, h.Sides, cfg.Grant.Publishes()), hub: h, notices: notices,
 		peer: h.sender.NewPeer(party, send.Wishes{Stream: cfg.Stream, Buffer: cfg.Buffer, Ahead: cfg.Ahead, Rejoins: cfg.Rejoins, Waited: cfg.Waited}),
 		pace: rate.NewLimiter(requestsPerSecond, requestBurst), updatePace: rate.NewLimiter(requestsPerSecond, requestBurst),
 	}
