@@ -17,7 +17,7 @@
 9. Do six relays keep their viewers when twice what fits is offered? The same machines then run the six sweeps of 100,000 seeds, which would take the shared one for a quarter of an hour.
 10. Does `tenth-size-site.yaml` survive the loss of a site? Its 30,000 dials at once are more than one machine can both make and answer.
 11. Does the region pass, three times of three?
-12. Do the fixes that those three led to hold at that size? The world shows neither fault.
+12. Do the fixes that those three led to hold at that size? The world showed neither fault.
 
 ## Runs
 
@@ -32,9 +32,23 @@
 | G | With thin groups in one write, paced signs of life, and a pace that follows links and drops; 140 s | Valid, and **no collapse**. 50 groups were skipped, and 2,584 viewers froze. P2 was breached 307 times, and P4 once. |
 | H | The same; all 316 s | Valid, and no collapse. 1,930 groups were skipped, and 20,295 viewers froze. P2 to P4 were breached. Until the drain at 168 s nothing was skipped, and there were 468 freezes. Two relays lost 3 to 4.8 cores to their hosts, away from any fault, and had nine tenths of all freezes. |
 | I | The same; six relays, one a gateway, pause for 10 s | Valid. Only 71,000 played meanwhile, though the other six had had 150,000. 10 s after the waking 137,000 played, after 30 s 227,000, and after 40 s 281,000. |
-| J | b38754c1, with the [new order of sends](send-order.md) and a brake that lets go sooner; all 316 s | Valid, and **it collapsed**. Three hosts withheld 2 to 4 cores, and their relays' viewers had crowded the others before any fault. The sources' death left 145,000 playing, and 99% were back 80 s later. 3.1 million groups were skipped. Whether the hosts or the change made the difference from H is not known. |
+| J | b38754c1, with the [new order of sends](send-order.md) and a brake that lets go sooner; all 316 s | Valid, and **it collapsed**. Three hosts withheld 2 to 4 cores, and their relays' viewers had crowded the others before any fault. The sources' death left 145,000 playing, and 99% were back 80 s later. 3.1 million groups were skipped. Its relays were full enough to cut their groups; see K. |
+| K | b1cbac16; all 316 s | **Collapsed** at the sources' death, with 25,000 a relay. 102,926 froze. Thin groups had been cut in two, so 14,000 first parts a relay were reset and sent again. |
+| L | Nearly the same, with thin groups never cut; K's machines | No collapse. 17,314 froze and 1,546 skipped, mostly at a relay whose host withheld 4 cores. |
+| M, N | Cut from 29,000 viewers, and at `egress` 850; with [slow relays handing over](leaving.md) | **Both collapsed** at the sources' death, and 184,822 and 150,769 froze. Handing over had filled the others, so [groups were cut in both](one-measure.md). |
+| O | d9c47018, with whole groups; 140 s | Two slow relays emptied, which left 31,000 on the others. **The edge's pause collapsed them.** |
+| P | The same; six relays pause | 59% played 10 s after the waking, and 83% after 30 s. |
+| Q | f9c3f109, with [fewer packets for a move](quic-packets.md); six relays, and one pauses | No collapse, though its neighbours grew by over a quarter. 3,687 froze and 2,091 skipped. |
+| R | With the [cures for storms](storms.md); the same | The pause harmed nobody. That relay had only 17,000 viewers then. |
+| S | The same; three of six pause | Those on the other three were unharmed by the pause, and 99.9% played 10 s after the waking. About 14,000 froze as they returned. |
+| T | 16d96232; all 316 s | 22,536 froze and 4,939 skipped. One slow machine had 86% of the freezes. The edge's drain harmed none of its viewers. |
+| U | d54bdeee; six relays, and 210,000 more viewers in 30 s | **Collapsed.** Two thirds played 28 s after they had left. Three hosts were slow. P5 was breached too. |
+| V | d24189b3; the same, on quieter hosts | 6,001 skipped, all at one relay. Nobody skipped or froze from 4 s before the flood left. |
+| W, X | 614a953f; all 316 s, twice | 7,450 and 1,774 froze, and 304 and 26 skipped. P2 was breached. Most freezes were [movers put at a burst's tail](send-order.md). X's skips were stock viewers whose keep-alives had been turned off. |
+| Y | With movers stating their pace; the same machines | 86 froze and 11 skipped. P2 was breached 10 times, by viewers whose change of channel was refused just after the edge's pause, in the stories read. |
+| Z | d7707b39; other machines | **Every promise held, nobody skipped, and every hit met its target. 104 froze.** |
 
-Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs 1,000.
+Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores.
 
 **Huge pages.** In F every other machine had them. The collection at 25,000 viewers took 394 to 446 ms on four relays with them, and 539 to 762 ms on four without. Later runs had them everywhere.
 
@@ -43,11 +57,10 @@ Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0
 
 ## What is left
 
-- **A site that is over full still collapses at a fault**, as in I and J. Run H's build and J's alternately on the same machines first.
-- **TLS viewers still get old groups from a port that drops packets.** Aborting their connections after two timeouts did not end that: J had 16,000.
-- **The burst's end has no margin.** Nearly every hit was 0, yet viewers froze, as their group came over 1 s later than it had when they joined.
-- **A relay that is short of cores hands over too late.** In H its viewers froze and then left all at once. It later traded 75,000 UDP packets a second each way, for no known reason.
-- **A drain overflows the draining relay's port**, with 19,000 drops a second. Goodbyes and closes probably come on top of the burst.
-- **Stock viewers of a relay that crashed in mid-burst** were counted as skipping the group that it had not yet sent them. That may be the judge's error.
-- **Half a site's pause still takes the other half down.** The scaled world recovers within 10 s, so it lacks something. Twice as many viewers as fit was not tried.
-- Seen once each, and not traced: `faults/mixed.yaml` in the world, seed 1 at 74b0781d, gave a group 7.07 s old after a relay had been starved. A void capacity run had two groups over the budget on a library's wire.
+- **A few viewers still freeze.** In Z, 55 had lost a paused relay and 28 waited at a slowed one. In the stories read, a standby that led by 200 ms had set their players' pace.
+- **A change of channel can be refused** while the site is full, and is then told to wait 6 s (Y).
+- **A host that halves a machine within seconds** harms its viewers, here and [at full size](full-size.md).
+- **Recovery from overload was last shown on six relays**, once for each kind. On twelve, the last tries (O and P) came before the cures.
+- **With `egress` at the scenario's 750 Mbit/s**, whole groups would not fit in a burst. That has not been run since C.
+
+[region-breaches.md](region-breaches.md) traces the breaches of G, H and J.

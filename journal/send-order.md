@@ -36,7 +36,7 @@ A mover's first group went before all others, even if it had asked in good time.
 |---|---|
 | The time of asking gives the first deadline, since a planned move follows a group | In run T a few hundred froze on healthy relays that had just been refilled. Most of their viewers shared the movers' last slot, so whole channels changed places by 400 ms between bursts. |
 | That time alone orders movers, and one whom a fault moved counts as never having waited | **Worse.** In run W thousands froze on refilled relays, burst after burst. A move that needs a dial asks at any time, so the guess put viewers from the head of a burst at its tail. |
-| **The mover states the least age at which it has had a group, in its subscription's priority (chosen)** | See [run Y](region.md). The guesses are deleted. |
+| **The mover states the least age at which it has had a group, in its subscription's priority (chosen)** | On the same machines, 86 froze in [run Y](region.md), against 7,450 and 1,774. Most of its freezes followed a first group whose wait was not counted; it now is. The guesses are deleted. |
 
 ## What is left
 

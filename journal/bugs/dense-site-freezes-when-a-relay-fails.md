@@ -2,11 +2,9 @@
 
 **Open.**
 
-**Found by** `scenarios/scale/region.yaml` on real machines. It needs them: the scaled region in virtual time does not show it.
+**Found by** `scenarios/scale/region.yaml` and `full-size.yaml` on real machines. It needs them: the scaled region in virtual time does not show it.
 
-**How it shows.** Each of the seven faults froze from 1 to 1,700 of 300,000 viewers. A drain overflowed its relay's port, and 94 groups were skipped. A relay whose host withheld 4 of its 8 cores froze 14,000.
-In those two cases ten groups came over the budget, the first to stock viewers on TLS at 4.2 and 4.4 s. When half the relays paused, the rest lost half of their own viewers.
+**How it shows.** About a hundred of a region's 300,000 viewers freeze in its seven faults. Just after a relay's pause, a few have had a change of channel refused for 6 s, which breaches P2.
+When a host takes half of a relay's cores within seconds, thousands of its viewers freeze or skip, and its stock viewers are out for over 10 s.
 
-In another run three hosts withheld cores from the start, so the other relays were fuller. The sources' death then darkened half the region for about a minute, and some 16,000 groups came over the budget.
-
-**Cause.** An aligned burst takes 0.7 s of a player's 1 s of margin, so little more is needed to freeze those at its end. [region.md](../region.md) has the runs, and what is left.
+**Cause.** An aligned burst takes about as long as a player's margin, and a relay needs 8 s to hand over its excess. [region.md](../region.md) and [full-size.md](../full-size.md) have the runs.
