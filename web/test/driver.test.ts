@@ -369,8 +369,8 @@ test("no early frame is given of a group that another relay has delivered", asyn
 
 test("a mover states the least age at which a group was sent", async (t) => {
   const { send, welcome, video, relay } = await scene(t);
-  await send("x", 7, { age: 2305, period: 2000 });
-  await send("x", 8, { age: 2900, period: 2000 });
+  await send("x", 7, { age: 2305 });
+  await send("x", 8, { age: 2900 });
   assert.equal(video.subscription.peek()?.priority, 0);
   video.close(new Moq.RemoteError(Code.draining));
   await settle();
