@@ -112,6 +112,8 @@ type Price struct {
 	Untimed bool
 	// Stranded says that the viewer is a newcomer who cannot go to a neighbour, though those have room.
 	Stranded bool
+	// Exchanged says that the viewer gives up another seat for this one, and so needs no room.
+	Exchanged bool
 }
 
 // Work returns the work of sending so many bits in one go.
@@ -317,7 +319,7 @@ type Seat struct {
 // Admit seats a viewer of class c, whose price is now p, if there is room.
 func (r *Room) Admit(c *Class, p Price, mover bool, now time.Time) (Seat, bool) {
 	r.Reprice(c, p)
-	if r.count(p, 1); r.Left(mover, now) < 0 && (!p.Stranded || !r.squeezesIn(now)) {
+	if r.count(p, 1); !p.Exchanged && r.Left(mover, now) < 0 && (!p.Stranded || !r.squeezesIn(now)) {
 		r.Refused(now)
 		r.count(p, -1)
 		return Seat{}, false

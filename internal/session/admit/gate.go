@@ -64,6 +64,7 @@ type Gate struct {
 	started   time.Time
 	viewers   atomic.Int64 // sessions with a subscription
 	peak      atomic.Int64 // see lately
+	borrowers atomic.Int64 // sessions with seats on loan
 	deafness  deafness
 	alarmedAt atomic.Pointer[time.Time]
 	refused   atomic.Uint64

@@ -29,6 +29,7 @@ func (s *Seat) Keep() {
 		return
 	}
 	s.taken = false
+	p.release(s.rate, s.worth(), seatKept) // it may turn to another channel instead
 	time.AfterFunc(seatKept, func() {
 		if p.keptSeats.CompareAndDelete(kept.track.Key, kept) {
 			p.gate.free(&kept.seat)

@@ -30,7 +30,8 @@ type Party struct {
 	gate     *Gate
 	admitted atomic.Bool // it has been let in once, so it is no newcomer
 
-	seating   sync.Mutex                // held while it asks for a seat, so that each request sees what the last took
+	seating   sync.Mutex // held while it asks for a seat, so that each request sees what the last took
+	holding   holding
 	unread    atomic.Int64              // bit/s; see maxUnread
 	largest   atomic.Int64              // bit/s, of any seat that it has had
 	paidUntil atomic.Pointer[time.Time] // see Seat.Leave
@@ -58,6 +59,14 @@ func (g *Gate) NewParty(session transport.Session, notices *notice.Stream, a Arr
 
 // Admitted reports whether the session has ever been given a seat.
 func (p *Party) Admitted() bool { return p.admitted.Load() }
+
+// SeatsFreeAt returns when the seats that the session has given up are all free, which is now at the earliest.
+func (p *Party) SeatsFreeAt() time.Time {
+	if paid := p.paidUntil.Load(); paid != nil && time.Now().Before(*paid) {
+		return *paid
+	}
+	return time.Now()
+}
 
 // SetWatching follows the session's first subscription, or the end of its last.
 func (p *Party) SetWatching(watching bool) {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
@@ -18,6 +19,8 @@ type Seat struct {
 	ahead  bool // the viewer leaves it to the relay how its groups are cut
 
 	taken     bool
+	lent      bool    // see borrows
+	rate      float64 // its part of Party.holding
 	takenAt   time.Time
 	place     room.Seat
 	holdsEnds bool
@@ -58,15 +61,24 @@ func (s *Seat) Ask(v *fanout.View, resumes, idle bool, firstAsked time.Time) (pa
 	const newFor = 10 * time.Second
 	grows := !resumes && !p.Mover && v.Rate > 2*float64(p.largest.Load()) // far beyond any track that it has had
 	mover := (resumes || p.Mover || p.Admitted()) && (!grows || firstAsked.Sub(p.Began) > newFor)
+	h := &p.holding
+	c := claim{resumes: resumes, mover: mover, paced: !mover || grows, exchange: h.covers(v.Rate)}
 	switch {
 	case !s.mayAsk(v.Rate):
 		patience = unreadPatience
 	case !s.takeKept():
-		patience = s.take(v, resumes, mover, !mover || grows)
+		if patience = s.take(v, c); !s.taken && patience == 0 && !resumes && s.borrows(v.Rate) {
+			s.lent, c.exchange = true, true
+			s.take(v, c)
+		}
 	}
 	if !s.taken {
 		s.CountUnread(0)
 		return patience, true
+	}
+	s.rate, h.channel = v.Rate, s.prices.track.Key.Channel
+	if h.rate += s.rate; !c.exchange {
+		h.granted = max(h.granted, h.rate)
 	}
 	p.admitted.Store(true)
 	p.largest.Store(max(p.largest.Load(), int64(v.Rate)))
@@ -74,17 +86,20 @@ func (s *Seat) Ask(v *fanout.View, resumes, idle bool, firstAsked time.Time) (pa
 	return patience, true
 }
 
+// claim is the grounds on which a seat is asked for.
+type claim struct{ resumes, mover, paced, exchange bool }
+
 // take takes the seat if there is room. One that is paced by the slow start may instead be told how long it is
 // worth waiting. Both are decided under one lock, or a turn on each core would pass the slow start on the same figure.
-func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.Duration) {
+func (s *Seat) take(v *fanout.View, c claim) (patience time.Duration) {
 	p, g, classes := s.party, s.party.gate, s.prices.classes
 	first := !p.Admitted()
-	strained := g.lagging(mover || s.Overtakes) || first && g.memory.left(mover) < 0
+	strained := g.lagging(c.mover || s.Overtakes) || first && g.memory.left(c.mover) < 0
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
-		if paced {
+		if c.paced {
 			patience = r.Patience(now)
 		}
-		if patience > 0 || strained {
+		if (patience > 0 || strained) && !c.exchange {
 			return
 		}
 		s.prices.sizeBatches(r, v) // the first viewers of a track can come before it has been priced
@@ -96,22 +111,33 @@ func (s *Seat) take(v *fanout.View, resumes, mover, paced bool) (patience time.D
 			classes[s.tariff] = new(room.Class)
 		}
 		s.holdsEnds = s.ahead && price.AtEnd < price.Size && !price.Thin()
-		price.Stranded = !mover && !p.Notices.Taken() && g.siteHasRoom()
-		price.Untimed = !resumes && !first
-		s.place, s.taken = r.Admit(classes[s.tariff], price, mover, now)
+		price.Stranded = !c.mover && !p.Notices.Taken() && g.siteHasRoom()
+		price.Untimed, price.Exchanged = !c.resumes && !first, c.exchange
+		s.place, s.taken = r.Admit(classes[s.tariff], price, c.mover, now)
 	})
 	return patience
 }
 
 // Leave frees the seat. drew says that it has been sent a group. A session that comes and goes draws one from
 // the cache each time. So, from the second time in a period, its seat stays taken until that period is over.
-func (s *Seat) Leave(drew bool) {
+func (s *Seat) Leave(drew bool) { s.leave(drew, s.worth()) }
+
+// Forfeit is Leave for a seat that the relay takes back, and that can't be exchanged for another.
+func (s *Seat) Forfeit(drew bool) { s.leave(drew, 0) }
+
+// worth is the track's bitrate now, or if it has none, when the seat was taken.
+func (s *Seat) worth() float64 { return cmp.Or(s.prices.track.Look().Rate, s.rate) }
+
+func (s *Seat) leave(drew bool, worth float64) {
 	if !s.taken {
 		return
 	}
-	place := s.place
+	place, rate := s.place, s.rate
 	s.taken = false
-	free := func() { s.party.gate.free(&place) }
+	free := func() {
+		s.party.gate.free(&place)
+		s.party.release(rate, worth, changeWithin)
+	}
 	if paidUntil := s.takenAt.Add(s.prices.track.Look().Period); drew && time.Now().Before(paidUntil) {
 		if last := s.party.paidUntil.Swap(&paidUntil); last != nil && time.Now().Before(*last) {
 			time.AfterFunc(time.Until(paidUntil), free)

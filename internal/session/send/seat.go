@@ -16,7 +16,7 @@ import (
 func (s *Subscription) admit(v *fanout.View) bool {
 	// The wait is short beside the time in which the load may double.
 	const suddenWait = 100 * time.Millisecond
-	if s.seat.Taken() || v.Period == 0 || v.Latest() == nil {
+	if s.seat.ReviewLoan(); s.seat.Taken() || v.Period == 0 || v.Latest() == nil {
 		return true
 	}
 	switch patience := s.askForSeat(v); {
@@ -34,7 +34,7 @@ func (s *Subscription) admit(v *fanout.View) bool {
 func (s *Subscription) refuse() {
 	const overtaking = 200 * time.Millisecond
 	if s.roomBy.IsZero() && s.cursor.Joining() && s.peer.Admitted() {
-		s.roomBy = time.Now().Add(overtaking)
+		s.roomBy = s.peer.SeatsFreeAt().Add(overtaking)
 	}
 	if wait := time.Until(s.roomBy); wait > 0 {
 		s.recheck(min(wait, overtaking/10))
@@ -77,11 +77,11 @@ func (s *Subscription) noteUnread(v *fanout.View) {
 	switch served, failures := s.cursor.Served(); {
 	case failures < 2 || s.cursor.RelayToBlame((*host)(s)):
 	case !served.After(s.seat.TakenAt()) && time.Since(s.seat.TakenAt()) > room.ResumeWithin && s.peer.sender.Gate.Scant():
-		s.seat.Leave(!s.cursor.Joining())
+		s.seat.Forfeit(!s.cursor.Joining())
 		s.roomBy = time.Now()
 		s.refuse()
 	case failures > 2 && time.Since(served) > cursor.SignalLimit:
-		s.seat.Leave(!s.cursor.Joining())
+		s.seat.Forfeit(!s.cursor.Joining())
 		s.firstAsked = time.Time{}
 	}
 }
