@@ -39,8 +39,10 @@ func (s *Shard) Tracks() []status.Track { return s.Describe(s.watches) }
 var stateOrder = []string{"idle", "failed", "standby", "misaligned", "unstable", "active"}
 
 // RoutesOf returns a channel's routes in rank order, each idle or unstable. See Shard.Held.
-func (r *Router) RoutesOf(path string) []status.Route {
-	routes := []status.Route{}
+func (r *Router) RoutesOf(path string) []status.Route { return r.AppendRoutes([]status.Route{}, path) }
+
+// AppendRoutes appends RoutesOf a channel.
+func (r *Router) AppendRoutes(routes []status.Route, path string) []status.Route {
 	for _, found := range r.Routes.Routes(path) {
 		health := r.Routes.Health(found)
 		out := status.Route{
@@ -62,8 +64,11 @@ func (s *Shard) Held(r status.Route) status.Route {
 	if ch == nil {
 		return r
 	}
-	for _, t := range s.Describe(ch.watches) {
-		for _, f := range t.Feeds {
+	for _, w := range ch.watches {
+		if !w.onAir() {
+			continue
+		}
+		for f := range w.splicer.Feeds {
 			if f.Source == r.Source && f.Ingress() == r.Ingress() && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, r.State) {
 				r.State, r.HeldHops, r.HeldCost = f.State, f.Hops, f.Cost
 			}
@@ -73,4 +78,23 @@ func (s *Shard) Held(r status.Route) status.Route {
 		r.HeldHops, r.HeldCost = nil, 0
 	}
 	return r
+}
+
+// Digest sums those of the sources.
+func (r *Router) Digest() (sum status.Digest) {
+	for by := range r.Routes.Sources {
+		health := r.Routes.Health(by)
+		sum += status.SourceDigest(by.Channel, by.Source, by.Ingress(), health.Record, health.Due)
+	}
+	return sum
+}
+
+// Digest sums those of the media tracks being spliced.
+func (s *Shard) Digest() (sum status.Digest) {
+	for _, w := range s.watches {
+		if d := status.TrackDigest(w.channel.path, w.track, w.splicer.ConditionName()); d != 0 && w.onAir() {
+			sum += d
+		}
+	}
+	return sum
 }

@@ -57,3 +57,24 @@ func TestNoRouteIsShownAsWorkingSoonAfterBothSourcesStall(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDigestFollowsTheListingsAndMakesNoGarbage(t *testing.T) {
+	m, main, backup, _ := onAir(t, lineup.Entry{})
+	edge, seen := m.at("edge"), map[status.Digest]bool{}
+	for i, change := range []func(){func() {}, func() { main.gone = true }, func() { backup.leave(false) }, func() { main.leave(false) }} {
+		change()
+		m.run(15 * time.Second)
+		var got, want status.Digest
+		for _, r := range edge.RoutesOf("news") {
+			want += status.SourceDigest(r.Channel, r.Source, r.Ingress(), r.Record, r.RecordDue)
+		}
+		for _, k := range edge.Tracks() {
+			want += status.TrackDigest(k.Channel, k.Track, k.Condition)
+		}
+		allocations := testing.AllocsPerRun(10, func() { got = edge.SourcesDigest() + edge.Digest() })
+		if got != want || seen[got] || allocations > 1 {
+			t.Errorf("after %d changes it is %x, not %x, or is not new; %v allocations", i, got, want, allocations)
+		}
+		seen[got] = true
+	}
+}

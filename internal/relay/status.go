@@ -24,11 +24,11 @@ func (r *Relay) Routes(channel string) []status.Route {
 	if channel == "" {
 		channels = readRouter(e.router, func(c *core.Router) []string { return c.Routes.Channels() })
 	}
-	routes := []status.Route{}
+	routes := make([]status.Route, 0, 2*len(channels))
 	for some := range slices.Chunk(channels, listedAtOnce) {
 		e.router.do(func(c *core.Router, _ time.Time) {
 			for _, path := range some {
-				routes = append(routes, c.RoutesOf(path)...)
+				routes = c.AppendRoutes(routes, path)
 			}
 		})
 	}
@@ -56,6 +56,15 @@ func (r *Relay) Tracks() []status.Track {
 		return cmp.Or(cmp.Compare(a.Channel, b.Channel), cmp.Compare(a.Track, b.Track))
 	})
 	return tracks
+}
+
+// Digest sums those of the sources in Routes and of Tracks.
+func (r *Relay) Digest() status.Digest {
+	sum := readRouter(r.engine.router, (*core.Router).Digest)
+	for _, s := range r.engine.shards {
+		sum += readShard(s, (*core.Shard).Digest)
+	}
+	return sum
 }
 
 // Counters returns the relay's totals.

@@ -147,6 +147,18 @@ func (t *Table) Has(channel string) bool { return t.channels[channel] != nil }
 // Channels returns the channels that have one, sorted.
 func (t *Table) Channels() []string { return slices.Sorted(maps.Keys(t.channels)) }
 
+// Sources yields a route to every source in reach, in no order. Its only hop is the ingress, and it lasts until the next.
+func (t *Table) Sources(yield func(Route) bool) {
+	hops := make([]string, 1)
+	for _, c := range t.channels {
+		for _, r := range c.records {
+			if hops[0] = r.ingress.name; r.ingress.reachable && !yield(Route{Channel: r.channel, Source: r.source, Hops: hops}) {
+				return
+			}
+		}
+	}
+}
+
 // Routes returns the shortest route to each of a channel's sources. They are ranked
 // by cost, then hops, then a stable hash, except that those that depend on a
 // draining relay come after the rest, and unstable ones last. A source that is taken comes first.

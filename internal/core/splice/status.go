@@ -19,12 +19,12 @@ var conditionNames = map[port.Condition]string{
 // Status describes the track for operators.
 func (s *Splicer) Status() status.Track {
 	t := status.Track{
-		Channel: s.path, Track: s.track, Viewers: s.viewers, Condition: conditionNames[s.condition.now],
-		Feeds: []status.Route{}, NoStandby: true,
+		Channel: s.path, Track: s.track, Viewers: s.viewers, Condition: s.ConditionName(),
+		Feeds: make([]status.Route, 0, len(s.candidates)), NoStandby: true,
 	}
 	disjoint := false
 	for _, c := range s.candidates {
-		if c != s.active && (c.role == retired || c.role == detour && !c.hedged()) {
+		if !s.inUse(c) {
 			continue
 		}
 		t.Feeds = append(t.Feeds, s.describeRoute(c))
@@ -40,6 +40,22 @@ func (s *Splicer) Status() status.Track {
 	}
 	t.SharedPath = !t.NoStandby && !disjoint
 	return t
+}
+
+// ConditionName is Status's Condition.
+func (s *Splicer) ConditionName() string { return conditionNames[s.condition.now] }
+
+// Feeds yields Status's Feeds.
+func (s *Splicer) Feeds(yield func(status.Route) bool) {
+	for _, c := range s.candidates {
+		if s.inUse(c) && !yield(s.describeRoute(c)) {
+			return
+		}
+	}
+}
+
+func (s *Splicer) inUse(c *candidate) bool {
+	return c == s.active || c.role != retired && (c.role != detour || c.hedged())
 }
 
 func (s *Splicer) describeRoute(c *candidate) status.Route {

@@ -59,6 +59,8 @@ func (f fakeRelay) Audiences() map[string]status.Audience {
 	return all
 }
 
+func (f fakeRelay) Digest() status.Digest { return facts{routes: f.routes, tracks: f.tracks}.digest() }
+
 func (f fakeRelay) Routes(channel string) []status.Route {
 	return slices.DeleteFunc(slices.Clone(f.routes), func(r status.Route) bool { return channel != "" && r.Channel != channel })
 }

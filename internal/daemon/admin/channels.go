@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -34,13 +35,28 @@ func (s *server) gather(own *lineup.Lineup) map[string]facts {
 	for _, name := range s.relay.LostChannels() {
 		all[name] = facts{known: true, lost: true}
 	}
-	for _, t := range s.relay.Tracks() {
-		note(t.Channel, func(f *facts) { f.tracks = append(f.tracks, t) })
+	for tracks := range byChannel(s.relay.Tracks(), func(t *status.Track) string { return t.Channel }) {
+		note(tracks[0].Channel, func(f *facts) { f.tracks = tracks })
 	}
-	for _, r := range s.relay.Routes("") {
-		note(r.Channel, func(f *facts) { f.routes = append(f.routes, r) })
+	for routes := range byChannel(s.relay.Routes(""), func(r *status.Route) string { return r.Channel }) {
+		note(routes[0].Channel, func(f *facts) { f.routes = routes })
 	}
 	return all
+}
+
+// byChannel cuts a list that is sorted by channel into each channel's part.
+func byChannel[T any](list []T, channel func(*T) string) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for from, to := 0, 1; from < len(list); to++ {
+			if to < len(list) && channel(&list[to]) == channel(&list[from]) {
+				continue
+			}
+			if !yield(list[from:to:to]) {
+				return
+			}
+			from = to
+		}
+	}
 }
 
 // channels describes every channel, in no order, and totals them.

@@ -37,6 +37,9 @@ type source struct {
 func newSource(r *status.Route) source {
 	record, recorded := health.Decode(r.Record)
 	own := source{r.Source, r, recorded, record.Waiting, record.Tracks}
+	if len(r.OwnNames) == 0 {
+		return own
+	}
 	// Its tracks are compared under the channel's names for them.
 	s := own
 	s.tracks = slices.DeleteFunc(slices.Clone(own.tracks), func(t health.Track) bool {

@@ -40,11 +40,16 @@ type observer struct {
 	history  *History
 	channels map[string]*seenChannel // nil before the first look
 	relays   map[string]string       // their states
-	lineup   *lineup.Lineup
+
+	// What channels was drawn from.
+	lineup *lineup.Lineup
+	lost   []string
+	digest status.Digest
 }
 
 type seenChannel struct {
-	facts    facts
+	digest   status.Digest
+	lost     bool
 	sources  map[string]bool       // as "NAME at INGRESS"
 	troubles map[trouble]time.Time // since when
 }
@@ -68,15 +73,22 @@ func (o *observer) look(now time.Time) {
 		}
 		o.relays[r.Name] = r.State
 	}
+	if !first && o.lineup == p.Lineup && o.digest == o.relay.Digest() && slices.Equal(o.lost, o.relay.LostChannels()) {
+		return
+	}
 	all := o.gather(p.Lineup)
+	o.lost, o.digest = nil, 0
 	for name := range o.channels {
 		if !all[name].known { // one that has gone is looked at once more
 			all[name] = facts{}
 		}
 	}
 	for name, f := range all {
+		if o.digest += f.digest(); f.lost {
+			o.lost = append(o.lost, name)
+		}
 		seen := o.channels[name]
-		if seen != nil && seen.facts.same(f) && o.lineup == p.Lineup {
+		if seen != nil && seen.lost == f.lost && seen.digest == f.digest() && f.known && o.lineup == p.Lineup {
 			continue
 		}
 		if seen == nil {
@@ -93,15 +105,17 @@ func (o *observer) look(now time.Time) {
 		}
 	}
 	o.lineup = p.Lineup
+	slices.Sort(o.lost)
 }
 
-// same reports whether a diagnosis, which is far costlier, would find the same troubles.
-func (f facts) same(other facts) bool {
-	return f.known == other.known && f.lost == other.lost &&
-		slices.EqualFunc(f.routes, other.routes, func(a, b status.Route) bool {
-			return a.Source == b.Source && a.Ingress() == b.Ingress() && a.Record == b.Record && a.RecordDue == b.RecordDue
-		}) &&
-		slices.EqualFunc(f.tracks, other.tracks, func(a, b status.Track) bool { return a.Track == b.Track && a.Condition == b.Condition })
+func (f facts) digest() (sum status.Digest) {
+	for _, r := range f.routes {
+		sum += status.SourceDigest(r.Channel, r.Source, r.Ingress(), r.Record, r.RecordDue)
+	}
+	for _, t := range f.tracks {
+		sum += status.TrackDigest(t.Channel, t.Track, t.Condition)
+	}
+	return sum
 }
 
 func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.Time, tell func(report.EventKind, string)) {
@@ -140,7 +154,7 @@ func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.
 			tell(report.SourceCame, "Source "+source+" has connected.")
 		}
 	}
-	c.facts, c.sources = f, sources
+	c.digest, c.lost, c.sources = f.digest(), f.lost, sources
 	for _, t := range slices.SortedFunc(maps.Keys(troubles), trouble.compare) {
 		if _, known := c.troubles[t]; !known {
 			c.troubles[t] = now

@@ -109,3 +109,34 @@ func BenchmarkLookingAtEightHundredChannels(b *testing.B) {
 		o.look(time.Now())
 	}
 }
+
+type listedRelay struct {
+	fakeRelay
+	listings int
+}
+
+func (r *listedRelay) Routes(channel string) []status.Route {
+	r.listings++
+	return r.fakeRelay.Routes(channel)
+}
+
+func TestChannelsAreListedOnlyAfterAChange(t *testing.T) {
+	relay := &listedRelay{fakeRelay: fakeRelay{routes: []status.Route{sourceOf("news", "main", "lon", false)}}}
+	o := observer{server: server{relay: relay, process: func() Process { return Process{} }}, history: NewHistory(slog.New(slog.DiscardHandler))}
+	for i, change := range []func(){
+		func() {},
+		func() { relay.routes[0] = sourceOf("news", "main", "lon", true) },
+		func() { relay.routes[0] = sourceOf("news", "main", "fra", true) },
+		func() { relay.tracks = []status.Track{{Channel: "news", Track: "video", Condition: "cut_off"}} },
+		func() { relay.tracks[0].Condition = "flowing" },
+		func() { relay.lost = []string{"films", "sport"} },
+	} {
+		change()
+		for range 3 {
+			o.look(time.Now())
+		}
+		if relay.listings != i+1 {
+			t.Fatalf("%d listings after %d changes", relay.listings, i)
+		}
+	}
+}

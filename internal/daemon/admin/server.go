@@ -38,6 +38,7 @@ type Relay interface {
 	LostChannels() []string
 	LostSources() int
 	Tracks() []status.Track
+	Digest() status.Digest
 	Switches() []status.Switch
 	Counters() status.Counters
 	Links() []link.Status
