@@ -40,8 +40,9 @@ type WatcherConfig struct {
 	Delivery Delivery
 	// Buffer, unless 0, is how long the application keeps early frames before it shows them, and implies DeliveryStream.
 	// A relay then holds a frame for at most a quarter of that, and starts a subscription at the open group.
-	// It is off because such frames can be withdrawn, and cost the relay more. Turn it on, with
-	// SubscribeOptions.Early, for a delay under a second. See journal/low-latency.md.
+	// With 2 s groups, a buffer of 300 ms puts a player 0.4 s behind the camera instead of 3.4 s.
+	// It is off because such frames can be withdrawn, and cost the relay 1.5 times the CPU. Turn it on, with
+	// SubscribeOptions.Early, where the delay must be under a second. See journal/low-latency.md.
 	Buffer time.Duration
 	// A Watcher parks an idle connection at a neighbour that its relay names, so that a move needs no handshake.
 	// If it can use none, it parks at the next listed relay once its own is crowded, or always with Spare.
@@ -81,7 +82,9 @@ type SubscribeOptions struct {
 	Early bool
 	// Avoid makes the subscription a bridge: it comes from any other source than this one, while another works. Give the
 	// source of the track that is being shown, and subscribe anew when that changes. Keep the old bridge until the new
-	// one has frames. See Subscription.Bridges.
+	// one has frames. See Subscription.Bridges. It gives a low-latency player pictures during a failover, which can
+	// otherwise freeze it for 2.6 s. It is off because it takes a second subscription's bandwidth, and whole groups
+	// don't need it. Turn it on beside WatcherConfig.Buffer. See journal/low-latency.md.
 	Avoid string
 	// Sparse is for a track of events, such as captions or cues. Only a relay can then say that it is
 	// unavailable, where 8 s without a group would otherwise do. It is off because media needs that

@@ -26,7 +26,8 @@ export interface ViewerOptions {
   connect?: DialOptions;
   /**
    * For a player that shows frames as they come: the milliseconds that it buffers, which relays send frames in time for.
-   * It is off because such a viewer costs a relay more. journal/player.md has the delay that it saves.
+   * With 2 s groups, 300 puts a player 0.4 s behind the camera instead of 3.4 s. It is off because such frames can be withdrawn,
+   * and cost a relay 1.5 times the CPU. Turn it on, with `onEarly`, where the delay must be under a second. See journal/low-latency.md.
    */
   buffer?: number;
 }

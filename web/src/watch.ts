@@ -20,7 +20,11 @@ export interface WatchOptions {
   onEarly?: (copy: Early) => void;
   /** Tells a viewer with a `buffer` which of the channel's tracks the line-up marks as its bridge. */
   onBridge?: (tracks: string[]) => void;
-  /** Takes such a track from another source than this one, while another works. */
+  /**
+   * Takes such a track from another source than this one, while another works. It gives a low-latency player pictures during
+   * a failover, which can otherwise freeze it for 2.6 s. It is off because it takes a second watch's bandwidth, and whole groups
+   * don't need it. Turn it on beside a viewer's `buffer`. See journal/low-latency.md.
+   */
   standbyOf?: string;
 }
 

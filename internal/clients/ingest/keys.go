@@ -25,7 +25,7 @@ type Key struct {
 	Channel string  `yaml:"channel"`
 	Source  string  `yaml:"source,omitempty"`
 	Cost    *uint32 `yaml:"cost,omitempty"`
-	Finish  bool    `yaml:"finish,omitempty"`
+	Finish  bool    `yaml:"finish,omitempty"` // as an order's finish, which says when to turn it on
 	Token   string  `yaml:"token"`
 }
 

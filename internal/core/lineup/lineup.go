@@ -52,6 +52,9 @@ type Entry struct {
 	// that a mesh recovers unattended. Turn it on where operators watch. It has no gain to measure. See journal/master-control.md.
 	Manual bool `json:"manual,omitempty"`
 	// Bridge is the tracks that any viewer may have from the standby. Each edge goes by its own line-up.
+	// It cuts a low-latency player's freeze at a source's failure from up to 2.6 s to under 0.07 s. It is off because each such
+	// viewer then takes those tracks too, at a second relay, and can see a source that is not on the air. Turn it on, with a
+	// small rendition, for channels that are watched at low latency. See journal/low-latency.md.
 	Bridge []string `json:"-"`
 }
 
