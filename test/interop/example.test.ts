@@ -76,9 +76,14 @@ test("the example starts a channel that begins at time 0, and outlasts a long pa
   await until("the picture", async () => (await seen()).pictures.length > 30);
   await page.getByRole("button", { name: "Pause" }).click();
   const before = (await seen()).pictures.length;
-  await sleep(10 * groupSeconds * 1000);
+  const [pauseMs, budgetMs] = [10 * groupSeconds * 1000, 4000];
+  await sleep(pauseMs);
   assert.equal((await seen()).pictures.length, before, "it has not started by itself");
+  await until("it to have left the relay, so that no media piles up", async () => /^hitless_viewers 0$/m.test(await (await fetch(`http://${relay.admin}/metrics`)).text()));
   await page.getByRole("button", { name: "Play" }).click();
   await until("it to play on", async () => (await seen()).pictures.length > before + 30);
-  assert.ok(((await seen()).delay ?? Infinity) <= 4000, "it is live again");
+  const { pictures, delay = Infinity } = await seen();
+  assert.ok(delay <= budgetMs, "it is live again");
+  const oldest = (pictures[before - 1]?.time ?? Infinity) + pauseMs - budgetMs;
+  assert.deepEqual(pictures.slice(before).filter(({ time }) => time < oldest), [], "the place where it paused is forgotten");
 });
