@@ -276,6 +276,37 @@ test("a codec that the browser lacks is named, and the rest plays", async () => 
   finish(theatre);
 });
 
+const german = { codec: "opus", bitrate: 64e3, language: "deu" };
+const tracksHeard = (theatre: Theatre, from: number): string[] => [...new Set(since(theatre.heard, from).map(({ track }) => track))];
+
+test("main sound that the browser lacks gives way to its own language, and to another only on request", async () => {
+  const theatre: Theatre = Object.assign(new Theatre(), { audio: { audio: { codec: "ac-3", bitrate: 1, language: "eng" }, german } }).open();
+  const after = async (change: () => void): Promise<unknown[]> => {
+    change();
+    await theatre.run(5000);
+    return [theatre.status?.state, tracksHeard(theatre, theatre.now - 1000), theatre.status?.problem?.message];
+  };
+  assert.deepEqual(await after(() => undefined), ["playing", [], "This browser can't play the channel's main sound (ac-3). Choose another language."]);
+  assert.deepEqual(await after(() => theatre.player.choose({ language: "de" })), ["playing", ["german"], undefined]);
+  assert.deepEqual((await after(() => theatre.player.choose({ language: "" }))).slice(0, 2), ["playing", []]);
+  theatre.audio.english = { ...german, language: "en" };
+  assert.deepEqual(await after(() => theatre.publishCatalog()), ["playing", ["english"], undefined]);
+  finish(theatre);
+});
+
+test("another language does not stand in while a standby lacks the main sound", async () => {
+  const theatre = new Theatre();
+  const both = Object.assign(theatre.audio, { german });
+  await theatre.open().run(5000);
+  for (const audio of [{ german }, both]) {
+    theatre.audio = audio;
+    theatre.publishCatalog();
+    await theatre.run(8000);
+  }
+  assert.deepEqual([tracksHeard(theatre, 0), tracksHeard(theatre, theatre.now - 1000), theatre.states], [["audio"], ["audio"], ["loading", "playing"]]);
+  finish(theatre);
+});
+
 test("a channel of sound alone plays, until its token is refused", async () => {
   const theatre = Object.assign(new Theatre(), { video: {} }).open();
   await theatre.run(5000);

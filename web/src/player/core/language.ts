@@ -3,7 +3,7 @@ import type { Rendition } from "../media/catalog.ts";
 /** The shortest code of a language, so that "de", "de-AT", "deu" and "ger" are one. */
 function shortest(code = ""): string | undefined {
   try {
-    return new Intl.Locale(code).language;
+    return code === "und" ? undefined : new Intl.Locale(code).language;
   } catch {
     return undefined;
   }
@@ -13,5 +13,12 @@ function shortest(code = ""): string | undefined {
 export function chooseSound(renditions: Rendition[], wanted = ""): Rendition | undefined {
   const language = shortest(wanted);
   const spoken = renditions.filter((rendition) => language && shortest(rendition.language) === language);
-  return renditions.find(({ name }) => name === wanted) ?? [...spoken, ...renditions].find(({ role }) => !role) ?? spoken[0] ?? renditions[0];
+  const candidates = [...spoken, ...renditions.filter(({ onRequest }) => !onRequest)];
+  return renditions.find(({ name }) => name === wanted) ?? candidates.find(({ role }) => !role) ?? candidates[0];
+}
+
+/** Marks the sound that is known to be in another language than the channel's main sound, so that it never stands in for that. */
+export function markOtherLanguages(renditions: Rendition[], main: Rendition | undefined): Rendition[] {
+  const own = shortest(main?.language);
+  return renditions.map((rendition) => ({ ...rendition, onRequest: own !== undefined && (shortest(rendition.language) ?? own) !== own }));
 }

@@ -5,6 +5,7 @@ import { containers } from "../media/container.ts";
 import { type Kind, kinds } from "../media/format.ts";
 import type { Mesh } from "./intake.ts";
 import type { Devices } from "./lane.ts";
+import { chooseSound, markOtherLanguages } from "./language.ts";
 import { type Counts, Playback } from "./playback.ts";
 import type { Pace } from "./playhead.ts";
 import { type Menu, type Network, Programme } from "./programme.ts";
@@ -53,6 +54,8 @@ interface Run {
   /** What is wrong with the catalog. */
   problem?: Problem;
   listed?: boolean;
+  /** The channel's main sound, which this browser may be unable to play. It is remembered while a standby lacks it. */
+  main?: { sound: Rendition; playable: boolean };
 }
 
 /** Plays a channel until it is closed. It has no timers: its owner calls `tick` and `refresh`. */
@@ -143,7 +146,9 @@ export class Player {
       const name = ({ container, format }: Rendition): string => (containers.includes(container.kind) ? format.codec : `the ${container.kind} container`);
       run.problem = lacking && cannotPlay(lacking, [...new Set(listed[lacking].map(name))].join(", "));
       if (kinds.every((kind) => listed[kind].length === 0)) run.problem = { code: "unreadable", message: "The channel lists no picture or sound." };
-      return playable;
+      const [sound, missing] = [chooseSound(listed.audio), run.main && !listed.audio.some(({ name }) => name === run.main?.sound.name)];
+      if (sound && !missing) run.main = { sound, playable: playable.audio.includes(sound) };
+      return { ...playable, audio: markOtherLanguages(playable.audio, run.main?.sound) };
     } catch (error) {
       run.problem = { code: "unreadable", message: `The channel's catalog can't be read: ${(error as Error).message}.` };
       return undefined;
@@ -182,7 +187,13 @@ export class Player {
       status.state = "waiting";
     }
     // The reason for an error stands until the channel plays.
-    status.problem = run.problem ?? mediaProblem(run) ?? (status.state === "error" ? status.problem : undefined);
+    status.problem = run.problem ?? mediaProblem(run) ?? this.#languageProblem(run) ?? (status.state === "error" ? status.problem : undefined);
+  }
+
+  #languageProblem({ main }: Run): Problem | undefined {
+    const { catalog: { audio }, language } = this.#menu;
+    if (!main || main.playable || audio.length === 0 || chooseSound(audio, language)) return undefined;
+    return { code: "unsupported", message: `This browser can't play the channel's main sound (${main.sound.format.codec}). Choose another language.` };
   }
 }
 

@@ -12,6 +12,8 @@ export interface Rendition {
   language?: string;
   /** The programme's main sound has none. */
   role?: string;
+  /** The player sets this on sound that it plays only if the viewer chooses it. */
+  onRequest?: boolean;
 }
 
 export type Catalog = Record<Kind, Rendition[]>;

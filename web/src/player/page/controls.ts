@@ -121,7 +121,8 @@ export class Controls {
     label(this.#fullScreen, this.#host.matches(":fullscreen") ? "Leave full screen" : "Full screen");
     this.#mute.hidden = this.#volume.hidden = catalog.audio.length === 0;
     [this.#unmute.hidden, this.#fullScreen.hidden, this.#volume.valueAsNumber] = [!blocked, !document.fullscreenEnabled, muted ? 0 : 100 * volume];
-    fill(this.#language, named(catalog.audio, soundName), sound, 2);
+    const languages = named(catalog.audio, soundName);
+    fill(this.#language, sound ? languages : [["", "No sound"], ...languages], sound, 2);
     fill(this.#quality, [["", "Auto"], ...named(catalog.video, pictureName)], catalog.video.some(({ name }) => name === rendition) ? rendition : "", 3);
   }
 
