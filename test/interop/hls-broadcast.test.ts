@@ -57,7 +57,7 @@ test("hls.js has a break once through a failover, and the sound that it can play
   assert.equal(await ranges(), "SCTE35-OUT SCTE35-IN 20 19");
 });
 
-test("hls.js and Shaka play a feed's MP2 when its other sound is AC-3", async (t) => {
+test("hls.js and Shaka play a feed's MP2 when its other sound is AC-3, and its language only on request", async (t) => {
   const players = ["hls", "shaka"];
   const open = await startBrowser(t, players.map((name) => `test/interop/pages/${name}.ts`));
   const relay = await startRelay(t, "relay", []);
@@ -71,12 +71,16 @@ test("hls.js and Shaka play a feed's MP2 when its other sound is AC-3", async (t
   encoder.stdout.on("data", (chunk) => publisher.stdin.write(chunk));
   const folder = `http://${relay.listen}/hls/${channel}`;
   await until("a full playlist", async () => (await (await fetch(`${folder}/audio-deu.list.m3u8`)).text()).split("#EXTINF").length > 6);
-  for (const name of players) {
-    const page = await open(name, `test/interop/pages/${name}.html?url=${folder}/index.m3u8`);
+  for (const { player, language } of players.flatMap((player) => ["de", ""].map((language) => ({ player, language })))) {
+    const name = `${player}-${language}`;
+    const page = await open(name, `test/interop/pages/${player}.html?url=${folder}/index.m3u8&language=${language}`);
     await until(`a picture in ${name}`, async () => (await sourceOnScreen(page)) === "a");
     const read = await recordVideo(page);
     await until(`${name} to play on`, async () => (await read()).frames > 150);
     const sound = await page.locator("video").evaluate((video) => Reflect.get(video, "webkitAudioDecodedByteCount") as number);
-    assert.ok(sound > 100_000, `${name} has decoded ${sound} bytes of sound`);
+    // Silence has a third of the feed's bitrate.
+    assert.ok(sound > 100_000 / (language ? 1 : 3), `${name} has decoded ${sound} bytes of sound`);
+    assert.equal(await inPage(page, () => document.documentElement.dataset.language), language || "zxx", name);
+    await page.close();
   }
 });

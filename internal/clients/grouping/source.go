@@ -130,8 +130,9 @@ func (s *Source) Describe(name string, in *fmp4.Track) error {
 	r, _ := alone.Rendition(name)
 	s.Log.Info("publishing a track", "track", name, "format", r.Format(), "codec", r.Codec, "language", r.Language, "role", r.Role)
 	if !in.PlaysInBrowsers() {
-		s.Log.Warn("most browsers cannot play this track", "track", name, "format", r.Format(),
-			"advice", "hls.js shows no picture unless it can play some sound; have the encoder send AAC, or see 'Through ffmpeg' in docs/publishing.md")
+		s.Log.Warn("most browsers cannot play this track", "track", name, "format", r.Format(), "language", r.Language,
+			"effect", "unless this language also comes as AAC or Opus, HLS in a browser may play another language, or nothing at all",
+			"advice", "have the encoder send AAC, or see 'Through ffmpeg' in docs/publishing.md")
 	}
 	return nil
 }

@@ -201,6 +201,8 @@ func (t *track) rendition() rendition {
 		r.videoRange = h.videoRange()
 	} else {
 		r.timescale, r.packed, r.common = h.mp4.Timescale, h.mpegAudio() != nil, h.mp4.PlaysInBrowsers()
+		_, length := h.silentFrame()
+		r.hasSilence = length > 0
 	}
 	// It is coarse, so that players share a URL, and far enough back for any relay that has the same count.
 	passed := t.reached - min(t.reached, media.Seq(2*budget/max(t.period, minPeriod)))
@@ -335,8 +337,17 @@ func (t *track) segmentFile(ctx context.Context, n name) (f file, err error) {
 			err = errNoSegment
 		}
 	})
-	switch { // hashing and converting are done outside the lock
-	case found == nil:
+	if found == nil {
+		return f, err
+	}
+	// Hashing and converting are done outside the lock.
+	if n.silent {
+		if found = found.silence(found.start, found.end()); found == nil {
+			return file{}, errNoSegment
+		}
+		f.parts = found.parts
+	}
+	switch {
 	case n.subtitles != "":
 		text := found.webVTT(n.subtitles)
 		f.contentType, f.parts, f.etag = "text/vtt; charset=utf-8", [][]byte{text}, etag(text)

@@ -20,6 +20,8 @@ type rendition struct {
 	timescale     uint32    // of sound
 	packed        bool      // it is MPEG audio
 	common        bool      // it is sound that every browser plays
+	hasSilence    bool      // the relay can make silence in its codec
+	silent        bool      // that is offered, and not the track's own sound
 	videoRange    string    // of pictures: SDR, PQ or HLG
 	peak, average int64     // bits a second
 }
@@ -71,6 +73,23 @@ func groupSound(audio []rendition) (groups []soundGroup) {
 
 func (g soundGroup) has(name string) bool {
 	return slices.ContainsFunc(g.members, func(m member) bool { return m.name == name })
+}
+
+// leadWithSilence gives a group that lacks the main language a silent first member. A player that has only
+// this group's codec starts with its first, and should play another language only if the viewer chooses it.
+func (g *soundGroup) leadWithSilence(main rendition) {
+	first := g.members[0].rendition
+	if !first.hasSilence || slices.ContainsFunc(g.members, func(m member) bool { return mayBeOneLanguage(m.Language, main.Language) }) {
+		return
+	}
+	first.silent, first.Language, first.Role = true, "zxx", "" // ISO 639's code for no language
+	g.members = slices.Insert(g.members, 0, member{first, "silence"})
+}
+
+func mayBeOneLanguage(a, b string) bool {
+	baseA, knownA := language.Make(a).Base()
+	baseB, knownB := language.Make(b).Base()
+	return baseA == baseB || knownA != language.Exact || knownB != language.Exact
 }
 
 // characteristics has Apple's names for the roles of sound.
@@ -154,7 +173,11 @@ func (p pathway) appendRenditions(b []byte, video, audio []rendition, more strin
 		if p.id != "" {
 			groups[i].id += "-" + p.id
 		}
-		b = groups[i].appendMedia(b, audio[max(0, slices.IndexFunc(audio, func(a rendition) bool { return a.Role == "" }))].track, p.links)
+		main := audio[max(0, slices.IndexFunc(audio, func(a rendition) bool { return a.Role == "" }))]
+		if len(video) > 0 { // with no picture, silence would be no programme at all
+			groups[i].leadWithSilence(main)
+		}
+		b = groups[i].appendMedia(b, main.track, p.links)
 	}
 	if len(groups) == 0 {
 		groups = []soundGroup{{}}

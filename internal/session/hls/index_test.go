@@ -67,6 +67,34 @@ video.list.m3u8
 `)
 }
 
+func TestAGroupWithoutTheMainLanguageStartsWithSilence(t *testing.T) {
+	video := []rendition{{Rendition: catalog.Rendition{Codec: "avc1"}, track: "video"}}
+	const silence = `NAME="silence",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="zxx",URI="other.list.m3u8?from=s"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio1",NAME="other"`
+	for languages, want := range map[[2]string]int{{"eng", "deu"}: 1, {"eng", "en-GB"}: 0, {"ger", "deu"}: 0, {"", "deu"}: 0, {"deu", "und"}: 0} {
+		index := string(indexPlaylist(video, []rendition{
+			{Rendition: catalog.Rendition{Codec: "ac-3", Language: languages[0]}, track: "audio"},
+			{Rendition: catalog.Rendition{Codec: aacLC, Language: languages[1]}, track: "other", hasSilence: true},
+		}, links{}))
+		if strings.Count(index, silence) != want || strings.Count(index, "zxx") != want {
+			t.Errorf("%q:\n%s", languages, index)
+		}
+	}
+}
+
+func TestSilenceHasTheTimesOfItsTrackAndNoneOfItsSound(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		equal(t, r.get("audio.list.m3u8?from=s").Body.String(), strings.ReplaceAll(r.get("audio.list.m3u8").Body.String(), ".m4s", "_s.m4s"))
+		frame, length := testTrack.SilentFrame()
+		samples := must(fmp4.ParseFragments(r.get("audio.101_s.m4s").Body.Bytes(), testTrack))
+		equal(t, len(samples), 94)
+		for i, s := range samples {
+			equal(t, s.DTS, testTrack.Ticks(101*period)+int64(i)*length)
+			equal(t, string(s.Data), string(frame))
+		}
+	})
+}
+
 func TestTheIndexSaysWhichPicturesHaveAHighDynamicRange(t *testing.T) {
 	for transfer, want := range map[string]string{"smpte2084": ",VIDEO-RANGE=PQ\n", "arib-std-b67": ",VIDEO-RANGE=HLG\n", "bt709": "FRAME-RATE=25.000\n"} {
 		for _, codec := range []string{"libx264", "libx265 -x265-params log-level=error:pools=1"} {

@@ -31,6 +31,8 @@ type variant struct {
 	floor media.Seq
 	// copied marks a segment that was made for a past edition. No other segment's URL has the run.
 	copied bool
+	// silent asks for silence in place of a track's sound, with the same times and numbers.
+	silent bool
 	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so for it that must not change.
 	// Other players are given none: a segment's URL then depends on its source, and hls.js stops if a number's URL changes.
 	timescale uint32
@@ -45,6 +47,9 @@ func (v variant) String() string {
 	}
 	if v.copied {
 		b = append(b, "_c"...)
+	}
+	if v.silent {
+		b = append(b, "_s"...)
 	}
 	return strings.TrimPrefix(string(b), "_")
 }
@@ -63,6 +68,8 @@ func parseVariant(text string) (v variant, ok bool) {
 			v.timescale = parseTimescale(part[1:])
 		case 'c':
 			v.copied = true
+		case 's':
+			v.silent = true
 		}
 	}
 	if v.String() != text {
@@ -169,7 +176,7 @@ func withQuery(link, key, value string) string {
 }
 
 func (l links) list(r rendition) string {
-	if l.floor = r.floor; l.ffmpeg {
+	if l.floor, l.silent = r.floor, r.silent; l.ffmpeg {
 		l.timescale = r.timescale
 	}
 	return withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String())

@@ -1,9 +1,11 @@
 // hls.js on ?url=, with its defaults or, given &impatient, with the manual's settings for a relay that goes silent.
+// &language= is the viewer's choice.
 import Hls from "hls.js";
 
 const query = new URLSearchParams(location.search);
 const policy = { default: { maxTimeToFirstByteMs: 1500, maxLoadTimeMs: 20_000, timeoutRetry: null, errorRetry: { maxNumRetry: 2, retryDelayMs: 500, maxRetryDelayMs: 2000 } } };
-const hls = new Hls(query.has("impatient") ? { playlistLoadPolicy: policy, fragLoadPolicy: policy } : {});
+const lang = query.get("language");
+const hls = new Hls({ ...(query.has("impatient") ? { playlistLoadPolicy: policy, fragLoadPolicy: policy } : {}), ...(lang ? { audioPreference: { lang } } : {}) });
 hls.on(Hls.Events.ERROR, (_, { details, fatal }) => console.log(`hls.js: ${details}${fatal ? ", fatal" : ""}`));
 hls.loadSource(query.get("url") ?? "");
 document.querySelectorAll("video").forEach((video) => hls.attachMedia(video));
@@ -21,3 +23,4 @@ hls.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
 hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => {
   dataset.sound = audioTracks.map(({ lang, characteristics }) => `${lang ?? ""} ${characteristics ?? ""}`.trim()).join("\n");
 });
+hls.on(Hls.Events.AUDIO_TRACK_SWITCHED, (_, track) => (dataset.language = track.lang));
