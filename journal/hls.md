@@ -59,8 +59,25 @@ A broadcast feed with only AC-3 and MP2 showed nothing in hls.js. I took it that
 | Packed audio, no `CODECS` | Both play, and do in Shaka |
 
 `CODECS` is left out only where no sound is AAC or Opus. A group without the main language has no default, so that a player with AC-3 should prefer the other; no such player was at hand.
-The feed then played for 125 s through the death of each sender, an ingest and an ingress, with every cue, and no wait after its first half second. Its English is AC-3, so everybody heard German.
+The feed then played for 125 s through the death of each sender, an ingest and an ingress, with every cue, and no wait after its first half second.
 For AC-3 alone, a variant with no sound would give a picture. It was not built, since a television could step down to it.
+
+## A device that lacks the main language's codec
+
+That feed's English is AC-3, so everybody in Chromium heard German, and nothing said why. Our own player did the same if the German was AAC, or if a standby lacked the English track.
+
+| Option | Outcome |
+|---|---|
+| Leave out a group that lacks the main language | Not built. Chromium would show nothing, even to a viewer who wants German. |
+| A default rendition with no URI | Not built. It says that the sound is in the picture's segments, which is false. |
+| Silence under the main language's name, as the default | Not built. A television with both codecs could take it for the real thing. |
+| **A first rendition of silence, in the language `zxx`, and no default** | hls.js and Shaka both start on it, and both play German when asked. |
+
+Its playlist is the German one's with `_s` in each URL, and a segment is made on request from that one's times. So it needs no state, and is the same at every relay.
+A relay of ae1f77f5 does not know the mark, and serves the German. A channel with no picture gets no such rendition, and nor does a codec that the relay has no silent frame for.
+A television that steps down to that group now gets silence where it got German; none was at hand.
+
+`<hitless-player>` plays the picture alone, says that it lacks the codec, and offers the other languages.
 
 ## An outage
 

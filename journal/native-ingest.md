@@ -72,6 +72,17 @@ Timestamps alone cannot tell a leap from a still picture, and the time since the
 A third of a lone feed's time was the kernel's switching of threads, and 29% was the runtime's monitor, which sleeps for 20 µs at a time. Go's own profiler does not show that thread; `perf` did.
 The slack left the delay at 9 ms. 10 MB for a whole process is out of reach: before any feed it has touched 16 MB of its own code.
 
+I looked again for a cheap cause, in `/proc/PID/smaps` and with `GODEBUG=inittrace=1`, and found none. One run of a plain `go build`, with a feed of 6 Mbit/s from ffmpeg, in MB:
+
+| Resident | Idle | With the feed |
+|---|---|---|
+| The program's code | 8.3 | 8.9 |
+| Its read-only data | 8.8 | 10.1 |
+| Heap, stacks and the runtime's own data | 5.0 | 12.7 |
+
+The first two rows are clean pages of the file, which every hitless process on a machine shares. All package initialisers together allocate about 1 MB, half of it in go-mp4.
+A separate, smaller program would cut the first two rows, but the third is over the target by itself.
+
 From datagrams to cut groups takes 0.1% of a core (`BenchmarkFeed`, 715 MB/s). The rest is nearly all gosrt, which hands each packet through three goroutines and has timers of 10 ms,
 and the kernel. Only an SRT receiver of our own would change that. A lone feed's memory is mostly the program's; each further one holds 1.5 to 3.5 s of frames for a relay that may fail.
 

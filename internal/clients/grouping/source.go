@@ -131,7 +131,7 @@ func (s *Source) Describe(name string, in *fmp4.Track) error {
 	s.Log.Info("publishing a track", "track", name, "format", r.Format(), "codec", r.Codec, "language", r.Language, "role", r.Role)
 	if !in.PlaysInBrowsers() {
 		s.Log.Warn("most browsers cannot play this track", "track", name, "format", r.Format(), "language", r.Language,
-			"effect", "unless this language also comes as AAC or Opus, HLS in a browser may play another language, or nothing at all",
+			"effect", "unless this language also comes as AAC or Opus, its viewers may get no sound; hls.js shows no picture either if it can play no sound track",
 			"advice", "have the encoder send AAC, or see 'Through ffmpeg' in docs/publishing.md")
 	}
 	return nil
