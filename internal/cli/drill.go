@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"time"
 
@@ -186,7 +187,14 @@ func newDrillSources() *cobra.Command {
 
 func newDrillViewers() *cobra.Command {
 	cmd := &cobra.Command{Use: "viewers SCENARIO", Args: oneArg("SCENARIO"), Short: "Play and judge a shard of a drill's viewers"}
-	return newDrillPart(cmd, func(ctx context.Context, job *drill.Job, _ []string) error { return job.Viewers(ctx) })
+	audience := cmd.Flags().String("audience", "", "play only the viewers of this `NAME`, on a machine that has their line")
+	return newDrillPart(cmd, func(ctx context.Context, job *drill.Job, _ []string) error {
+		if *audience != "" && !slices.ContainsFunc(job.Plan.Audiences, func(a *plan.Audience) bool { return a.Name == *audience }) {
+			return usagef("--audience: the scenario has no viewers called %q", *audience)
+		}
+		job.Shard.Audience = *audience
+		return job.Viewers(ctx)
+	})
 }
 
 func newDrillCredentials() *cobra.Command {

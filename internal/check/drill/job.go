@@ -12,6 +12,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -57,6 +58,9 @@ func (j *Job) run(ctx context.Context, part string, do func(*record.Record) erro
 	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
+	}
+	if j.Shard.Audience != "" {
+		part += "-" + url.PathEscape(j.Shard.Audience)
 	}
 	return r.Write(filepath.Join(j.Dir, fmt.Sprintf("%s-%d%s", part, j.Shard.Index, record.Suffix)))
 }

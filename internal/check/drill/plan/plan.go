@@ -177,14 +177,20 @@ func resolve[T any](p *Plan, key, what string, names []string, all []T, is func(
 }
 
 // Shard is one of Count equal, consecutive parts of the relays or the viewers.
-type Shard struct{ Index, Count int }
+type Shard struct {
+	Index, Count int
+	// Audience, if set, leaves out all viewers but those of that name.
+	Audience string
+}
 
 // Range returns the shard's part of n items, as [from, to).
 func (s Shard) Range(n int) (from, to int) {
 	return s.Index * n / s.Count, (s.Index + 1) * n / s.Count
 }
 
-func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
+func (s Shard) String() string {
+	return strings.TrimSpace(fmt.Sprintf("%d/%d %s", s.Index, s.Count, s.Audience))
+}
 
 // Set reads a shard written as I/N, counting from 0. It implements pflag.Value.
 func (s *Shard) Set(text string) error {

@@ -168,6 +168,20 @@ viewers: [{count: 30000, zipf: 1, hot: 40%, outside: 80%, quic: 25%}]`)
 	}
 }
 
+func TestAShardOfOneAudienceLeavesOutTheOthers(t *testing.T) {
+	p, err := expand(minimal + "viewers: [{name: near, count: 4}, {name: far, count: 4}]")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []int
+	for v := range p.EachViewer(plan.Shard{Index: 1, Count: 2, Audience: "far"}) {
+		got = append(got, v.ID)
+	}
+	if want := []int{6, 7}; !slices.Equal(got, want) {
+		t.Errorf("got viewers %v, want %v", got, want)
+	}
+}
+
 func FuzzScenario(f *testing.F) {
 	f.Add(minimal + "viewers: [{count: 2, zipf: 1, change: 1s..2s}]\nfaults: [{do: kill, relays: [all], pick: 1, every: 9s, position: 5%}]")
 	f.Add("duration: 9s\nmesh: {regions: {count: 2, relays: 2}}\nchannels: [&a {name: a, count: 2}, {<<: *a, name: b}]")

@@ -214,6 +214,9 @@ func (p *Plan) Outside(c *Channel, relay int) bool {
 func (p *Plan) EachViewer(shard Shard) func(yield func(*Viewer) bool) {
 	return func(yield func(*Viewer) bool) {
 		for _, a := range p.Audiences {
+			if shard.Audience != "" && shard.Audience != a.Name {
+				continue
+			}
 			from, to := shard.Range(a.Count)
 			for i := from; i < to; i++ {
 				if !yield(p.Viewer(a, i)) {
