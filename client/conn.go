@@ -162,10 +162,13 @@ func (c *conn) close(a move.Action) {
 	c.trace(Trace{Kind: TraceDisconnected, Err: c.err})
 }
 
-// tellParked sets the standing that each probe repeats.
-func (c *conn) tellParked(parked bool) {
+// setStanding takes from a move.Ask what each probe repeats.
+func (c *conn) setStanding(a move.Action) {
+	if a.Name != "" {
+		c.sess.standby.Store(uint64(lite.At(media.Seq(lite.NameHash(a.Name)))))
+	}
 	standing := lite.Unready
-	if parked {
+	if a.Parked {
 		standing = lite.Ready
 	}
 	c.sess.standing.Store(uint32(standing))

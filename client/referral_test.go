@@ -53,6 +53,27 @@ func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 	})
 }
 
+func TestASpareRaisesTheAlarmForTheRelayThatItsViewerWasShedTo(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		fromB := w.referral(false)
+		fromB.From = "b"
+		w.relays[1].serve(viewer.Options{Refer: func(bool) (lite.Referral, bool) { return fromB, true }})
+		v := w.referToLast(client.WatcherConfig{})
+		go w.nameSuccessors(1, w.relays[2])
+		w.until(10 * time.Second)
+		w.relays[0].server.Shed([]lite.Referral{{From: "a", Shed: true, Near: []lite.Neighbour{{Address: "b:1", Public: true, RoomOnTCP: true}}}})
+		w.until(15 * time.Second)
+		w.relays[1].freeze(time.Hour)
+		w.until(15300 * time.Millisecond)
+		w.relays[2].hub.Expect(site.Member{Name: "b"})
+		w.expectDials(20*time.Second, 3)
+		v.expectLateness(3 * oneWay)
+		if viewers := w.relays[2].hub.Stats().Viewers; viewers != 1 {
+			t.Errorf("the spare's relay has %d viewers", viewers)
+		}
+	})
+}
+
 func TestAViewerThatIsShedMovesWithoutAHit(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		v := w.referToLast(client.WatcherConfig{NoSpare: true})

@@ -40,6 +40,7 @@ type session struct {
 	asked    time.Time        // just before it was sent
 	probing  chan struct{}    // full while a probe is being written, which may wait behind media
 	standing atomic.Uint32    // a lite.Standing, which each question repeats
+	standby  atomic.Uint64    // and a lite.Bound: see lite.NameHash
 }
 
 // connect opens a session. params add to the query of the relay's URL.
@@ -115,7 +116,7 @@ func (s *session) request(ctx context.Context, message []byte, last bool) (trans
 func (s *session) probe(n uint64) error {
 	s.probing <- struct{}{}
 	defer func() { <-s.probing }()
-	return send(s.notices, lite.Terms{Priority: uint8(s.standing.Load()), Start: lite.At(media.Seq(n))}.Append(nil), false)
+	return send(s.notices, lite.Terms{Priority: uint8(s.standing.Load()), Start: lite.At(media.Seq(n)), End: lite.Bound(s.standby.Load())}.Append(nil), false)
 }
 
 func (s *session) close() { s.Close(transport.Code(lite.CodeCancel.Closing()), "") }

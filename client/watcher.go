@@ -269,7 +269,7 @@ func (w *Watcher) tell(e move.Event) {
 		case move.Close:
 			c.close(a)
 		case move.Ask:
-			c.tellParked(a.Parked)
+			c.setStanding(a)
 			c.ask()
 		case move.Subscribe:
 			s.subscribe(c, a.Seq)

@@ -135,7 +135,7 @@ export class Driver {
       this.#sessions.delete(action.conn);
     } else if (action.kind === "ask" && session) {
       session.parked = action.parked;
-      session.ask();
+      session.ask(action.name);
     } else if (action.kind === "subscribe" && session && track) {
       const { sub, conn, seq } = action;
       const request = new Request(track, seq, session, (event, group) => this.tell({ ...event, sub, conn }, group));

@@ -15,6 +15,11 @@ interface Listener {
   fail: (cause: Verdict | Failure, detail: string) => void;
 }
 
+/** The 32-bit FNV-1a hash, which stands for a relay's name where only a number fits. */
+export function nameHash(name: string): number {
+  return new TextEncoder().encode(name).reduce((hash, byte) => Math.imul(hash ^ byte, 16777619) >>> 0, 2166136261);
+}
+
 /** One connection to one relay, shared by the tracks watched there. */
 export class Session {
   readonly host: string;
@@ -46,10 +51,10 @@ export class Session {
     if (this.#connection) void request.run(this.#connection, this.#reused);
   }
 
-  /** Asks for the relay's clock. */
-  ask(): void {
+  /** Asks for the relay's clock. A spare may also name the relay that it stands by for from now on. */
+  ask(standby?: string): void {
     this.#question = { id: this.#question.id + 1, at: this.now() };
-    this.#notices?.update({ startGroup: this.#question.id, priority: Number(this.parked) });
+    this.#notices?.update({ startGroup: this.#question.id, endGroup: standby ? nameHash(standby) : undefined, priority: Number(this.parked) });
   }
 
   /** Whether the relay's clock is known since ours last jumped. If not, it is asked for. */

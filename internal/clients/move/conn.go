@@ -113,7 +113,7 @@ func (c *conn) handle(e Event) {
 	case Referral:
 		p.referred(c, e)
 	case Alarm:
-		if home := p.home; home != nil && c == p.spares.conn && home.guarded() {
+		if home := p.home; home != nil && c == p.spares.conn && home.watchedOver() {
 			home.suspected, c.alarmed = min(home.suspected, p.now), p.now
 			if home.ask(); e.Retry > 0 {
 				p.gate.failed(c.relay, Full, e.Retry, p.now, p.now)

@@ -24,7 +24,8 @@ const (
 // A relay with neighbours says when and where to park. A viewer that can use none of those picks from its own list.
 type spares struct {
 	conn     *conn
-	guards   string // the name of the relay that it raises the alarm for
+	guards   string // the name of the relay that it was parked for
+	watches  string // and of the one that it raises the alarm for
 	at       Time   // when to pick one
 	failures int
 	tried    int  // relays that have been, since one last served
@@ -36,11 +37,14 @@ func (p *Policy) settled() bool {
 	return p.plans.to == nil && !slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.searching })
 }
 
-// guarded reports whether a successor stands ready for c.
-func (c *conn) guarded() bool {
+// watchedOver reports whether a spare raises the alarm for c's relay.
+func (c *conn) watchedOver() bool {
 	sp := &c.p.spares
-	return sp.conn != nil && sp.conn != c && sp.conn.answers > 0 && !sp.conn.closed && sp.guards == c.name
+	return sp.conn != nil && sp.conn != c && sp.conn.answers > 0 && !sp.conn.closed && sp.watches == c.name
 }
+
+// guarded reports whether that spare was parked for c's relay, which therefore need name no successor.
+func (c *conn) guarded() bool { return c.watchedOver() && c.p.spares.guards == c.name }
 
 // witnessed reports whether that successor is in c's site, and so will say if c's relay dies.
 func (c *conn) witnessed() bool { return c.guarded() && len(c.near) > 0 }
@@ -82,7 +86,21 @@ func (p *Policy) parkNear() {
 
 func (p *Policy) park(relay string, borrow bool) {
 	sp := &p.spares
-	sp.conn, sp.guards = p.dial(Action{Relay: relay, Purpose: ToSpare, Name: p.home.name, Borrow: borrow}), p.home.name
+	sp.conn = p.dial(Action{Relay: relay, Purpose: ToSpare, Name: p.home.name, Borrow: borrow})
+	sp.guards, sp.watches = p.home.name, p.home.name
+}
+
+// redirectSpare has the spare raise the alarm for the relay that a planned move has led to. A relay
+// that is filling takes seconds to name its own successors. After a fault the site has no packets for this.
+func (p *Policy) redirectSpare() {
+	c, home := p.spares.conn, p.home
+	if c == nil || home == nil || p.spares.watches == home.name || !c.up || c.asked != Never || !p.settled() || p.plans.origin != "" {
+		return
+	}
+	if slices.ContainsFunc(home.near, func(n Neighbour) bool { return n.Relay == c.relay }) {
+		c.asked, p.spares.watches = p.now, home.name
+		p.act(Action{Kind: Ask, Conn: c.id, Name: home.name})
+	}
 }
 
 // forgetSpare learns from a spare that has been closed.
@@ -109,6 +127,7 @@ func (p *Policy) keepSpare() Time {
 	case c.closed:
 		p.forgetSpare()
 	}
+	p.redirectSpare()
 	if home != nil && home.toldParked != home.guarded() && p.settled() {
 		home.ask()
 	}
@@ -166,7 +185,7 @@ func (s *subscription) successorPatience(l *leg) Time {
 func (s *subscription) staysUntil() (near, far Time) {
 	p := s.p
 	l := s.legAt(p.home)
-	if l == nil || l.conn.draining || l.conn.witnessed() && p.now-p.spares.conn.alarmed < resumeWithin {
+	if l == nil || l.conn.draining || l.conn.watchedOver() && p.now-p.spares.conn.alarmed < resumeWithin {
 		return longAgo, longAgo
 	}
 	switch near = l.conn.siteFull + s.jittered(max(fullFor, l.conn.crowd)); {

@@ -298,3 +298,18 @@ func TestACrowdLeavesAtOnceARelayThatTheSiteHasLost(t *testing.T) {
 	w.expect("dials", w.dials, "a b:spare:quic")
 	w.share("successor-isolated")
 }
+
+// A relay that is filling may take seconds to name a successor.
+func TestASpareRaisesTheAlarmForTheRelayThatAPlannedMoveLedTo(t *testing.T) {
+	w := parked(t, 25_000)
+	w.until(9000)
+	w.relay("c").parks = false
+	near := w.relay("a").near
+	w.notice(w.conns[0], move.Event{Kind: move.Referral, Name: "a", Near: []move.Neighbour{near[1], near[0]}, Shed: true})
+	w.until(12_500)
+	w.expectPlaying("c", 100)
+	w.pause("c", forever)
+	w.until(16_500)
+	w.expectPlaying("b", 100)
+	w.share("successor-redirected")
+}

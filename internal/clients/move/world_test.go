@@ -353,7 +353,7 @@ func (w *world) obey(a move.Action, cause move.Event) {
 		w.conns = slices.DeleteFunc(w.conns, func(other *conn) bool { return other == c })
 	case move.Ask:
 		w.questions++
-		c.answer, c.parked = w.now+2*step+w.trip, a.Parked
+		c.answer, c.parked, c.standby = w.now+2*step+w.trip, a.Parked, cmp.Or(a.Name, c.standby)
 	case move.Subscribe:
 		w.requests++
 		c.requests = append(c.requests, &request{sub: a.Sub, since: w.now, next: a.Seq})

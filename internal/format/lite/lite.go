@@ -11,7 +11,7 @@
 //	near=1          send NoticeNear after clock notices, and NoticeMove in place of GOAWAY
 //	park=1          say where to keep a spare connection. CodeOverloaded in a NoticeGroup or
 //	                NoticeAlive then means that the neighbours are full, so the viewer should stay.
-//	standby=WORD    this is a spare connection for the relay whose Referral began with WORD
+//	standby=WORD    this is a spare connection for the relay whose Referral began with WORD; see NameHash
 //	purpose=move    the viewer has lost its relay, and may use the room that is kept for movers
 //	purpose=spare   the session is idle until the viewer's own relay fails
 //	purpose=rejoin  the viewer has had only a state track, and must not get an older state

@@ -1,5 +1,7 @@
 package lite
 
+import "hash/fnv"
+
 // Standing is what a library says of itself, as the priority in each of its questions for the clock.
 type Standing uint8
 
@@ -9,3 +11,11 @@ const (
 	Ready    Standing = 1 // it has parked a spare connection at another relay
 	Spanning Standing = 3 // it is a publisher, and has found relays on two sides of a cut
 )
+
+// NameHash stands for a relay's name where only a number fits. A spare connection gives it as the
+// end group of a question for the clock, to say that it now stands by for that relay.
+func NameHash(name string) uint32 {
+	h := fnv.New32a()
+	h.Write([]byte(name))
+	return h.Sum32()
+}

@@ -40,11 +40,12 @@ func (g *Gate) WarnSpares(neighbour string) {
 
 // of returns the idle spares of a neighbour's viewers.
 func (s *spares) of(neighbour string) (found []*Party) {
+	hash := lite.NameHash(neighbour)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, idle := range []*list.List{&s.onTCP, &s.onUDP} {
 		for e := idle.Front(); e != nil; e = e.Next() {
-			if p, _ := e.Value.(*Party); p.Standby == neighbour {
+			if p, _ := e.Value.(*Party); p.standby == hash {
 				found = append(found, p)
 			}
 		}

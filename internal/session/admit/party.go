@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/notice"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -38,15 +39,16 @@ type Party struct {
 	refusedAt atomic.Pointer[time.Time]
 	keptSeats sync.Map // of *keptSeat, by fanout.Key
 
-	idleAt    *list.Element // this and the next by spares.mu
+	idleAt    *list.Element // this and the rest by spares.mu
 	idleSince time.Time
+	standby   uint32 // the lite.NameHash of Standby, or of the relay that its viewer has moved to since
 }
 
 // NewParty counts a session that has made its handshake, until it ends.
 func (g *Gate) NewParty(session transport.Session, notices *notice.Stream, a Arrival) *Party {
 	g.Meter.arrived(joinCost)
 	g.deafness.ended.Add(1)
-	p := &Party{Arrival: a, Session: session, Notices: notices, Began: time.Now(), gate: g}
+	p := &Party{Arrival: a, Session: session, Notices: notices, Began: time.Now(), gate: g, standby: lite.NameHash(a.Standby)}
 	g.memory.count(session)
 	if p.Spare {
 		g.spares.note(p, true)

@@ -31,7 +31,7 @@ type spares struct {
 	mu           sync.Mutex
 	onTCP, onUDP list.List      // of *Party, longest idle first
 	weight       float64        // of those
-	from         map[string]int // their number, by the relay that they stand by for
+	from         map[uint32]int // their number, by the relay that they stand by for
 }
 
 // note records that p, if it came as a spare, has begun or ceased to be idle.
@@ -46,9 +46,9 @@ func (s *spares) note(p *Party, idle bool) {
 		p.idleAt, p.idleSince = s.listOf(p).PushBack(p), time.Now()
 		s.weight += p.idleWeight()
 		if s.from == nil {
-			s.from = map[string]int{}
+			s.from = map[uint32]int{}
 		}
-		s.from[p.Standby]++
+		s.from[p.standby]++
 	}
 }
 
@@ -57,10 +57,26 @@ func (s *spares) remove(p *Party) {
 		s.listOf(p).Remove(p.idleAt)
 		p.idleAt = nil
 		s.weight -= p.idleWeight()
-		if s.from[p.Standby]--; s.from[p.Standby] == 0 {
-			delete(s.from, p.Standby)
-		}
+		s.uncount(p)
 	}
+}
+
+func (s *spares) uncount(p *Party) {
+	if s.from[p.standby]--; s.from[p.standby] == 0 {
+		delete(s.from, p.standby)
+	}
+}
+
+// StandBy takes a spare's word that its viewer has moved to the relay with that lite.NameHash.
+func (p *Party) StandBy(relay uint32) {
+	s := &p.gate.spares
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if p.idleAt != nil {
+		s.uncount(p)
+		s.from[relay]++
+	}
+	p.standby = relay
 }
 
 // idleWeight is more on QUIC with the usual keep-alive, which only the Go library's hello can lengthen.

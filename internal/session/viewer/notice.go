@@ -71,6 +71,9 @@ func (v *Viewer) answer(terms lite.Terms) {
 	v.answering.Lock()
 	defer v.answering.Unlock()
 	v.setParked(lite.Standing(terms.Priority) == lite.Ready)
+	if relay, named := terms.End.Seq(); named {
+		v.peer.StandBy(uint32(relay))
+	}
 	seq, _ := terms.Start.Seq()
 	answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: v.hub.Crowd()}
 	v.Publisher.Advise(&answer, lite.Standing(terms.Priority))

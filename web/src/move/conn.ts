@@ -6,7 +6,7 @@ import { passOver, referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
-import { guarded, spareKeepAlive, witnessed } from "./spare.ts";
+import { guarded, spareKeepAlive, watchedOver, witnessed } from "./spare.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
@@ -96,7 +96,7 @@ export class Conn {
     if (event.kind === "clock") this.#clock(event);
     if (event.kind === "draining") this.draining = true;
     if (event.kind === "referral") referred(p, this, event);
-    if (event.kind === "alarm" && p.home && this === p.spares.conn && guarded(p, p.home)) {
+    if (event.kind === "alarm" && p.home && this === p.spares.conn && watchedOver(p, p.home)) {
       [p.home.#suspected, this.alarmed] = [Math.min(p.home.#suspected, p.now), p.now];
       p.home.ask();
       if (event.retry) p.gate.failed(this.relay, "full", event.retry, p.now, p.now);

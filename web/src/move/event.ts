@@ -66,7 +66,7 @@ export interface Event {
 export type Action =
   | { kind: "dial"; conn: number; relay: string; purpose: Purpose; hurry: boolean; repeat: Time; name: string; borrow: boolean }
   | { kind: "close"; conn: number; cause: Verdict | Failure; news: boolean; optional: boolean }
-  | { kind: "ask"; conn: number; parked: boolean }
+  | { kind: "ask"; conn: number; parked: boolean; name?: string }
   | { kind: "subscribe"; sub: number; conn: number; seq: number }
   | { kind: "unsubscribe" | "settle"; sub: number; conn: number }
   | { kind: "deliver"; sub: number; seq: number }

@@ -18,8 +18,9 @@ const [maxSpareFailures, absentFailures] = [5, 1];
 
 export class Spares {
   conn: Conn | undefined;
-  /** The name of the relay that it raises the alarm for. */
+  /** The name of the relay that it was parked for, and of the one that it raises the alarm for. */
   guards = "";
+  watches = "";
   /** When to pick one. */
   at: Time = never;
   failures = 0;
@@ -29,9 +30,14 @@ export class Spares {
   noUDP = false;
 }
 
-/** Whether a successor stands ready for a connection. */
-export function guarded({ spares }: Policy, conn: Conn): boolean {
-  return !!spares.conn && spares.conn !== conn && spares.conn.answers > 0 && !spares.conn.closed && spares.guards === conn.name;
+/** Whether a spare raises the alarm for a connection's relay. */
+export function watchedOver({ spares }: Policy, conn: Conn): boolean {
+  return !!spares.conn && spares.conn !== conn && spares.conn.answers > 0 && !spares.conn.closed && spares.watches === conn.name;
+}
+
+/** Whether that spare was parked for the connection's relay, which therefore need name no successor. */
+export function guarded(p: Policy, conn: Conn): boolean {
+  return watchedOver(p, conn) && p.spares.guards === conn.name;
 }
 
 /** Whether that successor is in the connection's site, and so will say if its relay dies. */
@@ -66,7 +72,16 @@ function parkNear(p: Policy, home: Conn): void {
 }
 
 function park(p: Policy, { name }: Conn, relay: string, borrow: boolean): void {
-  [p.spares.conn, p.spares.guards] = [p.dial(relay, "spare", name, borrow), name];
+  [p.spares.conn, p.spares.guards, p.spares.watches] = [p.dial(relay, "spare", name, borrow), name, name];
+}
+
+/** Has the spare raise the alarm for the relay that a planned move has led to. */
+function redirectSpare(p: Policy): void {
+  const [{ home, spares }, { conn }] = [p, p.spares];
+  if (!conn?.up || !home || spares.watches === home.name || conn.asked !== never || !p.settled || p.plans.origin) return;
+  if (!home.near.some(({ relay }) => relay === conn.relay)) return;
+  [conn.asked, spares.watches] = [p.now, home.name];
+  p.act({ kind: "ask", conn: conn.id, parked: false, name: home.name });
 }
 
 /** Learns from a spare that has been closed. */
@@ -82,6 +97,7 @@ export function keepSpare(p: Policy): Time {
   const [{ home, config }, { conn, noUDP }] = [p, p.spares];
   if (conn && conn === home) p.spares = Object.assign(new Spares(), { noUDP });
   else if (conn?.closed) forgetSpare(p, conn);
+  redirectSpare(p);
   if (home && home.toldParked !== guarded(p, home) && p.settled) home.ask();
   const { spares } = p;
   const wanted = home && known(p) > 1 && (config.spare === "always" || (needsSpare(home) && config.spare !== "never"));
@@ -124,7 +140,7 @@ export function successorPatience({ sub, conn, answered, opened, request }: Leg)
 export function staysUntil(sub: Subscription): [Time, Time] {
   const { p } = sub;
   const leg = p.home && sub.legAt(p.home);
-  if (!leg || leg.conn.draining || (witnessed(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
+  if (!leg || leg.conn.draining || (watchedOver(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
   const full = leg.conn.siteFull + sub.jittered(Math.max(fullFor, leg.conn.crowd));
   if (full > p.now && leg.doubt === "overdue") return [full, Math.min(full, lastChance(sub))];
   if (full > p.now && leg.conn.silent) return [full, longAgo];
