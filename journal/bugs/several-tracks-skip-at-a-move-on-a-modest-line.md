@@ -45,5 +45,26 @@ In virtual time, each of eight seeds of `narrow-move.yaml` skipped 8 to 29 group
    They now also go ahead once a probe has found a line still busy after 300 ms, while under a quarter of the cores' room is taken. Eight seeds then skipped nothing, though 2 to 8 viewers still freeze.
 2. [Losses on the lines passed for the port's.](../lines-or-port.md)
 
-**Left.** A busier relay still sends such groups whole, since three writes would cost about half as much CPU again. Deciding that for each viewer would need its line to be timed without batches.
-`TestMoversOnANarrowLineSkipNothingAtABusyRelay` is marked as expected to fail. The drill on real processes skipped nothing in three runs, and has lost its mark.
+The drill on real processes then skipped nothing in three runs, and lost its mark. A busier relay still sent such groups whole, since three writes for everybody cost about half as much CPU again.
+
+## Batches for each viewer
+
+**Fix.** A library viewer of groups between 16 and 124 KB has one confirmed after its first. If two running take 250 ms more than the round trip, its cursor cuts batches for it alone, on its own timer,
+and holds their ends (`cursor/narrow.go`). The others pay one ping each, and viewers of thinner groups nothing. The rule for the whole relay is left only for larger groups.
+
+All runs are in virtual time, with eight viewers. Each cell has the groups skipped and the viewers who froze, summed over the seeds. "Busy" is one core at 3 or 4% of its speed.
+
+| | Seeds | Before | Batches | **Batches and holds** |
+|---|---|---|---|---|
+| `narrow-move.yaml`, busy | 12 | 347, 57 | 16, 33 | 14, 52 |
+| The same with one track, idle | 6, 6 and 12 | 8, 13 | 0, 3 | 4, 49 |
+| Three source failures, one track, idle | 4 | 0, 1 | 0, 32 | 0, 0 |
+| The same with four tracks, busy | 4 | 93, 27 | 0, 32 | 0, 32 |
+
+Without holds, groups came so much sooner than a second copy that every source failure froze the player. So holds were chosen, though more viewers then freeze at a move.
+Dropping the rule for the whole relay altogether froze 47 instead of 36 in six seeds with tracks of 600 kbit/s.
+
+**Left.** Viewers on such lines still freeze at a move, and those of several tracks at a source failure: each hold allows for one track's time on the line.
+Two seeds of twelve at the busy relay skip groups, against all twelve before. Those that were looked at skipped in their first 10 s, with no fault, as five seeds did before.
+
+**Tests.** `TestMoversOnANarrowLineSkipNothingAtABusyRelay` has lost its mark. `internal/session/send/narrow_test.go` has two more.

@@ -12,6 +12,8 @@ const (
 	phases = 40
 	// thinGroup is the most bits of a group whose every further write adds much to its packets and its work.
 	thinGroup = 8 * 16 << 10
+	// Groups of up to oneBatch bits are cut for each narrow line apart, by its cursor.
+	oneBatch = 8 * 124 << 10
 	// A port with the bits for more than mostThin such groups a second runs out of packets first. See journal/one-measure.md.
 	mostThin = 10_000
 	// Groups that the port sends within leastBurst make no burst. See journal/one-measure.md.
@@ -46,7 +48,7 @@ func (r *Room) Cut(rate float64, period time.Duration) Cut {
 	l, writes := newcomerLimits, math.Ceil(period.Seconds()/span.Seconds())
 	wholeShare := l.burst.Seconds() / period.Seconds()
 	forPort := port > 0 && wholeShare*port*(size+writes*groupWork)/size <= l.cores*slowCore*r.cores.count
-	forLines := r.slowLines && size > thinGroup && r.coresUsed(l) < lightLoad
+	forLines := r.slowLines && size > oneBatch && r.coresUsed(l) < lightLoad
 	if wholeShare >= l.mean || !forPort && !forLines {
 		return Cut{}
 	}

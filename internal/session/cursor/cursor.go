@@ -69,6 +69,7 @@ type Cursor struct {
 	failures int           // groups given up since one was finished
 
 	shortestWait time.Duration // for a turn, from when a group is usually whole
+	narrowness   narrowness
 
 	wanted    time.Time // it first asked for the track, perhaps in an earlier request
 	since     time.Time // it subscribed, or last had a group to be sent

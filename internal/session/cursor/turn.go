@@ -42,6 +42,8 @@ type Turn struct {
 	awaits  step
 	trial   trial
 	actions []Action
+
+	ownBatch [1]fanout.Batch // see cutOwnBatch
 }
 
 // Result is how a Turn has ended.
@@ -92,7 +94,7 @@ func (t *Turn) wake(at time.Time) { t.Result.Wake = earlier(cmp.Or(t.Result.Wake
 // send reports whether there is anything to send now.
 func (t *Turn) send() bool {
 	v, o := &t.View, &t.View.Open
-	if t.writing {
+	if t.cutOwnBatch(); t.writing {
 		if t.attempt == o.Attempt {
 			return t.sendOpen()
 		}

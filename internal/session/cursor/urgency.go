@@ -66,7 +66,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		from = v.UsuallyWhole
 	case c.HoldsEnds && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && calm:
 		return v.Due, offset.Truncate(batchGrain)
-	case c.Delivery == fanout.Ahead && len(v.Open.Batches) > 0:
+	case c.Delivery == fanout.Ahead && len(v.Open.Batches) > 0, c.hasOwnBatches(v):
 		from = v.Due
 	case c.Delivery == fanout.Early:
 		return now.Add(earlyPatience), 0

@@ -104,6 +104,8 @@ func (t *Turn) needsConfirming() bool {
 	case t.State:
 	// The next group's first frames would wait for the answer.
 	case t.Buffer > 0 && t.Notices && t.writing:
+	case !afterFault && t.timesNarrowness():
+		return true
 	// The viewer checks ages itself, and the group is unlikely to hold up the next.
 	case t.Notices && (p.size <= fanout.SmallGroup || took > 0 && took < left/4):
 	// A second copy on a slow line needs all of the budget.
@@ -159,6 +161,7 @@ func (t *Turn) finishWhole() {
 	if t.Delivery != fanout.Early && t.endAt.IsZero() && !t.host.PausedSince(p.began) && !t.host.Starved() {
 		t.noteLead()
 	}
+	t.noteNarrowness()
 	t.close()
 	t.next, t.failures, t.failedAt, t.unfit, t.served = p.Seq+1, 0, time.Time{}, time.Time{}, t.now
 	t.conclude()
