@@ -16,4 +16,18 @@ To check that, a build held each subscription's first write with under 100 ms le
 
 **Test.** `TestShortGroupsCatchUpAfterOneIsGivenUp`. An older test of this backlog missed it, because no write failed there, and the fake session's ping outlasted its deadline.
 
-**Still open.** A stock viewer's groups each wait for an answer. One behind a proxy that asks for a start beyond its budget can still lose one short group after another. With the fake's confirmed writes held to their deadlines too, 2 of 9 pairs of length and round trip got nothing for 4 s. No test marks that yet, because two others rely on the fake as it is.
+## Stock viewers (fixed)
+
+A stock viewer's groups each wait for an answer. The fake session let those answers outlast their deadlines, which hid three bugs.
+
+1. Behind a proxy, a viewer that asked for old groups lost one after another, since none had time for its answer and so none showed the round trip. The answer that clears the line now shows it.
+2. Groups shared an answer only as far as the kernel's round trip called for. Behind a proxy, sound of 40 ms over 80 ms therefore lost half its groups for good: 273 of 600 came.
+   The quickest answer now counts as the round trip, if each group can't have its own (`cursor/short.go`).
+3. A joiner's trial left no time for its group's answer. On a line of 1.3 times the bitrate it was sent all of a group that was then reset.
+
+**Slow readers** give the same late answers as a long path. So the number of groups that share one starts at two, and doubles only while the answer comes no later.
+
+**Cost.** A viewer behind a proxy who suddenly stops reading has up to two round trips of finished groups waiting, as one without a proxy always had.
+
+**Tests.** `TestAStockViewerBehindAProxyCatchesUpOnShortGroups`, `TestASlowReaderOfShortGroupsDoesNotPassForALongPath` and `TestAStockJoinerIsSentNoPartOfAGroupThatItsLineCannotCarry`.
+`TestAStarvedRelayDoesNotTimeAQuickLineAfterALostGroup` asked for two answers of 1.2 s within 2 s, which only the fake could give. They now take 0.7 s, which still leaves no time for a trial.

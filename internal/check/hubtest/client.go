@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -109,12 +108,8 @@ func (c *Client) Mark() func() bool {
 // Ping implements transport.Session.
 func (c *Client) Ping() func() bool { return func() bool { return !c.Stopped.Load() } }
 
-// Pad takes the line as a stream does, but is no record. A bare ping waits no longer than its deadline.
+// Pad takes the line as a stream does, but is no record.
 func (c *Client) Pad(size int, by time.Time) error {
-	if size == 0 && time.Until(by) < c.RoundTrip+c.Sluggish {
-		time.Sleep(time.Until(by))
-		return os.ErrDeadlineExceeded
-	}
 	return (&Stream{Client: c, deadline: by}).WriteConfirmed(nil, []media.Frame{make(media.Frame, size)})
 }
 

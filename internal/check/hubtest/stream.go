@@ -85,12 +85,12 @@ func (s *Stream) WriteConfirmed(head []byte, frames []media.Frame) error {
 	s.Client.Mu.Lock()
 	drained, deadline := s.Client.Drained, s.deadline
 	s.Client.Mu.Unlock()
+	if s.Client.Over == transport.TLS {
+		drained = drained.Add(s.Client.RoundTrip + s.Client.Sluggish)
+	}
 	if drained.After(deadline) {
 		time.Sleep(time.Until(deadline))
 		return os.ErrDeadlineExceeded
-	}
-	if s.Client.Over == transport.TLS {
-		drained = drained.Add(s.Client.RoundTrip + s.Client.Sluggish)
 	}
 	time.Sleep(time.Until(drained))
 	return nil

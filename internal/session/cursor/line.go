@@ -43,6 +43,9 @@ type Line struct {
 	wrote   int       // and its size
 	free    time.Time // when it will have carried all that was written
 
+	leastTrip time.Duration // of short groups; see roundTrip
+	shared    int           // the credit that the last answer gave
+
 	unmarked bool // it has been written to since the last Mark
 }
 

@@ -127,6 +127,9 @@ func (t *Turn) tried(took time.Duration, paused bool) {
 		l.latest = 0
 	}
 	rest, spare := l.latest.of(p.size), t.left(p.Born)
+	if tr.end == 0 { // a stock viewer's group needs time for its answer too
+		spare -= l.RTT
+	}
 	late := float64(rest)*tr.scale > float64(spare)
 	tooSlow := rest > spare && t.OwedSignal() && rest > t.untilSignal()
 	if tooSlow {

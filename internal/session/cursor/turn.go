@@ -144,6 +144,9 @@ func (t *Turn) proceed() {
 
 func (t *Turn) cleared() {
 	t.Line.clogged = false
+	if t.mayBeProxied() { // the group may have run out for want of time for its answer, as each after it would
+		t.Line.trip = t.now.Sub(t.Line.wroteAt)
+	}
 	if t.OwedSignal() && t.Line.latest.of(t.Parcel.size) > SignalLimit-t.now.Sub(t.served) {
 		t.giveUp(true)
 	} else {
@@ -224,7 +227,7 @@ func (t *Turn) timeLine(outcome Outcome, took time.Duration) {
 		l.measure(took)
 	case p.Group != nil && p.Group.Size <= fanout.SmallGroup:
 		l.measure(took)
-		l.trip = took
+		t.noteTrip(took)
 	default:
 		if l.confirmed(cmp.Or(t.host.MinRTT(), l.RTT), t.now); p.Group == nil {
 			l.timings++

@@ -117,7 +117,7 @@ func (t *Turn) needsConfirming() bool {
 	// It would double the work of a relay that is behind. A stock viewer may have begun to read slowly, and checks no ages.
 	case t.Notices && t.lineIsBlameless() && t.now.Sub(v.UsuallyWhole) > StarvedWrite:
 	// Groups that are shorter than a round trip share one.
-	case t.credit > 0 && left >= creditRounds*l.RTT:
+	case t.credit > 0 && left >= creditRounds*t.roundTrip():
 		t.credit--
 	default:
 		return true
@@ -128,16 +128,6 @@ func (t *Turn) needsConfirming() bool {
 // lineIsBlameless reports whether delays are the relay's own: it is starved, and the line was quick until then.
 // Timing the line would measure the relay's pauses, and cost it more of them.
 func (t *Turn) lineIsBlameless() bool { return t.quick > 0 && t.host.Starved() }
-
-func (t *Turn) shortGroups() bool { return t.View.Period > 0 && t.View.Period < 2*t.Line.RTT }
-
-// KeepsOrder reports whether a new group must finish after the last. On QUIC that holds the end of a group
-// shorter than a round trip for up to two, which a viewer that puts groups in order itself is spared.
-func (t *Turn) KeepsOrder() bool {
-	// Only a queue makes a round trip half as long as this, and then the order is most at risk.
-	const neverShort = 500 * time.Millisecond
-	return !t.Notices || !t.shortGroups() || t.View.Period >= neverShort
-}
 
 // finishWhole follows the group's last write.
 func (t *Turn) finishWhole() {
@@ -154,9 +144,7 @@ func (t *Turn) finishWhole() {
 	}
 	t.do(Action{Kind: Pass, At: p.endAt})
 	if t.took = max(t.now.Sub(p.began), 1); p.then.confirms() {
-		if t.credit = 0; t.shortGroups() && t.took < l.RTT+period {
-			t.credit = int(2 * l.RTT / period)
-		}
+		t.renewCredit()
 	}
 	if t.Delivery != fanout.Early && t.endAt.IsZero() && !t.host.PausedSince(p.began) && !t.host.Starved() {
 		t.noteLead()

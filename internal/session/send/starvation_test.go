@@ -128,7 +128,8 @@ func TestAStarvedRelayDoesNotTimeAQuickLineAfterALostGroup(t *testing.T) {
 		h.Pauses.Store(70)
 		c.SetLine(0.9) // as the relay sees it, for one group
 		hubtest.Play(sink, 3, 3)
-		c.Sluggish = 1200 * ms // SetLine takes the lock, which orders this before a reading
+		// There is time for two answers, to empty the line and to confirm the group, and none for a trial's.
+		c.Sluggish = 700 * ms // SetLine takes the lock, which orders this before a reading
 		c.SetLine(0)
 		hubtest.Play(sink, 4, 6)
 		hubtest.Sleep(hubtest.Period)
