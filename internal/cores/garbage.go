@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"sync"
 	"time"
 )
@@ -75,8 +76,9 @@ func (h heap) fillsUp(before heap) bool {
 type Collector struct {
 	crowd crowd
 
-	busy sync.Mutex
-	last heap // at the latest lull
+	busy  sync.Mutex
+	last  heap      // at the latest lull
+	sizes [4]uint64 // what was in use at the latest few
 
 	// Of its own latest collection:
 	cycle uint64        // the runtime's count of collections after it
@@ -154,17 +156,20 @@ func (c *Collector) choose(now heap, spent time.Duration) action {
 	due := c.last.allocated > 0 && now.fillsUp(c.last)
 	marking := now.extraPauses > c.last.extraPauses
 	c.last = now
+	copy(c.sizes[1:], c.sizes[:])
+	c.sizes[0] = now.inUse
 	enabled := now.goal < math.MaxInt64/4 // GOGC=off sets a goal that no heap reaches
 	cheap := enabled && c.cost < maxEarlyTime && float64(c.cost) < maxEarlyCost*float64(spent-c.spent)
 	gain := uint64(minGain * float64(now.live))
+	needed := max(slices.Max(c.sizes[:]), now.live)
 	switch {
 	case marking: // another collection would wait for this one, and find nothing
 		return leave
 	case c.crowd.coming() && !due:
 		return leave
-	// The heap has only grown since that collection, so what is still free was not needed.
-	// The runtime would keep it, since it is within the goal.
-	case cheap && now.cycles == c.cycle && now.free > gain:
+	// The runtime would keep what no recent period has needed, since it is within the goal. But a release returns
+	// the room for the next periods' garbage too, which comes back at a fault for each page. So it must gain more than that.
+	case cheap && now.cycles == c.cycle && now.inUse+now.free > needed+max(gain, needed-now.live):
 		return release
 	case due, c.cost < maxEarlyTime && now.usualGoal > 0 && now.inUse > now.usualGoal, cheap && now.inUse > now.live+gain:
 		return collect

@@ -53,6 +53,15 @@ func TestALullKeepsTheHeapSmallOnlyWhereThatIsCheap(t *testing.T) {
 	}
 }
 
+func TestMemoryThatEachFewPeriodsNeedIsNotReturned(t *testing.T) {
+	var c Collector
+	for i, inUse := range []uint64{560, 380, 560, 380, 380} {
+		if got := c.choose(heap{live: 200, inUse: inUse, free: 600 - inUse, goal: 3000}, time.Second); got != collect {
+			t.Errorf("lull %d: action %d", i, got)
+		}
+	}
+}
+
 const ballastSize = 32 << 20
 
 var ballast []byte
