@@ -24,3 +24,23 @@ time is never damped, and costs two updates in 15 s at most.
 
 **The price.** A damped source that dies for good is still listed, as unstable, for 15 s. The hold that grows with each flap
 is the edge's, for failback; routing's doesn't grow.
+
+## A source that is late now and then
+
+[At full size](full-size.md), an ingress was short of CPU for 80 s, and viewers changed source four times. The judge allows three between two scheduled faults.
+The hold before a failback doubles with each failure, but asked only that the route be healthy, which allows 1 s of lateness. A trial of two groups then passed between two lapses.
+
+A route that has failed must now be punctual for its whole hold: no report over 100 ms late, and no unusual gap between frames at its ingress.
+The table counts runs, of 40, in which the source changed more than twice during 80 s of trouble. Groups last 2 s.
+
+| Trouble | Before | Reports within 220 ms | Within 100 ms | And no unusual gap |
+|---|---|---|---|---|
+| The source stalls for 0.2-0.9 s every 1-5 s | 23 | 16 | 14 | 0 |
+| It lags by 0.8 s for 1-3 s every 4-12 s | 34 | 10 | 9 | 8 |
+| Its ingress pauses for 0.3-0.9 s every 2-9 s | 3 | 3 | 3 | 2 |
+| Its ingress pauses for 0.6-1.5 s every 5-20 s | 28 | 28 | 28 | 27 |
+
+**What is left.** A source that is flawless for its hold and a trial, about 12 s the first time, is taken back, and can fail again. Only a longer first hold would cure the last row, and every failback would pay for it.
+The simulator's `starve` fault did not reproduce the trouble, since it never waits over 250 ms. The change has not run on real machines.
+
+With 220 ms, the trial in `barely-too-late-for-a-failback` began a group later and passed. So that source, 0.8 s late and with no clock, is kept out partly by timing.

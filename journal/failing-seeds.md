@@ -80,3 +80,8 @@ The last column counts failures among 200 neighbours of the shrunk scenario: at 
 The changes to the model mend nothing in a relay. A stock source remembers no partner, so without a line-up or a cost it still meets that P3, which is a [known breach](../docs/guarantees.md#known-breaches).
 
 Afterwards, 3,000 seeds of each sweep from 6,200,000,000 all passed. Of 2,000 from 1,130,000,000, `-narrow` failed 13 and `-floor` 1, both before and after.
+
+## The sweep at 80fb27ac
+
+Six sweeps of 50,400 seeds from 7,100,000,000 failed on three seeds. 7100029800 and 7100040898 are [mended](bugs/overfull-link-changes-source-or-wastes-room.md), along with the last three in the table above.
+7100007840 is [open](bugs/two-overlaps-resume-just-late.md).

@@ -21,3 +21,6 @@ or a relay in the middle that changes a feed's path by itself, could be in time.
 In two of those five that were read, the standby dies within 75 ms of the due time, which is about the round trip to it.
 
 **Tests.** `TestALateSourceThatBecameTheLiveEdgeIsLeftInTime`, `TestATrailingSourceBehindTwoSlowedLinksIsLeftInTime`, `TestAMissingBatchIsFetchedBeforeTheStandbyDies` and `TestAStarvedEdgeIsOwedNoGroupOnceItsLastLinkIsChoked`.
+
+**Also open: seed 7100007840, crowded.** Three links fall below the bitrate within 100 ms, just as a group ends, and the judge's clock has been running since an earlier dip.
+The edge tries the slow paths one after another, and reaches a good one too late. `TestPlaybackResumesInTimeWhenThreePathsSlowAtOnce` is marked as expected to fail.

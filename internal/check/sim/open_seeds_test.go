@@ -15,7 +15,6 @@ func keepsThePromises(t *testing.T, text string) {
 
 func TestTwoTracksKeepTheirSourceOnAnOverfullLink(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P5 at .*the source changed`)
 	keepsThePromises(t, `
 mesh:
   links:
@@ -41,7 +40,6 @@ faults:
 
 func TestALateSourceAndOneBehindAnOverfullLinkDoNotAlternate(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P5 at .*the source changed`)
 	keepsThePromises(t, `
 mesh:
   links:
@@ -67,7 +65,6 @@ faults:
 
 func TestAnOverfullLinkCarriesMostGroupsOfALoneStandby(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P2 at .*groups came over a link`)
 	keepsThePromises(t, `
 mesh:
   links:
@@ -113,5 +110,68 @@ faults:
   - {do: drop, sources: {name: main}, at: 28.777s, for: 2.322s}
   - {do: drop, sources: {name: main}, at: 33.798s, for: 1.605s}
   - {do: exit, sources: {name: main}, at: 14.272s, for: 6.958s}
+`)
+}
+
+// The catalog's frame is half sent as a spare when its route becomes the only one.
+func TestACatalogCrossesAnOverfullLinkAfterItsSourceMoves(t *testing.T) {
+	t.Parallel()
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 22ms}
+    - {between: [r2, r1], rtt: 28ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0]}
+viewers:
+  - {at: [r1], join: 249ms}
+  - {at: [r2], join: 26.774s}
+faults:
+  - {do: move, sources: {name: main}, at: 12.21s, to: r1}
+  - {do: slow, links: [[r0, r1]], at: 12.229s, rate: 18.432kbit}
+  - {do: move, sources: {name: main}, at: 14.235s, to: r2}
+  - {do: move, sources: {name: main}, at: 14.22s, for: 123ms, to: r0}
+`)
+}
+
+func TestPlaybackResumesInTimeWhenThreePathsSlowAtOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `P2 at .*no group that ended after the fault`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 8ms}
+    - {between: [r2, r1], rtt: 8ms}
+    - {between: [r3, r2], rtt: 2ms}
+    - {between: [r4, r0], rtt: 10ms}
+    - {between: [r5, r0], rtt: 4ms}
+    - {between: [r6, r1], rtt: 8ms}
+    - {between: [r4, r2], rtt: 6ms}
+    - {between: [r4, r3], rtt: 6ms}
+    - {between: [r0, r6], rtt: 12ms}
+    - {between: [r6, r5], rtt: 8ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1]}
+      - {name: spare, at: [r5], batch: 5}
+viewers:
+  - {at: [r6], join: 213ms}
+faults:
+  - {do: slow, links: [[r6, r5]], at: 12.061s, for: 399ms, rate: 10.24kbit}
+  - {do: slow, links: [[r5, r6]], at: 13.775s, for: 3.947s, rate: 10.24kbit}
+  - {do: slow, links: [[r5, r0]], at: 13.867s, rate: 10.24kbit}
+  - {do: slow, links: [[r1, r6]], at: 13.841s, for: 2.072s, rate: 1.024kbit}
 `)
 }

@@ -201,7 +201,8 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	}
 	ahead := budget
 	if each > period {
-		ahead = max(budget-losingMargin, each)
+		second := 2*each - period + leastWait // the age of a group that waits only for the one before; without it, the link would idle
+		ahead = max(budget-losingMargin, min(second, budget))
 	}
 	born := func(after int) time.Time { return c.Born.Add(time.Duration(after) * period) }
 	free := now.Add(b.takes(max(b.mark.Size-c.Size, 0))) // when c will have come

@@ -225,9 +225,10 @@ func (c *Class) remove(id wire.FeedID) []Entry {
 	return removed
 }
 
-// moveTo gives another class all that a feed has waiting. A frame that is going in pieces goes on from the next.
+// moveTo gives another class all that a feed has waiting. A frame that is going in pieces goes on from the next, as a burst.
+// But a full link has no room for bursts, so a frame that never expires, such as a catalog's, starts again.
 func (c *Class) moveTo(other *Class, id wire.FeedID) {
-	if c.cut > 0 && c.bursts.first().id == id && other.cut == 0 && other.feeds[id] == nil {
+	if c.cut > 0 && c.bursts.first().id == id && other.cut == 0 && other.feeds[id] == nil && c.bursts.first().entries.first().expires != 0 {
 		b := other.open(id)
 		b.burst, other.cut = true, c.cut
 		other.bursts.insert(0, b)

@@ -224,7 +224,7 @@ func TestBurstsTakeTurnsByTheGroup(t *testing.T) {
 func TestAFrameInPiecesGoesOnWhenItsFeedBecomesPrimary(t *testing.T) {
 	var q Queue
 	f := frame(1, 10_000)
-	q.Push(1, true, NewEntry(f, 0, 0))
+	q.Push(1, true, NewEntry(f, 0, Expiry(MaxWait)))
 	sent := q.Take(nil, 0, true, 6000, 2000, true)
 	q.Heed(1, true, wire.Want{Carry: true})
 	var data []byte

@@ -83,19 +83,25 @@ func (s *Splicer) getsNoRoom(now time.Time, c *candidate) bool {
 	return c != s.contest.primary && (slices.ContainsFunc(s.candidates, fills) || s.sharesOverfullLink(now, c))
 }
 
-// isNoWider reports whether only a link holds the active route up, and c's would do no better: it is the same link, or c was left for a
-// backlog and has shown no room since. Each sheds a group now and then, and viewers would change source for every one.
+// isNoWider reports whether the active route is still getting on, and c's link would do no better: it is the same link, or c was left for a
+// backlog and has shown no room since. That link sheds a group now and then, and viewers would change source for every one.
 func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
 	a := s.active
 	if s.sharesOverfullLink(now, c) {
 		return true
 	}
-	if c.Source == a.Source || !a.Usable() || !a.queues() || a.queuesWith(c) || s.edge.Trails(a.Feed) > inStep {
+	if c.Source == a.Source || !a.Usable() || a.queuesWith(c) || len(s.failback.failures) == 0 {
 		return false
 	}
-	past := s.failback.failures[c.key()]
+	if past := s.failback.failures[c.key()]; !past.queued || now.Sub(past.at) >= recentChange {
+		return false
+	}
+	if !a.queues() {
+		// A source that trails, but brings every group in time, is left only after a trial. A link that has been idle wins one group anyway.
+		return s.edge.Trails(a.Feed) > inStep && s.delay(now, a) < lateAllowance && !s.silent(now, a) && s.arrival(now, a, floorSpeed).seq == s.output.Next
+	}
 	keepsUp := c.Want.Carry && now.Sub(c.CouldSend) >= answerWithin && !c.queues()
-	return past.queued && now.Sub(past.at) < recentChange && !keepsUp
+	return !keepsUp && s.edge.Trails(a.Feed) <= inStep
 }
 
 // sharesOverfullLink reports whether c's source is no further on than the active one, behind a link that has lately shed groups.
@@ -105,11 +111,8 @@ func (s *Splicer) sharesOverfullLink(now time.Time, c *candidate) bool {
 	if !s.output.Started || now.Sub(b.shedAt) >= overfullFor || now.Sub(b.queuedAt) > s.edge.Period+workingSlack {
 		return false
 	}
-	if c.Source == a.Source || !a.crosses(b.link) || !c.crosses(b.link) || !a.Live() || !a.Aligned() {
-		return false
-	}
-	// The active route's reports wait behind its frames.
-	return s.edge.Trails(a.Feed) <= inStep && (a.Report.Backlog.Wait > 0 || s.edge.Span(a.InProgress(), c.InProgress()) <= max(s.edge.Period, inStep))
+	// How far the two have reported shows nothing: the active route's reports wait behind its frames, and those behind other tracks'.
+	return c.Source != a.Source && a.crosses(b.link) && c.crosses(b.link) && a.Live() && a.Aligned() && s.edge.Trails(a.Feed) <= inStep
 }
 
 // crossesAnyway reports whether another edge is fetching c over the link where the active route's frames wait, and this edge

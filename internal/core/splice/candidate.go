@@ -39,6 +39,7 @@ type candidate struct {
 	returned bool
 
 	tooOldAt     time.Time // when it last finished a group that was already too old for the budget
+	unevenAt     time.Time // when its reports were last late, or showed the source to be jerky
 	alignedAt    time.Time // when its numbers last counted
 	healthySince time.Time // working without a break since then; zero if not working
 
@@ -161,6 +162,9 @@ func (s *Splicer) observe(now time.Time, c *candidate) {
 	}
 	if s.cameTooLate(now, c) {
 		s.edge.Hear(now, c.Feed)
+	}
+	if c.lateBy > slipsAfter || c.jerky() {
+		c.unevenAt = now
 	}
 	if !s.working(now, c) {
 		c.healthySince = time.Time{}

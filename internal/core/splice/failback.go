@@ -67,12 +67,14 @@ func (f *failback) blame(now time.Time, c *candidate) {
 	c.healthySince = time.Time{}
 }
 
+// heldLongEnough reports whether c may have a trial. One that has failed lately must also have been punctual for its whole
+// hold, since a route that is late now and then is still healthy, and would pass a trial between two lapses.
 func (f *failback) heldLongEnough(now time.Time, c *candidate) bool {
 	if !c.healthy() || now.Sub(c.healthySince) < firstHold {
 		return false
 	}
 	past := f.failures[c.key()]
-	return now.Sub(past.at) > forgiveAfter || now.Sub(c.healthySince) >= past.hold()
+	return now.Sub(past.at) > forgiveAfter || now.Sub(latest(c.healthySince, c.unevenAt)) >= past.hold()
 }
 
 // complaint is until when the channel's tracks avoid a source for the sake of one of them.
