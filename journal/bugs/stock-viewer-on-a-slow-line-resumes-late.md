@@ -18,6 +18,8 @@ Such viewers were seen to resume after 3.05 s. At 1% loss a group takes up to 1.
 So a fault `p` into a group is resumed no sooner than `period - p + lag + period / ratio + rtt / 2`, where `ratio` is the line's rate over the bitrate. With 2 s groups, `p` = 0, a lag of 500 ms and 80 ms, that is over 3 s for any ratio under 4.35, with no loss and no time in the mesh.
 The marked tests have no lag, and lines of 1.4 and 1.45 times the bitrate: 3.43 s and 3.38 s. Groups of 1 s keep the promise at a ratio of 1 or more, by the same sum.
 
+**A line-up does not help.** The sum has no guessed term: it already takes the failover itself to cost no time.
+
 **What was considered.** The round trip before the FIN is already saved in this case (`needsConfirming`). Quicker repair of loss was [tried, and was worse](../lossy-lines.md#stock-viewers-on-tcp).
 On QUIC, all but a stream's first byte could go early, and the player could read none of it until that came. But those are bytes of an unfinished group all the same, quic-go cannot send them so, and QMux on TCP has no such gap.
 

@@ -46,3 +46,5 @@ A period failed one draw at first, because such delays contradicted it. `TestASu
 The short group: a sender that is held up for 0.5 s after it makes it look like the last before a rest. With a period it is skipped (`TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`).
 
 These have the symptoms that were seen, but the original runs kept too little to prove that they had the same causes. The mute was not brought back: moq's browser publisher, muted for 12 s, returns within 2 s with `renumbered`.
+
+In 1,000 fresh draws each with a period, media time and the library, held up for up to 0.6 or 1.5 s, no group was lost after the crash. So what was brought back needs a source that declares too little.
