@@ -1,0 +1,42 @@
+package world_test
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/world"
+)
+
+// scenarios/scale/full-ports.yaml at a fifth of its size.
+const fullPorts = `
+duration: 30s
+mesh:
+  regions: {count: 1, relays: 3, gateways: 3, inside: {rtt: 2ms}}
+  public: true
+  port: 100Mbit
+  relays: [a, b]
+  links:
+    - {between: [a, r0-0, b], rtt: 80ms, cost: 10}
+    - {between: [a, r0-1, b], rtt: 80ms, cost: 10}
+    - {between: [a, r0-2, b], rtt: 80ms, cost: 10}
+channels:
+  - {name: tv, count: 2, bitrate: 3Mbit, sources: [{at: [a]}, {at: [b], cost: 100}]}
+viewers:
+  - &near {count: 24, at: [r0], fallback: [r0], hot: 70%, quic: 40%, join: 1s..5s, line: {rtt: 10ms}}
+  - {<<: *near, line: {rtt: 80ms, loss: 1%}}
+faults:
+  - {name: edge pauses, do: pause, relays: [r0-1], at: 20s, position: 95%}
+`
+
+func TestAPauseInASiteOfThreeFillsTheOtherPorts(t *testing.T) {
+	t.Parallel()
+	const harmed = "some viewers froze or skipped"
+	run := world.Run{Scenario: saved(t, fullPorts), Flags: []string{"--egress", "100Mbit"}}
+	sweep(t, "full-ports", run, 1, harmed, func(t *testing.T, r *judge.Report) {
+		if playingBy(r, 30) < 48 {
+			t.Fatal(r)
+		} else if r.Froze+r.Skipped > 0 {
+			t.Fatalf("%s: %d and %d", harmed, r.Froze, r.Skipped)
+		}
+	})
+}

@@ -1,0 +1,24 @@
+# Real bitrates, full ports and real lines together
+
+The full-size drill has small groups. The question for separate machines: does a site of three keep its promises with 3 Mbit/s channels, when a relay's death leaves the other ports 70% full and lines have up to 80 ms and 1% loss?
+The scenario is `scenarios/scale/full-ports.yaml`.
+
+## Rehearsals
+
+One run a row. P1 held in all.
+
+| Where | Ports, viewers | Groups skipped | Viewers who froze | Outcome |
+|---|---|---|---|---|
+| Real processes, nothing shaped | 200 Mbit/s as `egress`, 93 | 0 | 0 | Held |
+| Real processes, ports and lines | 200, 93 | 29 | 18 | P2 breached after the stall, the death of all sources, and the pause |
+| The world | 500, 234 | 29 | 37 | P2 breached after the pause |
+| Real processes, ports and lines | 500, 234 | 452 | 42 | The drill was the limit |
+
+In the second and third rows one source's crash harmed nobody, and the relay's crash froze 1 or 2 viewers, with no skip. [The rest is open](bugs/full-ports-on-lossy-lines-skip.md).
+
+## One machine can't carry the full scenario
+
+In the fourth row 65 of the dead relay's 79 viewers were refused, some for half a minute. A repeat showed a survivor's estimate of its port falling from 475 to 287 Mbit/s before any fault.
+
+The first guess was that lossy lines had fooled it. But the estimate fell to 242 with no loss at all. It stayed right for one relay alone at 500, and for three at 200 until the crash.
+All lines pass one forwarder in the drill, which therefore seems to carry under 900 Mbit/s, and the relays had found their shares of that.
