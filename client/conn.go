@@ -155,7 +155,11 @@ func (c *conn) close(a move.Action) {
 		c.w.cfg.Logger.Warn("lost a relay, or cannot reach it", "relay", withoutQuery(c.relay), "error", c.err)
 	}
 	c.cancel()
-	if c.sess != nil {
+	switch {
+	case c.sess == nil:
+	case len(c.w.subs) > 0:
+		c.sess.abandon()
+	default:
 		c.sess.close()
 	}
 	c.w.conns = without(c.w.conns, c)
@@ -216,7 +220,7 @@ func (c *conn) notice(n lite.Notice) {
 		case n.Kind == lite.NoticeNear:
 			c.tell(c.referral(n.Text))
 		case n.Kind == lite.NoticeSilent:
-			c.tell(move.Event{Kind: move.Alarm, Retry: move.Time(min(n.Next, time.Minute).Milliseconds())})
+			c.tell(move.Event{Kind: move.Alarm, Shed: n.Code == lite.CodeDraining, Retry: move.Time(min(n.Next, time.Minute).Milliseconds())})
 		case n.Kind == lite.NoticeMove && n.Path == "":
 			c.tell(move.Event{Kind: move.Draining})
 		}

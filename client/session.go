@@ -121,6 +121,15 @@ func (s *session) probe(n uint64) error {
 
 func (s *session) close() { s.Close(transport.Code(lite.CodeCancel.Closing()), "") }
 
+// abandon is close for a viewer that moves on. A relay that is being left by a crowd may be short of packets.
+func (s *session) abandon() {
+	if tcp, ok := s.Session.(interface{ Abort() }); ok {
+		tcp.Abort()
+		return
+	}
+	s.close()
+}
+
 func send(stream transport.SendStream, message []byte, fin bool) error {
 	if err := stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err

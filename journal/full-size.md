@@ -19,7 +19,8 @@ A gateway also feeds four other regions. By calculation r0's forward 128 Mbit/s 
 
 - One whose sibling had died kept room for that sibling's feeds while already forwarding them, and would have refused its own viewers' changes of channel. That room is now kept only from newcomers.
 - Sending newcomers on does not always keep the last seats free for stock viewers. With the real 85 s of joins, two seeds refused 1 and 3 of them. The scaled world overstates this, as its links' reports don't shrink: its gateways forward twice their share.
-  [A patch](full-size-last-seats.patch) refuses library newcomers from the last 2% while the neighbours have room. The same seeds then refused 1 and 0, which is too few to judge by. It has no test.
+  [A patch](full-size-last-seats.patch) refuses library newcomers from the last 2% while the neighbours have room. The same seeds then refused 1 and 0, which is too few to judge by. It has no test, and [another cure](bugs/full-gateway-refuses-stock-viewers.md) was chosen.
+  In the real run below, the recorded refusals of stock viewers name only one gateway of ten: r4-0, at 88 s, just after its host had withheld cores.
 
 ## Packets
 

@@ -21,6 +21,7 @@ func (r *Relay) newSite(name string) *site.Site {
 		OnShortage: func(s site.Shortage) { r.hub.SetShortage(s) },
 		OnReturn:   func(neighbour site.Member) { go r.hub.Regain(neighbour) },
 		OnSlow:     func(neighbour site.Member) { go r.hub.Shun(neighbour) },
+		OnExcess:   func(m site.Member) { go r.hub.CallSpares(m.Name, float64(m.Excess)/1000) },
 		OnSilence:  func(neighbour site.Member) { go r.hub.Expect(neighbour) },
 	})
 }
@@ -48,6 +49,7 @@ func (r *Relay) reportToSite(ctx context.Context, s *site.Site, cfg Config) {
 		self := site.Member{
 			Address: cfg.Address, Public: cfg.PublicAddress, Intake: int(intake), Parking: int(parking),
 			Busy:    busy >= site.Busy,
+			Excess:  int(1000 * r.hub.Excess()),
 			Late:    r.hub.WasLate(),
 			Viewers: stats.Viewers, Open: int(1000 * room), Slow: int(1000 * slowing), Load: int(1000 * min(max(1-stats.Headroom, moverFiles), 1)),
 			MoverFiles: moverFiles < 1, SpareFiles: spareFiles < 1, FewFiles: fewFiles,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -46,4 +47,24 @@ func TestAPauseClosesOnlyTheQUICViewersThatCannotHaveWaitedItOut(t *testing.T) {
 	}
 	source.subscribe(2, "two", "video")
 	r.expect("watch news/two")
+}
+
+func TestACrowdOnQUICThatStillAnswersIsKeptThroughAPause(t *testing.T) {
+	r := newRigWith(t, viewer.Options{Crowded: 1}, nil)
+	library := r.dial("moqt", "/?park=1", lite.V05, lite.RoleSubscriber)
+	library.subscribe(0, "news", "video")
+	r.expect("watch news")
+	library.subscribe(1, lite.NoticePath, lite.NoticeTrack)
+	receive(t, library.groups)
+	for !r.hub.Crowded() {
+		time.Sleep(time.Millisecond)
+	}
+
+	r.server.Woke(time.Now(), 10*time.Second)
+	time.Sleep(transport.QUICIdle + time.Second) // by when it must have answered
+	library.subscribe(2, "sport", "video")
+	r.expect("watch sport")
+
+	r.server.Woke(time.Now(), transport.ViewerIdle)
+	library.expectClose(lite.CodeTimeout)
 }

@@ -24,6 +24,7 @@ import (
 type rig struct {
 	*testing.T
 	server  *session.Server
+	hub     *viewer.Hub
 	addr    string
 	stock   bool // peers have a stock client's limits
 	calls   chan string
@@ -34,13 +35,18 @@ type rig struct {
 // newRig starts a server, after setUp has had it to itself.
 func newRig(t *testing.T, authorizer session.Authorizer, setUp ...func(*session.Server)) *rig {
 	t.Helper()
+	return newRigWith(t, viewer.Options{}, authorizer, setUp...)
+}
+
+func newRigWith(t *testing.T, opts viewer.Options, authorizer session.Authorizer, setUp ...func(*session.Server)) *rig {
+	t.Helper()
 	t.Parallel()
 	if authorizer == nil {
 		authorizer = auth.Dev("test")
 	}
 	r := &rig{T: t, calls: make(chan string, 100), pullers: make(chan port.Puller, 10), sinks: make(chan port.Sink, 10)}
-	hub := viewer.NewHub(r, viewer.NewDirectory(), viewer.Options{})
-	r.server = session.NewServer(r, hub, authorizer, slog.New(slog.DiscardHandler))
+	hub := viewer.NewHub(r, viewer.NewDirectory(), opts)
+	r.hub, r.server = hub, session.NewServer(r, hub, authorizer, slog.New(slog.DiscardHandler))
 	for _, f := range setUp {
 		f(r.server)
 	}

@@ -107,7 +107,7 @@ export class Session {
     if (answers) tell({ kind: "clock", viewers: notice.frames, loose: notice.sequence === 0 || this.clock.loose, whole: notice.code === Code.whole });
     if (answers) for (const request of this.#requests) request.release();
     if (notice.kind === Kind.move && notice.path === "") tell({ kind: "draining" });
-    if (notice.kind === Kind.silent) tell({ kind: "alarm", retry: Math.round(Math.min(notice.next, 60_000)) });
+    if (notice.kind === Kind.silent) tell({ kind: "alarm", shed: notice.code === Code.draining, retry: Math.round(Math.min(notice.next, 60_000)) });
     if (notice.kind === Kind.near) refer(notice.text);
     this.#requests.find(({ closed, track }) => !closed && track.channel === notice.path && track.name === notice.track)?.notice(notice);
   }

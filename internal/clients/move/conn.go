@@ -114,7 +114,11 @@ func (c *conn) handle(e Event) {
 		p.referred(c, e)
 	case Alarm:
 		if home := p.home; home != nil && c == p.spares.conn && home.watchedOver() {
-			home.suspected, c.alarmed = min(home.suspected, p.now), p.now
+			if c.alarmed = p.now; e.Shed {
+				home.relieve()
+				break
+			}
+			home.suspected = min(home.suspected, p.now)
 			if home.ask(); e.Retry > 0 {
 				p.gate.failed(c.relay, Full, e.Retry, p.now, p.now)
 			}
@@ -175,6 +179,14 @@ func (c *conn) fail(cause Cause, retry Time) {
 		l.sub.lost(l, cause)
 	}
 	c.close(closing)
+}
+
+// relieve leaves a relay before another has brought a group. Otherwise it would send its next burst to all who were leaving.
+func (c *conn) relieve() {
+	for _, l := range slices.Clone(c.legs) {
+		l.sub.lost(l, Gone)
+	}
+	c.close(Action{Cause: Unused})
 }
 
 // close ends a connection that has no legs left.

@@ -54,7 +54,7 @@ const (
 	Draining EventKind = "draining"
 	// Referral is the relay's word on its neighbours: Conn, Name, Near, Shed, Park.
 	Referral EventKind = "referral"
-	// Alarm says, on a spare, that its relay has stopped hearing the viewer's own: Conn.
+	// Alarm says, on a spare, that its relay has stopped hearing the viewer's own: Conn. With Shed, that one is only too slow.
 	Alarm EventKind = "alarm"
 
 	// The rest are about one request, and set Sub and Conn. Those that are notices set Promise and Period too.

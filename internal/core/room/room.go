@@ -143,6 +143,7 @@ type Room struct {
 	stale       bool         // its Load
 	schedule    schedule
 	waits, jams recent
+	backlog     backlog
 
 	viewers               int
 	mean                  demand     // a second
@@ -372,7 +373,10 @@ func (r *Room) ResumeTime(seen float64) time.Duration {
 }
 
 // Waited takes how long a whole group waited to be sent, in a burst that began at since.
-func (r *Room) Waited(wait time.Duration, since, now time.Time) { r.waits.note(wait, since, now) }
+func (r *Room) Waited(wait time.Duration, since, now time.Time) {
+	r.waits.note(wait, since, now)
+	r.backlog.waited(since, now)
+}
 
 // Figures describes a Room for operators.
 type Figures struct {

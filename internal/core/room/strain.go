@@ -55,13 +55,19 @@ func (r *Room) Strain(now time.Time) float64 {
 		// One long burst only keeps more viewers away, unless it was far too long.
 		strain = max(strain, scale*max(lasting, longest-hiccup).Seconds(), min(scale*longest.Seconds(), 1))
 	}
-	if set := r.port().Load.Ceiling; set > 0 {
-		strain = max(strain, r.leastPort(own, 0)/set/(1-r.Slowing()))
-	}
-	if now.Sub(r.brake.overflowedAt) < afterOverflow {
+	strain = max(strain, r.slowedStrain())
+	if now.Sub(r.brake.overflowedAt) < afterOverflow || r.Excess(now) > 0 {
 		strain = max(strain, 1)
 	}
 	return strain
+}
+
+// slowedStrain is the share of the port's room that is taken, if it is as slow as Slowing says.
+func (r *Room) slowedStrain() float64 {
+	if set := r.port().Load.Ceiling; set > 0 {
+		return r.leastPort(newcomerLimits, 0) / set / (1 - r.Slowing())
+	}
+	return 0
 }
 
 // overflowGain allows for a dead neighbour whose viewers had few successors.

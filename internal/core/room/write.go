@@ -23,6 +23,7 @@ func (r *Room) Book(bits float64, now time.Time) { r.port().Book(bits*(1+r.brake
 func (r *Room) Send(w Write, offered bool) (egress.Probe, bool) {
 	r.cores.done += w.Work
 	r.sent += w.Bits
+	r.backlog.send(w)
 	return r.port().Send(w.Bits, offered, w.Began)
 }
 

@@ -46,6 +46,8 @@ type Member struct {
 	Open    int    `json:"open,omitempty"` // and of its room for newcomers that are not; negative if it is over full
 	Slow    int    `json:"slow,omitempty"` // thousandths of its speed that it may lack
 
+	Excess int `json:"excess,omitempty"` // thousandths of its viewers that its neighbours should take at once
+
 	Busy bool `json:"busy,omitempty"` // its cores are, so it should be sent no viewers
 
 	Late bool `json:"late,omitempty"` // its groups have lately been, so a viewer would gain nothing there
@@ -85,6 +87,8 @@ type Config struct {
 	OnReturn func(Member)
 	// OnSlow is called when one should no longer be anybody's successor.
 	OnSlow func(Member)
+	// OnExcess, if set, is called with each new Member.Excess that this relay should take its part of.
+	OnExcess func(Member)
 	// OnShortage, if set, is called when the Shortage changes, and before any OnSilence that has changed it.
 	OnShortage func(Shortage)
 }
@@ -219,7 +223,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y, -x, -y)/50 }
 	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Life != b.Life ||
+		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Excess, b.Excess) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 
@@ -305,6 +309,7 @@ func (s *Site) review() {
 	if now.shortage != last.shortage && s.cfg.OnShortage != nil {
 		s.cfg.OnShortage(now.shortage)
 	}
+	s.announceExcess(now, last)
 	for _, before := range last.members {
 		if m, gone := silent[before.Name]; gone {
 			// Its viewers spread over the whole site, and a track that brings none here would be fetched in vain.

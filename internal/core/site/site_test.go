@@ -45,6 +45,9 @@ func newMesh(t *testing.T, edges string) *mesh {
 			OnShortage: func(s site.Shortage) { m.short[name] = s },
 			OnReturn:   func(back site.Member) { m.alarms = append(m.alarms, name+" regains "+back.Name) },
 			OnSlow:     func(slow site.Member) { m.alarms = append(m.alarms, name+" shuns "+slow.Name) },
+			OnExcess: func(slow site.Member) {
+				m.alarms = append(m.alarms, fmt.Sprint(name, " calls ", slow.Excess, " of ", slow.Name))
+			},
 			OnSilence: func(gone site.Member) {
 				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", gone.Name, gone.Tracks))
 			},

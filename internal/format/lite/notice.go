@@ -42,6 +42,7 @@ const (
 	NoticeNear
 	// NoticeSilent tells a spare that nobody hears the relay that it stands by for: Text (its name).
 	// With CodeOverloaded there is no room here, and Next says when to ask.
+	// With CodeDraining that relay is heard, but is too slow for its viewers, and this one should move here.
 	NoticeSilent
 	// NoticeCount tells a publisher that its channel's sources number their groups far apart: Seq, of the highest count.
 	NoticeCount

@@ -55,6 +55,7 @@ type Gate struct {
 	sends     Sends
 	memory    memory
 	spares    spares
+	calls     calls
 	intake    intake
 	cores     int
 	egress    float64

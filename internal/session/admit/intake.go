@@ -70,4 +70,12 @@ func (g *Gate) Open() (open, slowing float64) {
 	return min(open, max(g.memory.left(false), 0)), slowing
 }
 
+// Excess is room.Room.Excess, for a crowd. A few viewers' sends show little of a relay's speed.
+func (g *Gate) Excess() (share float64) {
+	if g.sends.Subscriptions() >= crowd {
+		g.Meter.ForSend(func(r *room.Room, now time.Time) { share = r.Excess(now) })
+	}
+	return share
+}
+
 func (g *Gate) siteHasRoom() bool { return site.Shortage(g.shortage.Load()) == site.None }

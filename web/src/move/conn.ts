@@ -97,10 +97,21 @@ export class Conn {
     if (event.kind === "draining") this.draining = true;
     if (event.kind === "referral") referred(p, this, event);
     if (event.kind === "alarm" && p.home && this === p.spares.conn && watchedOver(p, p.home)) {
-      [p.home.#suspected, this.alarmed] = [Math.min(p.home.#suspected, p.now), p.now];
+      this.alarmed = p.now;
+      if (event.shed) {
+        p.home.#relieve();
+        return;
+      }
+      p.home.#suspected = Math.min(p.home.#suspected, p.now);
       p.home.ask();
       if (event.retry) p.gate.failed(this.relay, "full", event.retry, p.now, p.now);
     }
+  }
+
+  /** Leaves a relay before another has brought a group. Otherwise it would send its next burst to all who were leaving. */
+  #relieve(): void {
+    for (const leg of this.legs) leg.sub.lost(leg, "gone");
+    this.close("unused");
   }
 
   /** Asks for the relay's clock, unless a question is open. The answer also proves life. */

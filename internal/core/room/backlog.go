@@ -1,0 +1,70 @@
+package room
+
+import "time"
+
+// A relay can lose half its speed within a second, to its host or to a port that overflows. Readings would show that only after
+// its viewers had skipped. But while a turn waits the relay sends all that it can, so half a burst shows what it can carry now.
+// journal/half-alive.md has the runs behind these figures.
+
+const (
+	// tellingWait is long enough that a stall of 100 ms is a small part of it.
+	tellingWait = 500 * time.Millisecond
+	// Bursts that take failingStrain times as long as a full relay's outlast a player's margin by far.
+	failingStrain = 1.5
+	// Those who stay get only this share of the speed that is left. Departures and repairs need the rest.
+	relievedStrain = 0.6
+	tallyEvery     = 50 * time.Millisecond
+)
+
+// tally is all that had been sent at one time.
+type tally struct {
+	at   time.Time
+	sent demand
+}
+
+// backlog measures how fast the relay sends while turns are waiting.
+type backlog struct {
+	sent    demand
+	tallies [time.Second / tallyEvery]tally // the latest last
+	rate    demand
+	ratedAt time.Time
+}
+
+func (b *backlog) send(w Write) {
+	if last := &b.tallies[len(b.tallies)-1]; w.Began.Sub(last.at) >= tallyEvery {
+		copy(b.tallies[:], b.tallies[1:])
+		*last = tally{w.Began, b.sent}
+	}
+	b.sent.add(demand{w.Bits, w.Work}, 1)
+}
+
+// waited takes a turn that has waited since some time.
+func (b *backlog) waited(since, now time.Time) {
+	if now.Sub(since) < tellingWait {
+		return
+	}
+	for _, t := range &b.tallies {
+		if span := now.Sub(t.at); !t.at.Before(since) && span >= tellingWait-tallyEvery {
+			b.rate, b.ratedAt = demand{(b.sent.bits - t.sent.bits) / span.Seconds(), (b.sent.work - t.sent.work) / span.Seconds()}, now
+			return
+		}
+	}
+}
+
+// Excess is the share of the viewers who must leave at once, or 0 unless the latest burst was far too slow for them.
+func (r *Room) Excess(now time.Time) float64 {
+	b, l := &r.backlog, newcomerLimits
+	if now.Sub(b.ratedAt) > cycle {
+		return 0
+	}
+	// Thin groups are few bits for their work, and thick ones the reverse. The burst may have had more than its share of either.
+	work := max(r.mean.work/l.mean, r.bursts.needs(l.burst).work)
+	strain := min(r.leastPort(l, 0)/b.rate.bits, work/b.rate.work)
+	if strain > playersMargin.Seconds()/l.burst.Seconds() { // stolen time alone is mostly a false alarm
+		strain = max(strain, r.slowedStrain())
+	}
+	if strain >= failingStrain {
+		return 1 - relievedStrain/strain
+	}
+	return 0
+}
