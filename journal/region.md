@@ -53,7 +53,7 @@ Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. Th
 **Huge pages.** In F every other machine had them. The collection at 25,000 viewers took 394 to 446 ms on four relays with them, and 539 to 762 ms on four without. Later runs had them everywhere.
 
 **The refused changes of channel** in Y were at a relay that had no room for a mover for 4 s. A change was judged as a move, so the seat that it had just freed was no help.
-It is now an exchange, which needs no room unless the new channel is over half as dear again. A player that subscribes before it unsubscribes is lent its seats for 4 s, one viewer in fifty at a time.
+It is now an exchange, which needs no room unless the new channel is over a tenth dearer. At half, a mass change overfilled a relay for good. A player that subscribes before it unsubscribes is lent its seats for 4 s, one viewer in fifty at a time.
 
 **The waves of moves were one relay's host.** In B it withheld 3 to 4.4 of that relay's 8 cores for the first minute, where other hosts withheld up to 1.3. That relay lost 26,160 viewers, and the others 5,400 to 9,700.
 Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0.5 to 0.9 s, every 4 to 14 s.

@@ -8,8 +8,8 @@ import "time"
 const (
 	// changeWithin is how long a seat that was given up can be exchanged. A dead channel can take that long to say so.
 	changeWithin = 10 * time.Second
-	// dearer bounds the new seats' bitrate against the old ones'. Channels of one nominal bitrate differ that much from group to group.
-	dearer = 1.5
+	// dearer bounds the new seats' bitrate against the old ones'. If every viewer took so much more, the room for movers would hold it.
+	dearer = 1.1
 	// loan is the time for a first group, and then for the old subscriptions to end.
 	loan = 4 * time.Second
 	// One viewer in borrowersOneIn may have a loan at a time.

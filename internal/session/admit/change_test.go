@@ -32,7 +32,7 @@ func overFull(t *testing.T, cfg viewer.Config, f func(r *hubtest.Rig, z, other z
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var spent atomic.Int64
 	hubtest.Run(t, viewer.Options{CPU: func() time.Duration { return time.Duration(spent.Load()) }}, func(r *hubtest.Rig) {
-		sizes := map[string]int{"news": 5000, "sport": 6000, "films": 5000, "dear": 8500}
+		sizes := map[string]int{"news": 5000, "sport": 5400, "films": 5000, "dear": 5900}
 		for channel := range sizes {
 			tap, err := r.Hub.Tracks.Tap(channel, channel, 0)
 			if err != nil {
