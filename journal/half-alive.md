@@ -29,7 +29,7 @@ All had a draft of a quicker brake, and a corrected count of the tunnel's queue.
 
 A planned move ends with the next group. So the slow relay still sent its whole next burst, and got all the closes in the middle of it.
 
-With none of these, 405, 193, 245, 152 viewers froze, and 101, 87, 100, 65 skipped.
+With none of these, 405, 193, 245, 152 viewers froze, and 101, 87, 100, 65 groups were skipped (the last row: 12, 5, 2, 15 breaches of P2).
 
 ## What is left
 
