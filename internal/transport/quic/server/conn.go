@@ -53,6 +53,7 @@ type host Conn
 func (h *host) NewID() [state.IDSize]byte      { return h.loop.newID((*Conn)(h)) }
 func (h *host) RetireID(id [state.IDSize]byte) { h.loop.retireID(id) }
 func (h *host) MayProbe(early bool) bool       { return h.loop.probes.take(early) }
+func (h *host) ProbeHelped()                   { h.loop.probes.helped.Add(1) }
 func (*host) Uint64() uint64                   { return rand.Uint64() } // ChaCha8, seeded by the system
 
 func (h *host) ResetToken(id [state.IDSize]byte) packet.ResetToken {

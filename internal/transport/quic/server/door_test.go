@@ -164,6 +164,28 @@ func TestAPortThatDropsEverythingIsOfferedLittleAndRecovers(t *testing.T) {
 	})
 }
 
+func TestACrowdRepairsItsLossesSoonAfterAnOutage(t *testing.T) {
+	withRig(t, 100, func(t *testing.T, r *rig) {
+		const count, outage = 400, 300 * time.Millisecond
+		for range count {
+			_, _ = r.dial("test")
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		r.queue.Store(int64(time.Minute))
+		var answers []func() bool
+		for _, c := range r.door.conns {
+			answers = append(answers, c.Ping())
+			time.Sleep(outage / count)
+		}
+		r.queue.Store(0)
+		time.Sleep(500 * time.Millisecond)
+		if waiting := len(slices.DeleteFunc(answers, func(answered func() bool) bool { return answered() })); waiting > count/20 {
+			t.Errorf("%d of %d connections still wait", waiting, count)
+		}
+	})
+}
+
 func TestJunkWithAConnectionsIDTakesNoneOfItsPace(t *testing.T) {
 	withRig(t, 100, func(t *testing.T, r *rig) {
 		_, _ = r.dial("test")

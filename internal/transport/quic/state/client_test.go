@@ -66,6 +66,7 @@ func (c *client) NewID() (id [IDSize]byte) {
 	return id
 }
 
+func (*client) ProbeHelped()                              {}
 func (c *client) MayProbe(bool) bool                      { return !c.crowded }
 func (c *client) RetireID(id [IDSize]byte)                { delete(c.ids, id) }
 func (*client) ResetToken([IDSize]byte) packet.ResetToken { return packet.ResetToken{} }

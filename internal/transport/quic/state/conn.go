@@ -29,6 +29,8 @@ type Host interface {
 	ResetToken(id [IDSize]byte) packet.ResetToken
 	// MayProbe reports whether the server's budget has room for a probe. An early one is the first to go without.
 	MayProbe(early bool) bool
+	// ProbeHelped says that the answer to one has shown packets to be lost, and not just delayed.
+	ProbeHelped()
 	// The peer must not be able to predict the Source.
 	rand.Source
 }

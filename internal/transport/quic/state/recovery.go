@@ -160,8 +160,12 @@ func (c *Conn) onAck(now time.Duration, s *space, f *packet.Frame) *Error {
 		s.acked, c.leastWait = largest, 0
 		c.measure(now, s, f.Delay)
 	}
+	probed, lost := c.timeouts > 0, c.stats.Lost
 	if marked := c.resolve(now, s, f.Acked); newest && marked > 0 && c.ecn.onAck(f, marked) {
 		c.sender.OnMarked()
+	}
+	if probed && c.stats.Lost > lost {
+		c.host.ProbeHelped()
 	}
 	if c.stalled {
 		return fault(protocolViolation, "one part of a stream is never acknowledged")
