@@ -45,7 +45,11 @@ func (s *scheduler) pacedSign(now time.Duration) job {
 	}
 	sign := q.pop()
 	if sign != nil {
-		q.freeAt = max(q.freeAt, now) + s.meter.SignSpacing()/idleGain
+		spacing := s.meter.SignSpacing()
+		if s.waiting() == 0 {
+			spacing /= idleGain
+		}
+		q.freeAt = max(q.freeAt, now) + spacing
 	}
 	return sign
 }
