@@ -18,6 +18,7 @@
 10. Does `tenth-size-site.yaml` survive the loss of a site? Its 30,000 dials at once are more than one machine can both make and answer.
 11. Does the region pass, three times of three?
 12. Do the fixes that those three led to hold at that size? The world showed neither fault.
+13. The three relays that gave out at [full size](full-size.md) all overflowed their transmit queues. Does a brake that follows what the port carries prevent that, or a longer queue? Four edges of six, one for each pairing, have their ports narrowed for a moment. The same machines run fresh sweeps.
 
 ## Runs
 

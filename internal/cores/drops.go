@@ -17,12 +17,13 @@ var devices struct {
 
 var openDevices = sync.OnceValues(func() (*os.File, error) { return os.Open("/proc/net/dev") })
 
-// Dropped returns how many outgoing packets the machine's network devices have dropped, or 0 where that is not known.
-func Dropped() (total uint64) {
-	const droppedColumn = 11
+// Transmitted returns how many bytes the machine's network devices have sent, and how many outgoing
+// packets they have dropped. Both are 0 where that is not known.
+func Transmitted() (sent, dropped uint64) {
+	const sentColumn, droppedColumn = 8, 11
 	file, err := openDevices()
 	if err != nil {
-		return 0
+		return 0, 0
 	}
 	devices.Lock()
 	defer devices.Unlock()
@@ -31,9 +32,10 @@ func Dropped() (total uint64) {
 	for line := range bytes.Lines(devices.text.Bytes()) {
 		_, counts, _ := bytes.Cut(line, []byte(":"))
 		if columns := bytes.Fields(counts); len(columns) > droppedColumn {
-			n, _ := strconv.ParseUint(string(columns[droppedColumn]), 10, 64)
-			total += n
+			size, _ := strconv.ParseUint(string(columns[sentColumn]), 10, 64)
+			packets, _ := strconv.ParseUint(string(columns[droppedColumn]), 10, 64)
+			sent, dropped = sent+size, dropped+packets
 		}
 	}
-	return total
+	return sent, dropped
 }

@@ -19,14 +19,14 @@ type Machine struct {
 	Files  func() int // that may be open at once, which an operator can change
 
 	// These are as in viewer.Options.
-	CPU      func() time.Duration
-	Stolen   func() float64
-	Dropped  func() uint64
-	Runnable func() int
-	Held     func() (bytes, collection uint64)
-	Collect  func()
-	Lull     func()
-	Arrived  func()
+	CPU         func() time.Duration
+	Stolen      func() float64
+	Transmitted func() (bytes, dropped uint64)
+	Runnable    func() int
+	Held        func() (bytes, collection uint64)
+	Collect     func()
+	Lull        func()
+	Arrived     func()
 
 	Bind   transport.BindFunc                               // for the relay's port
 	Listen func(network, addr string) (net.Listener, error) // for the admin port
@@ -39,7 +39,7 @@ func ThisMachine() *Machine {
 	collector := new(cores.Collector)
 	return &Machine{
 		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit,
-		CPU: cores.Spent, Stolen: new(cores.Steal).Ratio, Dropped: cores.Dropped,
+		CPU: cores.Spent, Stolen: new(cores.Steal).Ratio, Transmitted: cores.Transmitted,
 		Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
 		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext,
 	}

@@ -103,7 +103,7 @@ func Start(cfg Config) (*Relay, error) {
 	cfg.Viewers.Cores, cfg.Viewers.Files, cfg.Viewers.Stolen = m.Cores, m.Files, m.Stolen
 	cfg.Viewers.CPU, cfg.Viewers.Runnable, cfg.Viewers.Lull, cfg.Viewers.Arrived = m.CPU, m.Runnable, m.Lull, m.Arrived
 	cfg.Viewers.Forwarded, cfg.Viewers.Refer = r.forwarded, near.Refer
-	cfg.Viewers.Dropped = m.Dropped
+	cfg.Viewers.Transmitted = m.Transmitted
 	r.hub = viewer.NewHub(r.engine, directory, cfg.Viewers)
 	r.sessions = session.NewServer(r.engine, r.hub, cfg.Auth, cfg.Log)
 	r.sessions.Takes = sealedTakes{r, cfg.Auth}

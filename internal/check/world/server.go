@@ -99,9 +99,9 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 		s = m.addServer()
 	}
 	s.SetPower(true)
-	var dropped func() uint64
+	var transmitted func() (bytes, dropped uint64)
 	if t := s.Host.Tunnel; t != nil {
-		dropped = func() uint64 { return t.Drops }
+		transmitted = func() (_, _ uint64) { return uint64(t.Sent), t.Drops }
 	}
 	return startProcess(m.newThreads(), s.Host, m.logs.of(name+".log"), func(ctx context.Context, p *process) error {
 		began := s.spent
@@ -112,7 +112,7 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 		}
 		return daemon.Run(ctx, &relay.Machine{
 			Cores: s.Cores, Memory: int64(s.Cores) * 4 << 30, Files: func() int { return s.MaxFiles },
-			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting, Stolen: s.readSteal, Dropped: dropped,
+			CPU: func() time.Duration { return s.spent - began }, Runnable: p.threads.Waiting, Stolen: s.readSteal, Transmitted: transmitted,
 			Bind: s.bind, Dial: s.Dial, Listen: func(_, addr string) (l net.Listener, err error) {
 				l, err = m.listenForAdmin(addr)
 				p.admin = l

@@ -10,13 +10,14 @@ import (
 
 func TestLinksAndDropsComeOffThePaceAtOnce(t *testing.T) {
 	const pace = 0.95e9
-	for glance, want := range map[room.Glance]float64{{}: 1, {Dropped: true}: 0.7, {Forwarded: 0.4 * pace * room.GlanceEvery.Seconds()}: 0.6} {
+	for glance, want := range map[room.Glance]float64{{}: 1, {Dropped: true, Carried: pace * room.GlanceEvery.Seconds()}: 0.7 * 0.7 * 0.7, {Forwarded: 0.4 * pace * room.GlanceEvery.Seconds()}: 0.6} {
 		now := time.Unix(0, 0)
 		r := room.New(room.Config{Cores: 1, Egress: 1e9}, now)
 		share := func() float64 {
 			r.Book(pace, now)
 			return 1 / r.Wait(now).Seconds()
 		}
+		r.Glance(room.Glance{}, now)
 		for range 3 {
 			now = now.Add(room.GlanceEvery)
 			r.Glance(glance, now)
@@ -54,6 +55,40 @@ func TestAnOverflowBrakesHardButNotForLong(t *testing.T) {
 		r.Book(pace, now)
 		if share := 1 / r.Wait(now).Seconds(); math.Abs(share-want) > 0.01 {
 			t.Errorf("after %v of drops, %.2f of the pace is left", lasts, share)
+		}
+	}
+}
+
+// The port has a queue of 40 ms, and slows down in the middle of a burst.
+func TestTheBrakeFollowsWhatThePortCarries(t *testing.T) {
+	const pace, queue = 0.95e9, 0.04 * 0.95e9
+	step := room.GlanceEvery.Seconds()
+	for _, dip := range []struct {
+		to    float64
+		lasts time.Duration
+	}{{0.3, 400 * time.Millisecond}, {0, 200 * time.Millisecond}} {
+		start := time.Unix(0, 0)
+		r, now := room.New(room.Config{Cores: 1, Egress: 1e9}, start), start
+		r.Glance(room.Glance{}, now)
+		var waiting, lost, offered float64
+		for now.Sub(start) < dip.lasts+140*time.Millisecond {
+			rate := 1.2 * pace
+			if now.Sub(start) < dip.lasts {
+				rate = dip.to * pace
+			}
+			offered = 0
+			for end := now.Add(room.GlanceEvery); now.Before(end); now = now.Add(time.Millisecond) {
+				for ; r.Wait(now) == 0; offered += 40e3 {
+					r.Book(40e3, now)
+				}
+			}
+			carried := min(waiting+offered, rate*step)
+			dropped := max(waiting+offered-carried-queue, 0)
+			waiting, lost = waiting+offered-carried-dropped, lost+dropped
+			r.Glance(room.Glance{Carried: carried, Dropped: dropped > 0}, now)
+		}
+		if lost > 0.05*pace || offered < 0.9*pace*step {
+			t.Errorf("%+v: %.0f ms of sends were dropped, and %.2f of the pace was back soon after", dip, 1000*lost/pace, offered/pace/step)
 		}
 	}
 }

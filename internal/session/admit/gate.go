@@ -20,8 +20,8 @@ type Config struct {
 	CPU func() time.Duration
 	// Stolen, if set with CPU, returns room.Reading.Stolen since its last call.
 	Stolen func() float64
-	// Dropped, if set with Forwarded, counts the outgoing packets that the machine has dropped.
-	Dropped func() uint64
+	// Transmitted, if set with Forwarded, counts the bytes that the machine has sent, and the outgoing packets that it has dropped.
+	Transmitted func() (bytes, dropped uint64)
 	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
 	Forwarded func() uint64
 	// Arrived, if set, is called for each new session. It must not block.

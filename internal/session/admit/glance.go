@@ -9,20 +9,20 @@ import (
 
 // glance gives the Room its glances while the relay has a crowd, until ctx ends.
 func (g *Gate) glance(ctx context.Context, cfg Config) {
-	var sent, dropped uint64
+	var forwarded, carried, dropped uint64
 	for wait := room.ReadEvery; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):
 		}
-		sentBefore, droppedBefore := sent, dropped
-		if sent = cfg.Forwarded(); cfg.Dropped != nil {
-			dropped = cfg.Dropped()
+		forwardedBefore, carriedBefore, droppedBefore := forwarded, carried, dropped
+		if forwarded = cfg.Forwarded(); cfg.Transmitted != nil {
+			carried, dropped = cfg.Transmitted()
 		}
 		var seen room.Glance
 		if wait == room.GlanceEvery {
-			seen = room.Glance{Forwarded: 8 * float64(sent-min(sentBefore, sent)), Dropped: dropped > droppedBefore}
+			seen = room.Glance{Forwarded: bitsBetween(forwardedBefore, forwarded), Carried: bitsBetween(carriedBefore, carried), Dropped: dropped > droppedBefore}
 		}
 		g.Meter.ForSend(func(r *room.Room, now time.Time) { r.Glance(seen, now) })
 		if wait = room.ReadEvery; g.sends.Subscriptions() >= crowd {
@@ -30,3 +30,6 @@ func (g *Gate) glance(ctx context.Context, cfg Config) {
 		}
 	}
 }
+
+// bitsBetween returns the growth of a count of bytes.
+func bitsBetween(before, after uint64) float64 { return 8 * float64(after-min(before, after)) }

@@ -43,8 +43,8 @@ type Options struct {
 	CPU func() time.Duration
 	// Stolen, if set with CPU, returns room.Reading.Stolen since its last call.
 	Stolen func() float64
-	// Dropped, if set with Forwarded, counts the outgoing packets that the machine has dropped.
-	Dropped func() uint64
+	// Transmitted, if set with Forwarded, counts the bytes that the machine has sent, and the outgoing packets that it has dropped.
+	Transmitted func() (bytes, dropped uint64)
 	// Forwarded, if set with CPU, returns the bytes that have gone to other relays.
 	Forwarded func() uint64
 	// Horizon, if set, returns the age past which the relay has no memory for groups.
@@ -120,7 +120,7 @@ func NewHub(edge port.Edge, directory *Directory, opts Options) *Hub {
 	sender := send.NewSender(ctx, send.Config{
 		Gate: admit.Config{
 			Config: room.Config{Cores: opts.Cores, Capacity: float64(opts.Capacity), Egress: float64(opts.Egress)},
-			CPU:    opts.CPU, Stolen: opts.Stolen, Forwarded: opts.Forwarded, Dropped: opts.Dropped,
+			CPU:    opts.CPU, Stolen: opts.Stolen, Forwarded: opts.Forwarded, Transmitted: opts.Transmitted,
 			Arrived: opts.Arrived, Memory: opts.Memory, Held: opts.Held, Collect: opts.Collect, Crowded: opts.Crowded,
 		},
 		Tracks: fanout.Config{Edge: edge, Horizon: opts.Horizon, Live: directory.has, Outages: &directory.outages},

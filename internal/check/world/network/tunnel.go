@@ -13,6 +13,8 @@ type Tunnel struct {
 	Out, In TunnelQueue
 	// Drops counts the packets that could not go out.
 	Drops uint64
+	// Sent counts the bytes that did.
+	Sent float64
 
 	n    *Network
 	mesh TunnelQueue   // what comes from other relays has a connection of its own, and does not wait behind the viewers'
@@ -29,8 +31,14 @@ type TunnelQueue struct {
 	Waiting time.Duration
 	Traffic
 
-	packets []*packet
+	packets []queued
 	full    bool // when the last write came, which passes or is dropped whole
+}
+
+// queued is a packet with what it added to Waiting, since the Tunnel's speed may change before it leaves.
+type queued struct {
+	*packet
+	work time.Duration
 }
 
 func (t *Tunnel) timeFor(p *packet) time.Duration {
@@ -54,7 +62,8 @@ func (t *Tunnel) enter(q *TunnelQueue, p *packet, now time.Duration) {
 			t.Drops++
 		}
 	} else {
-		q.packets, q.Waiting = append(q.packets, p), q.Waiting+t.timeFor(p)
+		work := t.timeFor(p)
+		q.packets, q.Waiting = append(q.packets, queued{p, work}), q.Waiting+work
 	}
 	if !p.inRun {
 		*count += p.weight
@@ -78,8 +87,8 @@ func (t *Tunnel) carry(now time.Duration) {
 			q = &t.In
 		}
 		p := shift(&q.packets)
-		takes := t.timeFor(p)
-		if t.last, t.free, q.Waiting = q, t.free+takes, q.Waiting-takes; q == &t.Out {
+		if t.last, t.free, q.Waiting = q, t.free+t.timeFor(p.packet), q.Waiting-p.work; q == &t.Out {
+			t.Sent += float64(len(p.data)) * p.weight
 			p.cross(now)
 		} else {
 			p.arrive(now)
