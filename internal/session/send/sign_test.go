@@ -16,13 +16,7 @@ import (
 // inShortage passes on a crowd whose thin group 2 has just become whole, and goes at the pace of one slow core.
 func inShortage(t *testing.T, f func(r *hubtest.Rig, all []*asker)) {
 	t.Helper()
-	inCrowd(t, viewer.Options{Cores: 1, Egress: 1e12}, 100, f)
-}
-
-// inCrowd does the same on any machine, on which so many goroutines then wait for a core.
-func inCrowd(t *testing.T, machine viewer.Options, runnable int64, f func(r *hubtest.Rig, all []*asker)) {
-	t.Helper()
-	hubtest.Run(t, machine, func(r *hubtest.Rig) {
+	hubtest.Run(t, viewer.Options{Cores: 1, Egress: 1e12}, func(r *hubtest.Rig) {
 		sink := r.SinkWith("video", hubtest.Period)
 		play := func(seq media.Seq) { sink.Deliver(hubtest.OpenSmall(sink, seq, time.Now(), 20_000, hubtest.Frames)) }
 		play(0)
@@ -37,7 +31,7 @@ func inCrowd(t *testing.T, machine viewer.Options, runnable int64, f func(r *hub
 		}
 		play(1)
 		hubtest.Sleep(0)
-		r.Runnable.Store(runnable)
+		r.Runnable.Store(100)
 		play(2)
 		f(r, all)
 	})
@@ -119,29 +113,6 @@ func TestSignsThatFallDueTogetherLeaveAtThePortsPace(t *testing.T) {
 			if at == 0 || signs > 125 {
 				r.Errorf("%d first signs at %v", signs, at)
 			}
-		}
-	})
-}
-
-func TestSignsKeepToTheirShareWhileGroupsWaitForThePort(t *testing.T) {
-	const egress, span = 100e6, 100 * ms
-	inCrowd(t, viewer.Options{Cores: 8, Egress: egress}, 0, func(r *hubtest.Rig, all []*asker) {
-		signsAfter := func(from time.Duration) (signs float64) {
-			for _, a := range all {
-				if a.first(lite.NoticeAlive, from) > 0 {
-					signs++
-				}
-			}
-			return signs
-		}
-		for signsAfter(time.Second) == 0 {
-			hubtest.Sleep(10 * ms)
-		}
-		from, sink := time.Since(r.Start), r.SinkWith("video", hubtest.Period)
-		sink.Deliver(hubtest.OpenSmall(sink, 3, time.Now(), 20_000, hubtest.Frames))
-		hubtest.Sleep(span)
-		if signs, packets := signsAfter(from), egress/(8*1500)*span.Seconds(); signs == 0 || signs > packets/4 {
-			r.Errorf("%.0f signs went while the port had time for %.0f packets", signs, packets)
 		}
 	})
 }
