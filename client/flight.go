@@ -42,6 +42,7 @@ type flight struct {
 	count   uint64
 	source  string
 	state   bool
+	endBy   time.Time // if set, the relay sends one copy only, and its end is due by then
 }
 
 // flight returns the flight of group seq, or nil if there is no room for it.
@@ -81,9 +82,28 @@ func (r *request) drop(f *flight) {
 	r.flights = without(r.flights, f)
 }
 
+// finishByCount finishes a group whose frames have all come and whose end is overdue, and returns when to look again.
+// A relay keeps the end back until a steady time, or until the frames are acknowledged, and may fail meanwhile.
+func (f *flight) finishByCount(now time.Time) time.Time {
+	s := f.request.sub
+	if f.finished || f.endBy.IsZero() || len(f.attempts) != 1 {
+		return time.Time{}
+	}
+	if at := later(f.endBy, s.w.time(f.intake.last.load()).Add(afterword)); now.Before(at) {
+		return at
+	}
+	frames := f.intake.framesSoFar()
+	if uint64(len(frames)) != f.count {
+		return now.Add(afterword)
+	}
+	s.show(f, f.attempts[0], frames)
+	f.finished, f.vouched, f.attempts = true, true, nil // its stream is still read to the end, and keeps the storage
+	return time.Time{}
+}
+
 // settle hands whole groups to the subscription, in order, and returns when to
 // look again.
-func (r *request) settle(now time.Time) time.Time {
+func (r *request) settle(now time.Time) (again time.Time) {
 	s := r.sub
 	for len(r.flights) > 0 && r.conn.clock.known() {
 		f := r.flights[0]
@@ -91,7 +111,7 @@ func (r *request) settle(now time.Time) time.Time {
 			r.drop(f) // a notice may come twice, and a stream after its group was given up
 			continue
 		}
-		if f.finished && f.vouched {
+		if again = f.finishByCount(now); f.finished && f.vouched {
 			if r.timescale == 0 {
 				if !r.asking {
 					r.askTimescale()
@@ -128,12 +148,12 @@ func (r *request) settle(now time.Time) time.Time {
 			limit = now
 		}
 		if limit = later(limit, s.w.time(s.w.policy.Awake())); now.Before(limit) {
-			return limit
+			return earlier(again, limit)
 		}
 		r.floor = max(r.floor, f.seq+1)
 		r.drop(f)
 	}
-	return time.Time{}
+	return again
 }
 
 // receive reads one group stream to its end, on that stream's goroutine.
@@ -158,9 +178,8 @@ func (c *conn) receive(stream transport.RecvStream, header lite.GroupHeader) {
 		return
 	}
 
-	var progress func([]Frame)
-	if r.sub.early {
-		progress = func(frames []Frame) {
+	progress := func(frames []Frame) {
+		if f.intake.setFrames(frames); r.sub.early {
 			c.w.update(func(time.Time) {
 				if n := len(f.attempts); n > 0 && f.attempts[n-1] == stream && !f.finished {
 					r.sub.show(f, stream, frames)
@@ -177,7 +196,9 @@ func (c *conn) receive(stream transport.RecvStream, header lite.GroupHeader) {
 	c.w.update(func(time.Time) {
 		f.attempts = without(f.attempts, stream)
 		if err != nil {
-			r.tell(move.Event{Kind: move.Reset})
+			if !f.finished || f.shown != stream {
+				r.tell(move.Event{Kind: move.Reset})
+			}
 			r.trace(Trace{Kind: TraceGroupReset, Seq: seq, Frames: frames, Err: err})
 			if f.shown == stream && !f.finished {
 				r.sub.show(f, nil, nil)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -14,11 +15,26 @@ import (
 
 var errGroupTooLarge = errors.New("the group is over the limit of size")
 
-// intake is how a group's bytes have come. It needs no lock.
+// intake is how a group's bytes have come. It does not need the Watcher's lock.
 type intake struct {
 	bytes atomic.Int64
 	last  moment
 	pause moment // the longest
+
+	mu     sync.Mutex
+	frames []Frame // so far
+}
+
+func (in *intake) setFrames(frames []Frame) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.frames = frames
+}
+
+func (in *intake) framesSoFar() []Frame {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return slices.Clip(in.frames)
 }
 
 // begin counts a stream's header, and forgets an earlier copy.

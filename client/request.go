@@ -188,6 +188,11 @@ func (r *request) notice(n lite.Notice, now time.Time) {
 			f.vouched, f.count, f.source = true, n.Frames, n.Text
 			f.state = n.Age == 0 && n.Next == 0
 		}
+		if n.Only {
+			if f.count, f.source, f.endBy = n.Frames, n.Text, now; kind == move.Opened {
+				f.endBy = written.Add(n.Next)
+			}
+		}
 	}
 }
 

@@ -84,4 +84,14 @@ Viewers with no successor remain: in sites of one relay, with a list in its own 
 
 - A viewer can't tell its relay's lateness from the failure of its own path or of the whole site, so it needs one sign of life within 2.6 s of its last group. A relay that can send neither loses all its viewers at once.
 - A NAT that forgets a flow in under 25 s blocks the alarm. Its viewer moves as if it had no spare.
-- A viewer that has moved has to park again, since a spare can't be told to stand by for another relay.
+- A viewer that has moved to its spare has none for 2 to 10 s.
+
+## After a planned move
+
+In the region's run Z, 38 viewers of a paused gateway froze. Each asked elsewhere 2.6 s after its last group, which is the limit of a viewer that hears no alarm. The gateway had been gaining 800 viewers a second,
+and the site had 2,300 fewer spares than 5 s before. Several of the stories show such a move just before. So they had most likely not yet been given a new successor, and any spare still stood by for their old relay.
+
+A viewer now tells its spare of the new relay, in a question for the clock. It still parks again when that relay says where, since only then can the relay replace a dead successor or hand it over.
+After a fault it sends no such question. `TestASpareRaisesTheAlarmForTheRelayThatItsViewerWasShedTo` holds this.
+
+The 17 who froze at the edge's pause are not explained. The one story that was kept asked its successor 1.1 s after the pause, and alarms are paced over about 0.25 s. Its alarm may have been lost, or have told it to wait.

@@ -17,6 +17,6 @@ The TLS column proves little, since the proxy acknowledges for the viewer.
 **Likely cause.** The relay holds a group's FIN until its frames are acknowledged, unless the backlog is small. Frames and signs of life still arrive, so the library
 has no doubt until the congestion window is full. A thin track takes 6 s to fill it.
 
-**Not tried.** A library could take a group for whole once it has as many frames as the group's notice says, with no FIN. Or it could doubt a relay that leaves several such groups open.
+**Fix.** A library takes a group for whole [once it has every frame and the FIN is overdue](full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md). It plays on until the window is full, and then leaves a silent relay as usual.
 
 **Test.** `TestAViewerOfShortThinGroupsLeavesARelayThatCannotHearIt`, in `test/e2e`.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
@@ -28,7 +27,6 @@ func (u unheard) WriteTo(p []byte, to net.Addr) (int, error) {
 
 func TestAViewerOfShortThinGroupsLeavesARelayThatCannotHearIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `passed between two groups`)
 	m := meshtest.Start(t, "a-b")
 	a, b := m.Relay("a").Addr, m.Relay("b").Addr
 	m.Hitless("source", "publish", "--relay", "ws://"+b, "--synthetic", "--bitrate", "60000", "--group", "250ms", "radio")

@@ -35,6 +35,8 @@ export interface Notice {
   text: string;
   /** Of the track's groups; 0 if it is unknown. */
   period: number;
+  /** No other copy of this whole group was begun, so a stream with that many frames holds all of it. */
+  only: boolean;
 }
 
 const maxRetry = 60_000;
@@ -73,5 +75,6 @@ export function parseNotice(payload: Uint8Array): Notice {
     code: integer(),
     text: string(),
     period: time(),
+    only: rest[0] === 1,
   };
 }

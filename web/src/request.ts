@@ -14,6 +14,8 @@ const maxPending = 2048;
 const explanationWait = 500;
 /** How long a group's stream may trail the next group's, as it does when its first packet is lost. */
 const streamWait = 1000;
+/** How long a group's end may trail its last frame. */
+const endWait = 200;
 
 /** A group that the relay has vouched for, and all of whose frames are here. */
 export interface Whole {
@@ -80,6 +82,8 @@ export class Request {
   /** In rising order. A group waits for those before it, which QUIC may finish later. */
   #arrivals: Arrival[] = [];
   readonly #vouched = new Map<number, { frames: number; source: string; born: number }>();
+  /** Whole groups of which the relay sends one copy only, and when the end of each is due. */
+  readonly #counted = new Map<number, { frames: number; source: string; born: number; endBy: number }>();
   /** A group whose source failed, until the next stream comes. */
   #cut: number | undefined;
   #askedAgain: number | undefined;
@@ -140,8 +144,10 @@ export class Request {
       this.#explained.resolve(undefined);
       this.release();
     }
-    if (kind !== "vouched" || notice.sequence < this.#floor) return;
-    this.#vouched.set(notice.sequence, { frames: notice.frames, source: notice.text, born: notice.now - notice.age });
+    if ((kind !== "vouched" && !notice.only) || notice.sequence < this.#floor) return;
+    const whole = { frames: notice.frames, source: notice.text, born: notice.now - notice.age };
+    if (kind === "vouched") this.#vouched.set(notice.sequence, whole);
+    if (notice.only) this.#counted.set(notice.sequence, { ...whole, endBy: kind === "vouched" ? at : at + notice.next });
     this.release();
   }
 
@@ -167,6 +173,7 @@ export class Request {
 
   #date({ sequence, now, age }: Notice): void {
     for (const [older, born] of this.#births) if (now - born > this.track.budget) this.#births.delete(older);
+    for (const older of this.#counted.keys()) if (!this.#births.has(older)) this.#counted.delete(older);
     if (this.#births.has(sequence)) return;
     this.#births.set(sequence, now - age);
     for (const arrival of this.#arrivals) if (arrival.sequence === sequence) this.#show(arrival);
@@ -226,8 +233,9 @@ export class Request {
     this.#arrivals.sort((a, b) => a.sequence - b.sequence);
     this.#fedAt = arrival.at;
     this.#tell({ kind: "tick" }); // It may have to share the line with another relay's copy.
+    if (this.#counted.has(group.sequence)) this.release();
     try {
-      for (let frame; (frame = await group.readFrame()); ) {
+      for (let frame; (frame = await group.readFrame()) && !arrival.finished; ) {
         arrival.frames.push(lowered(frame));
         arrival.bytes += frame.payload.length;
         [arrival.pause, arrival.at] = [Math.max(arrival.pause, now() - arrival.at), now()];
@@ -236,6 +244,7 @@ export class Request {
       }
       arrival.finished = true;
     } catch (error) {
+      if (arrival.finished) return;
       if (error instanceof Error && error.message.startsWith("invalid timestamp: -")) this.track.unreadable = "its source's timestamps are below -2^52, which the library cannot read";
       // The relay reset it, so it is skipped whole, unless it comes again from another source.
       this.#arrivals = this.#arrivals.filter((other) => other !== arrival);
@@ -247,10 +256,28 @@ export class Request {
     this.release();
   }
 
+  /** Whether a group has ended, or has all its frames while its end is overdue. A relay keeps the end back, and may fail meanwhile. */
+  #finished(arrival: Arrival): boolean {
+    const counted = this.#counted.get(arrival.sequence);
+    if (arrival.finished || !counted) return arrival.finished;
+    const wait = Math.max(counted.endBy, arrival.at + endWait) - this.#session.now();
+    if (wait > 0 || arrival.frames.length !== counted.frames) {
+      this.#releaseIn(wait > 0 ? wait : endWait);
+      return false;
+    }
+    this.#vouched.set(arrival.sequence, counted);
+    return (arrival.finished = true);
+  }
+
+  #releaseIn(wait: number): void {
+    this.#stopWaiting?.();
+    this.#stopWaiting = after(wait, () => this.release());
+  }
+
   /** Hands on the groups that are whole, in order. */
   release(): void {
     const { now, clock } = this.#session;
-    for (let head; !this.closed && (head = this.#arrivals[0])?.finished; ) {
+    for (let head; !this.closed && (head = this.#arrivals[0]) && this.#finished(head); ) {
       const { sequence, frames } = head;
       const vouched = this.#vouched.get(sequence);
       const others = [...this.#vouched.keys()];
@@ -258,8 +285,7 @@ export class Request {
       if (!vouched && !others.some((other) => other > sequence)) break;
       const wait = (vouched ? head.began : head.at) + streamWait - now();
       if (wait > 0 && (!vouched || others.some((other) => other < sequence))) {
-        this.#stopWaiting?.();
-        this.#stopWaiting = after(wait, () => this.release());
+        this.#releaseIn(wait);
         break;
       }
       const born = clock.earliest(vouched?.born ?? Infinity);

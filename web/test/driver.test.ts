@@ -321,10 +321,24 @@ test("a budget out of range is refused by name", async (t) => {
   assert.throws(() => driver.watch("news", "audio", { budget: 31_000 }), /budget/);
 });
 
+test("a group whose end is overdue is delivered only if it is the one copy and has every frame", async (t) => {
+  for (const [only, frames, want] of [[true, 3, "7@x 8@x"], [true, 2, "7@x"], [false, 3, "7@x"]] as const) {
+    const { story, send, say, begin, wait } = await scene(t, "x");
+    await send("x", 7);
+    begin(8, frames);
+    await say({ kind: Kind.open, sequence: 8, frames: 3, age: 2000, next: 300, only });
+    assert.equal(story(), "7@x");
+    await wait(400);
+    await sleep(350);
+    await settle();
+    assert.equal(story(), want);
+  }
+});
+
 test("a notice survives extra bytes, and no truncation of it parses", () => {
   const notice = { ...blank, kind: Kind.group, now: 5e9, path: "né/ws", sequence: 9e8, frames: 60, text: "a", period: 2000 };
   const bytes = encode(notice);
-  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 1, 2])), notice);
+  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 0, 1, 2])), notice);
   for (let length = 0; length < bytes.length; length++) assert.throws(() => parseNotice(bytes.subarray(0, length)));
 });
 

@@ -7,10 +7,8 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-func TestViewersOfThreeMegabitsOnALossyLineMoveUnharmed(t *testing.T) {
-	t.Parallel()
-	const frozeAtTheMove = "viewers froze, and two at most skipped"
-	sweep(t, "pause", world.Run{Scenario: saved(t, `
+func lossyMove(t *testing.T, delivery, position string) world.Run {
+	return world.Run{Scenario: saved(t, `
 duration: 36s
 mesh:
   relays: [in-a, in-b, a, b]
@@ -18,11 +16,19 @@ mesh:
 channels:
   - {name: tv, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100}]}
 viewers:
-  - {name: v, count: 8, at: [a], fallback: [b], join: 5s..9s, quic: 100%, line: {rate: 12500kbit, rtt: 80ms, loss: 1%}}
+  - {name: v, count: 8, at: [a], fallback: [b], join: 5s..9s, quic: 100%, `+delivery+`line: {rate: 12500kbit, rtt: 80ms, loss: 1%}}
 faults:
-  - {do: pause, relays: [a], at: 24s, position: 10%}
-`)}, 1, frozeAtTheMove, func(t *testing.T, r *judge.Report) {
-		if held(t, r); r.Froze > 0 && r.Skipped <= 2 {
+  - {do: pause, relays: [a], at: 24s, position: `+position+`}
+`)}
+}
+
+func TestViewersOfThreeMegabitsOnALossyLineMoveUnharmed(t *testing.T) {
+	t.Parallel()
+	sweep(t, "pause", lossyMove(t, "", "10%"), 1, "", unharmed)
+	sweep(t, "stream", lossyMove(t, "delivery: stream, ", "50%"), 1, "", unharmed)
+	const frozeAtTheMove = "viewers froze, and none skipped"
+	sweep(t, "stream-at-the-end", lossyMove(t, "delivery: stream, ", "95%"), 1, frozeAtTheMove, func(t *testing.T, r *judge.Report) {
+		if held(t, r); r.Froze > 0 && r.Skipped == 0 {
 			t.Fatal(frozeAtTheMove)
 		}
 		unharmed(t, r)

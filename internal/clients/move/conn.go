@@ -299,7 +299,11 @@ func (c *conn) lastHeard() Time { return max(c.heard, c.fed) }
 // silentAt returns when the relay will have been quiet for too long.
 func (c *conn) silentAt() Time {
 	p, heard, promise := c.p, c.lastHeard(), c.promise()
-	due := max(min(promise, c.asked+answerGrace+c.roundTrip), heard)
+	answer := c.asked + c.roundTrip
+	if c.asked < heard+framePause || !slices.ContainsFunc(c.legs, (*leg).streamsFar) {
+		answer += answerGrace
+	}
+	due := max(min(promise, answer), heard)
 	if due == Never {
 		return Never
 	}

@@ -50,6 +50,12 @@ func (l *leg) needsLead() bool {
 	return l.playing() && l.conn.crowd < leastCrowd && l.sub.period+l.sub.moveNeeds() > resumeWithin
 }
 
+// streamsFar reports whether frames come as they are made, over a long path, from a relay with no crowd. No held end
+// then leaves time for a move, which must begin as soon as the frames stop and the relay fails to answer.
+func (l *leg) streamsFar() bool {
+	return l.streams && l.bytes > 0 && !l.owes && l.conn.crowd < leastCrowd && l.conn.roundTrip >= longTrip
+}
+
 // needsSpare reports whether a second connection should stand ready. On a long
 // line, a handshake that loses a packet takes more time than such a move can spare.
 func (c *conn) needsSpare() bool {

@@ -96,3 +96,29 @@ func TestAViewerWhoseMoveTakesOverASecondOnALongLineKeepsASpare(t *testing.T) {
 	w.expect("dials", w.dials, "a b:spare")
 	w.share("haste-spare")
 }
+
+func TestAFarViewerOfFramesLeavesWhenTheyStopUnlessItsRelayAnswersOrIsCrowded(t *testing.T) {
+	for name, c := range map[string]struct {
+		crowd  int
+		strike func(*world)
+		dials  string
+	}{
+		"pause": {1, func(w *world) { w.pause("a", forever) }, "a b"},
+		"stall": {1, func(*world) {}, "a"},
+		"crowd": {500, func(w *world) { w.pause("a", forever) }, "a"},
+	} {
+		w := newWorld(t, "ab", "ab", inOrder)
+		w.trip, w.relay("a").viewers = 60, c.crowd
+		w.watch()
+		w.until(6050)
+		w.notice(w.conns[0], move.Event{Kind: move.Opened, Sub: 1, Seq: 5, At: w.now, Promise: joinsAt + 8040})
+		for frames := range 10 {
+			w.tell(move.Event{Kind: move.Bytes, Sub: 1, Conn: 1, Bytes: 1 + frames, At: w.now, Age: 40})
+			w.after(40)
+		}
+		c.strike(w)
+		w.after(450)
+		w.expect(name, w.dials, c.dials)
+		w.share("frames-" + name)
+	}
+}

@@ -17,8 +17,9 @@ const (
 	noticeablyLate Time = 50
 	// unpunctual is more than a busy relay's timers are late by.
 	unpunctual Time = 150
-	// usualPause is between the writes of a group of 3 Mbit/s that goes ahead. No shorter one is counted on.
-	usualPause Time = 300
+	// usualPause is between the writes of a group of 3 Mbit/s that goes ahead. No shorter one is counted on,
+	// but for framePause between frames that are sent as they come.
+	usualPause, framePause Time = 300, 80
 	// With less than tight of the budget to spare, a move that begins when a group is due can lose it.
 	tight Time = 1500
 	// checkUpMargin puts a check-up's answer after the last death that it must rule out.
@@ -51,6 +52,7 @@ type request struct {
 	sent      Time
 	bounded   bool // it names a start group
 	spoken    bool // the relay has said something of the track
+	streams   bool // it sends frames as they are made
 	promise   Time
 	floor     uint64 // the relay is done with the groups below
 	owes      bool   // it has vouched for a group that has not all come
@@ -131,10 +133,17 @@ func (l *leg) progress(e Event) {
 	if e.Bytes == 0 {
 		l.expects = Never
 	} else if e.At > l.fed {
-		l.expects = e.At + max(l.pause, l.lastPause, usualPause)*3/2
+		l.expects = e.At + max(l.pause, l.lastPause, l.leastPause())*3/2
 	}
 	l.bytes, l.fed, l.conn.fed = e.Bytes, e.At, max(l.conn.fed, e.At)
 	l.sub.p.jam.fed = max(l.sub.p.jam.fed, e.At)
+}
+
+func (l *leg) leastPause() Time {
+	if l.streamsFar() {
+		return framePause
+	}
+	return usualPause
 }
 
 func (l *leg) notice(e Event) {
@@ -158,7 +167,7 @@ func (l *leg) notice(e Event) {
 	case Stay:
 		l.cutOff = Never
 	case Opened:
-		if e.Held && l.promise != Never {
+		if l.streams = !e.Held; e.Held && l.promise != Never {
 			l.excused = max(l.excused, l.promise+lineGap)
 		}
 	case Vouched:
@@ -166,7 +175,9 @@ func (l *leg) notice(e Event) {
 			l.owedSince = now
 		}
 		l.owes, l.vouched, l.conn.crowded = l.owes || e.Seq >= l.floor, now, e.Spare
-		l.written = e.At
+		if l.streams = false; e.Seq >= l.floor {
+			l.written = e.At
+		}
 		if l.conn.crowd >= leastCrowd && l.promise != Never { // the relay knows how much lateness its crowd should sit out
 			l.excused = max(l.excused, l.promise+silenceGrace/2)
 		}
@@ -291,6 +302,9 @@ func (l *leg) judgeDelay() Time {
 		limit = l.owedSince + lineGap // the notice may overtake the last bytes, after a long hold
 	case l.proven && s.period != 0 && !s.sparse:
 		limit = s.usualArrival() + max(p.timeToLeave()-s.period, leastOverdue)
+		if l.owes && l.conn.crowd < leastCrowd { // it has announced a group, and sent none of it
+			limit = min(limit, l.owedSince+leastOverdue)
+		}
 		if limit = max(limit, l.excused); l.conn.tardy < s.usualArrival() {
 			limit = max(limit, l.upstream)
 		}

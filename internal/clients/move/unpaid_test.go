@@ -3,7 +3,6 @@ package move_test
 import (
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
@@ -13,7 +12,6 @@ func TestARelayThatAnnouncesShortGroupsAndSendsNoneIsLeft(t *testing.T) {
 }
 
 func TestARelayThatSendsNoneIsLeftWithinAPlayersMargin(t *testing.T) {
-	knownbug.Always(t, "tried no other relay")
 	wantAnUnpaidRelayLeft(t, 950)
 }
 

@@ -22,11 +22,11 @@ const (
 	// subscription; Seq is that update's start group, and Frames the number of viewers.
 	// To a publisher, Text names the relay's side of any partition, and Age says how long that has been so.
 	NoticeClock NoticeKind = iota
-	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code.
+	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code, Only.
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
 	// To a viewer who has stated its buffer, Text is the source of the latest whole group.
-	// With Frames, it says that a group which was sent ahead is whole, and that its end is held.
+	// With Frames, it says that a group which was sent ahead is whole, and that its end is held. Text is then its source, and Only may be set.
 	NoticeOpen
 	// NoticeAlive says that the relay lives although no group has come: Next, and of its
 	// newest whole group Seq, and as Age how long it has had it.
@@ -91,6 +91,9 @@ type Notice struct {
 	Code   Code
 	Text   string
 	Period time.Duration // of the track's groups; 0 if it is unknown
+	// Only says that no other copy of this whole group was begun on the subscription. A stream that has brought
+	// so many Frames therefore holds all of it, though its end may never come.
+	Only bool
 }
 
 // AppendFrame appends the notice as a frame of the notice track.
@@ -104,7 +107,10 @@ func (m *Notice) AppendFrame(b []byte, v Version) []byte {
 	b = appendDuration(b, m.Next, time.Microsecond)
 	b = appendDuration(appendUint(b, uint64(m.Seq)), m.Age, time.Microsecond)
 	b = appendUint(appendUint(b, m.Frames), uint64(m.Code))
-	return sized(appendDuration(appendString(b, m.Text), m.Period, time.Microsecond), start)
+	if b = appendDuration(appendString(b, m.Text), m.Period, time.Microsecond); m.Only {
+		b = append(b, 1)
+	}
+	return sized(b, start)
 }
 
 // ParseNotice decodes the payload of a frame of the notice track. Bytes after
@@ -117,5 +123,6 @@ func ParseNotice(payload []byte) (Notice, error) {
 		Seq: media.Seq(f.uint()), Age: f.duration(time.Microsecond),
 		Frames: f.uint(), Code: f.code(), Text: f.string(), Period: f.duration(time.Microsecond),
 	}
+	m.Only = len(f.b) > 0 && f.b[0] == 1
 	return m, f.err
 }

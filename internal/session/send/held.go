@@ -67,7 +67,7 @@ func (s *Subscription) releaseEnd() {
 	}
 	s.peer.Session.Hold() // the notice and the end share a packet
 	defer s.peer.Session.Flush()
-	if s.vouch(g, h.nextDue) && time.Now().Before(h.deadline) && stream.Close() == nil {
+	if s.vouch(g, h.nextDue, false) && time.Now().Before(h.deadline) && stream.Close() == nil {
 		s.expire(h.expiry)
 		s.peer.sender.groups.Add(1)
 		return

@@ -136,17 +136,18 @@ func (s *Subscription) tell(a *cursor.Action, t *cursor.Turn) bool {
 		return true
 	}
 	s.toldDoubt.Store(int64(p.Doubt))
+	only := lite.At(p.Seq) > s.opened || lite.At(p.Seq) == s.opened && s.stream != nil && !s.reopened
 	if s.markFirst(p.Seq); a.Kind == cursor.Vouch {
-		return s.vouch(p.Group, p.NextDue)
+		return s.vouch(p.Group, p.NextDue, only)
 	}
 	s.overdue.Store(false)
-	return s.notify(&lite.Notice{Kind: lite.NoticeOpen, Seq: p.Seq, Frames: uint64(len(p.Group.Frames))}, p.Born, a.At)
+	return s.notify(&lite.Notice{Kind: lite.NoticeOpen, Seq: p.Seq, Frames: uint64(len(p.Group.Frames)), Text: p.Group.Source, Only: only}, p.Born.Add(-p.Doubt), a.At)
 }
 
-func (s *Subscription) vouch(g *media.Group, due time.Time) bool {
+func (s *Subscription) vouch(g *media.Group, due time.Time, only bool) bool {
 	s.overdue.Store(false)
 	s.sentAway.Store(false)
-	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.peer.SpareAdvice()}, g.Born.Add(-time.Duration(s.toldDoubt.Load())), due)
+	return s.notify(&lite.Notice{Kind: lite.NoticeGroup, Seq: g.Seq, Frames: uint64(len(g.Frames)), Text: g.Source, Code: s.peer.SpareAdvice(), Only: only}, g.Born.Add(-time.Duration(s.toldDoubt.Load())), due)
 }
 
 // VouchForPast covers what may have been sent before the viewer's request for
@@ -155,7 +156,7 @@ func (s *Subscription) VouchForPast() {
 	v := s.track.Look()
 	if first, ok := lite.Bound(s.first.Load()).Seq(); ok {
 		for _, g := range v.From(first) {
-			s.vouch(g, v.Due)
+			s.vouch(g, v.Due, false)
 		}
 	}
 	s.signOfLife()

@@ -54,6 +54,7 @@ type Subscription struct {
 	askedLatency time.Duration // the max latency that the viewer gave
 	epoch        uint64
 	opened       lite.Bound  // the last group that had a stream
+	reopened     bool        // it had had one before
 	awaited      lite.Bound  // the one after the last that was finished, or the first that was asked for
 	cleared      func() bool // see cursor.Host
 	head         [20]byte

@@ -163,7 +163,7 @@ func (s *Subscription) begin(seq media.Seq) []byte {
 	if s.dropBefore(seq); s.opened == 0 {
 		s.peer.endWait(s.track.Key)
 	}
-	s.opened = lite.At(seq)
+	s.opened, s.reopened = lite.At(seq), lite.At(seq) <= s.opened
 	return s.request.AppendHeader(s.head[:0], seq)
 }
 

@@ -1,7 +1,7 @@
 import { type Event, type Failure, longAgo, type Neighbour, never, type Time, type Verdict } from "./event.ts";
 import { firstSpacing, largestCrowd, leastCrowd } from "./gate.ts";
-import { leaveBy, slowToMove } from "./haste.ts";
-import { type Leg, lineGap } from "./leg.ts";
+import { leaveBy, slowToMove, streamsFar } from "./haste.ts";
+import { framePause, type Leg, lineGap } from "./leg.ts";
 import { passOver, referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
@@ -201,7 +201,8 @@ export class Conn {
 
   #silentAt(): Time {
     const [p, heard, promise] = [this.#p, this.lastHeard, this.#promise()];
-    let due = Math.max(Math.min(promise, this.asked + answerGrace + this.roundTrip), heard);
+    const grace = this.asked >= heard + framePause && this.legs.some(streamsFar) ? 0 : answerGrace;
+    let due = Math.max(Math.min(promise, this.asked + grace + this.roundTrip), heard);
     if (due === never) return never;
     let slack = this.#slack;
     if (this.crowd < leastCrowd && heard < due) slack = Math.min(slack, Math.max(leaveBy(this) - due - silenceGrace, 0));

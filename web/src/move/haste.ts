@@ -44,6 +44,11 @@ export function needsLead(leg: Leg): boolean {
   return playing(leg) && leg.conn.crowd < leastCrowd && leg.sub.period + moveNeeds(leg.sub) > resumeWithin;
 }
 
+/** Whether frames come as they are made, over a long path, from a relay with no crowd. A move must then begin as soon as they stop. */
+export function streamsFar({ request: { streams, bytes, owes }, conn }: Leg): boolean {
+  return streams && bytes > 0 && !owes && conn.crowd < leastCrowd && conn.roundTrip >= longTrip;
+}
+
 /** Whether a second connection should stand ready. */
 export function needsSpare({ crowded, roundTrip, legs }: Conn): boolean {
   return crowded || (roundTrip >= longTrip && legs.some(needsLead));

@@ -1,7 +1,7 @@
 import { type Conn, resumeWithin, silenceGrace, timeToLeave } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
 import { busySite, leastCrowd } from "./gate.ts";
-import { leaveBy, needsLead, playing, slowToMove } from "./haste.ts";
+import { leaveBy, needsLead, playing, slowToMove, streamsFar } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
 import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
@@ -17,6 +17,7 @@ const sendWindow = 1600;
 const noticeablyLate = 50;
 const unpunctual = 150;
 const usualPause = 300;
+export const framePause = 80;
 const tight = 1500;
 const checkUpMargin = 100;
 
@@ -28,6 +29,8 @@ class Request {
   bounded = false;
   /** The relay has said something of the track. */
   spoken = false;
+  /** It sends frames as they are made. */
+  streams = false;
   promise: Time = never;
   /** The relay is done with the groups below. */
   floor = 0;
@@ -188,7 +191,7 @@ export class Leg {
     if (request.bytes === 0) request.began = at;
     request.pause = Math.max(request.pause, age);
     if (bytes === 0) request.expects = never;
-    else if (at > request.fed) request.expects = at + share(Math.max(request.pause, request.lastPause, usualPause), 3, 2);
+    else if (at > request.fed) request.expects = at + share(Math.max(request.pause, request.lastPause, streamsFar(this) ? framePause : usualPause), 3, 2);
     [request.bytes, request.fed, conn.fed] = [bytes, at, Math.max(conn.fed, at)];
     this.sub.p.jam.fed = Math.max(this.sub.p.jam.fed, at);
   }
@@ -206,7 +209,8 @@ export class Leg {
     if (event.kind === "opened" && event.held && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + lineGap);
     if (event.kind === "vouched" && !request.owes) request.owedSince = now;
     if (event.kind === "vouched") [request.owes, request.vouched, conn.crowded] = [request.owes || seq >= request.floor, sub.p.now, event.spare ?? false];
-    if (event.kind === "vouched") request.written = event.at ?? 0;
+    if (event.kind === "opened" || event.kind === "vouched") request.streams = event.kind === "opened" && !event.held;
+    if (event.kind === "vouched" && seq >= request.floor) request.written = event.at ?? 0;
     if (event.kind === "vouched" && conn.crowd >= leastCrowd && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + silenceGrace / 2);
     if (event.kind !== "alive") return;
     this.#excuse(event, promised);
@@ -257,6 +261,7 @@ export class Leg {
       limit = request.owedSince + lineGap;
     } else if (request.promise !== never && this.proven && sub.period !== 0 && !sub.sparse) {
       limit = sub.usualArrival + Math.max(timeToLeave(p) - sub.period, leastOverdue);
+      if (request.owes && this.conn.crowd < leastCrowd) limit = Math.min(limit, request.owedSince + leastOverdue);
       limit = Math.max(limit, this.#excused, this.conn.tardy < sub.usualArrival ? this.#upstream : longAgo);
       if (this.conn.crowd >= leastCrowd && !guarded(p, this.conn)) limit = Math.max(limit, leaveBy(this.conn));
     }
