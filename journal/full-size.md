@@ -84,3 +84,7 @@ Now one newcomer for each twenty waiting turns is due sooner. A rush keeps the o
 | **250 ms** | 655, 630, 665 | 650, 645, 655 | 791, 792, 788 |
 
 Such a newcomer asks for its seat amid the burst, so it is held to a mover's limit on the lag. Nobody froze in any run.
+
+## The second run
+
+The question: with a brake that follows the port, quicker repairs on QUIC, and neighbours that call a slowed relay's viewers, do hosts that slow down still break promises at full size?

@@ -21,6 +21,7 @@
 13. The three relays that gave out at [full size](full-size.md) all overflowed their transmit queues. Does a brake that follows what the port carries prevent that, or a longer queue? Four edges of six, one for each pairing, have their ports narrowed for a moment. The same machines run fresh sweeps.
 14. With that brake, quicker repairs on QUIC, fewer signs of life and spares that follow a planned move: who still freezes in the region? This decides what goes into the run at full size.
 15. Does a site of three relays with full ports keep its promises at real bitrates, on lossy lines? On one machine, all lines share a forwarder that is too slow for that.
+16. Does the last build pass three times of three, and do twelve relays recover from overload? The same machines run the six sweeps.
 
 ## Runs
 
