@@ -6,9 +6,10 @@ ae1f77f5's relays had the newer build's load, library and judge, so these compar
 ## What is worse than ae1f77f5
 
 - Relays use about 7% more CPU on small meshes, and 4% more on 60 relays.
-- A viewer on TLS takes 47-88 KB, against 31-35.
-- More viewers froze in `narrow-move` and `narrow-crowd`, where ae1f77f5 skipped groups instead. `starved-edge` was slower, and `lossy` breached P2 more often.
-- A full relay breached promises to a dead neighbour's viewers in one run of three, while its host withheld CPU. ae1f77f5 had no run as bad to compare.
+- A viewer on TLS takes 47-105 KB, against 31-44. The cause was not looked for.
+- A busy core served 15% fewer on TLS at a0d9eab6, by the medians, and 3-4% fewer at the two builds before. Only at a0d9eab6 did the two have different cores and neighbours, so this is not settled.
+- More viewers froze in `narrow-move` and `narrow-crowd`, where ae1f77f5 skipped groups instead. `starved-edge` was slower, and `lossy` breached P2 more often. By a0d9eab6, `narrow-crowd` and `lossy` were no worse.
+- A full relay breached promises to a dead neighbour's viewers in one run of three, while its host withheld CPU. ae1f77f5 had no run as bad to compare, and nor had a0d9eab6.
 - A gateway on 2 cores passed 9% less by the medians, with ranges that overlap.
 
 ## Small meshes and slow lines, at 80fb27ac
@@ -95,3 +96,44 @@ The host withheld at most 3%. In `resubscribe-burst` every promise held, and nob
 | 750 kB | 808, 874, 1,034 | 589, 696, 711 |
 
 `bench/moves` has its own build's relay inside it, and ae1f77f5 has no ingest, so neither was compared. A time limit cut off `bench/moves` in two of these runs, and the manual has the earlier section's.
+
+## The final build, a0d9eab6
+
+The host withheld at most 2%. The baseline, 410d6b3, ran during ae1f77f5's turns, on other cores, and so did a0d9eab6's small drills. The baseline had its own drill and scenario file, because its relays disconnect today's library.
+
+| | 410d6b3 | ae1f77f5 | a0d9eab6 |
+|---|---|---|---|
+| Viewers a busy core: TLS, 1,600 | 2,915, 2,723, 2,628 | 3,273, 3,152, 3,152 | 2,666, 2,680, 3,121; 48 groups missing in the second |
+| Its KB a viewer | 42, 41, 39 | 40, 44, 39 | 104, 105, 72 |
+| WebSocket, 900 | 2,500, 2,544, 2,162 | | 2,033, 2,068, 2,392 |
+| QUIC, 150 | 560, 502, 466 | 648, 600, 526 | 1,538, 1,481, 1,538 |
+| WebTransport, 150 | | 568, 563, 482 | 1,333, 1,463, 1,463 |
+| QUIC, 300 | | | 1,454, 1,548, 1,538 |
+| WebTransport, 300 | | | 1,348, 1,643, 1,726 |
+| QUIC, 150 on 20 channels | | 528, 477, 415 | 1,038, 1,025, 1,052 |
+| WebTransport, the same | | 504, 527, 365 | 967, 987, 956 |
+| Lateness on QUIC at 80 ms and 1% loss | | 739, 744, 795 | 618, 630, 613 |
+| Most viewers, TLS on 2 cores | | | 3,504, 3,779, 3,834 |
+| Most viewers, QUIC on 1 core | | | 1,059, 1,045, 1,167 |
+| Playing in `port-overload` | | | 248, 248, 245 |
+| Froze in `port-crowd` | | | 0, 0, 1 |
+| `source`: skipped; needless switches | 22, 22, 24; 30, 30, 36 | | None |
+| Its crash | 2,000, for the skips | | 87, 105, 100 |
+| Its silent faults | 181, 177, 176 | | 215, 220, 212 |
+| Its gray faults | 247, 249, 253 | | 426, 421, 474 |
+| Own relay silent: `starved-edge` | | | 695, 825, 784 |
+| `starved-failover` | | | 737, 738, 944 |
+| `several-tracks` | | | 497, 582, 611 |
+| `lossy-move` | | | 938, 1,054, 1,111 |
+| Froze: `lossy-move` | | | 1, 3, 4 |
+| `narrow-move` | | | 7, 6, 6 |
+| `narrow-crowd` | | | 0, 1, 0 |
+| `viewers` | | | 8, 8, 8 |
+| Breaches of P2: `lossy` | | | 0, 0, 1 |
+| `early-fault` | | | 20, 21, 20 |
+| Skipped in `fanout/lines` | | | 1, 1, 1 |
+
+The QUIC server had to serve twice as many as ae1f77f5. By the medians it serves 2.6 times on one channel. On 20 it serves 2.18 times on QUIC and **1.92 on WebTransport**, where ae1f77f5 left some groups unserved in four runs of six.
+`lossy-move` is worse than at 80fb27ac, where one viewer froze in each run and the hit was 823-842.
+
+`one-machine` ran once, at a0d9eab6 alone, with 5% withheld. [The manual](../docs/performance.md#60-relays-800-channels) has it.
