@@ -53,6 +53,31 @@ At d13774b5, 22 runs checked 243,294 groups, and none was void. Twenty held. The
 In one, a source died at full edges of 22 Mbit/s; nobody skipped. In the other, a line lost 30% of its packets.
 An earlier repeat had four void runs, and no other breach than those above and that rule's.
 
+### The changes after 80fb27ac
+
+A model that wrote none of them first made the judge stricter. Each fault now starts its own 3 s clock, which no later fault resets, and which only a whole group that ended after the fault stops.
+P3 and P4 lost their 30 ms of tolerance. The judge caught all 16 planted breaches, among them a resumption after 3.01 s.
+It is still looser than P2 after a path heals: it owes only the groups that begin 3 s later.
+
+The new cases ran once or twice each, on commits from e97f232c to 676addbc. The 22 older ones were not repeated with them.
+
+| Case | Result |
+|---|---|
+| At a full edge of 163 seats, 142 viewers change to a channel of 1.45 times the bitrate | **Broken, with no fault:** 24 breaches of P2 and 17 of P4, and about 60 viewers stayed over 1 s late. 80fb27ac refused 29, and the rest played on. 3dc93282 cut the exchange from 1.5 to 1.1 times. |
+| Ten changes a second at that edge, and a source's crash | Held, but 50 viewers skipped a group at the crash. With 80fb27ac, 49 did. |
+| Viewers who keep every channel, climb to dearer ones or renew their loans | Held. They take the room for movers, as with 80fb27ac, and under 8% more. |
+| Half a second of 50% to 100% loss on QUIC, five times | Nothing skipped. 80fb27ac passes too, so this shows no gain. |
+| An edge's port falls to 60% of its viewers' need | Held, with 46 of 200 over 1 s late once; 45 with 80fb27ac. An earlier run on a starved machine was void, and had 12 resumptions just after 3 s. |
+| An edge runs for 8 ms in each 100 | Void: the machine was starved. |
+| Stalled sources and poor lines, with 124 Go viewers | Held. One needless move in each of the two runs whose logs were read. |
+| A site with relays and libraries of ae1f77f5 | Held |
+| HLS's silent rendition, in AAC and MP2, through a failover | Held. A relay of ae1f77f5 answers the silent AAC playlist's URL with the other language. |
+| The player in Chromium, when it can't decode the main sound or the standby lacks it | Held: another language played only on request. |
+
+Three rules were wrong for viewers who change channel, and those records were judged again. One owed groups of a channel that the viewer had left, and one owed them on a loan that had run out.
+The third limited each viewer's seats, though a viewer may take any that are free, and now limits the relay's total. The limit on needless moves, which nothing promises, was first 0 with a counter that missed most moves. It is now one viewer in 20.
+Nobody else has read these changes.
+
 ## A second reading of the changed tests
 
 This covers b1cbac16 to bfc4c379.
