@@ -62,7 +62,7 @@ Three relays had 94% of the skips and 76% of the freezes. The crashes of a trans
 |---|---|
 | Gateway r4-0 at 143 s: 6,345 skips and 19,169 freezes | Its host went from withholding about 1.7 cores to 4.4 within 3 s, just after a collection. No fault was under way. |
 | Gateway r3-0 at 287 s: 4,828 and 9,492 | Its host went from 0.8 to 3.9 in one second. The drain was in another region. |
-| Edge r0-10 at 198 s: 1,992 and 1,273 | **Not the host**, which withheld under 0.5. It had 27,300 viewers and 8% of headroom, and took 1,450 of the crashed ingress's. Its port then dropped packets, TCP repeated 20,000 segments a second, and it was empty 8 s later. Why it gave out at that load is not known. |
+| Edge r0-10 at 198 s: 1,992 and 1,273 | **Not the host**, which withheld under 0.5. It had 27,300 viewers and 8% of headroom, and took 1,450 of the crashed ingress's. Its port then dropped packets, TCP repeated 20,000 segments a second, and it was empty 8 s later. Its machine's packet thread had [stalled for 0.4 s](port-stalls.md). |
 | Their stock viewers were out for 10 to 14 s | They can't leave, and such a relay needs that long to lose its library viewers and empty its queues. Those left 2.5 to 4 s after their last group, in the three stories read. |
 | r0-2, the ingress of 400 sources, refused newcomers from 8 s on, with under 1,200 viewers | Its host withheld 4.3 to 5.6 cores throughout the joins. The 1.7 that it used therefore counted as 52% to 67% of its cores, around a newcomer's limit of 60%. Stock viewers are now let in up to 73% while the site has room. That has only a unit test. |
 | P5: 1,639 viewers changed source four times with no fault | Nearly all watched r0-2's channels. Edges left those sources for silence or lateness again and again during the joins, twice in over 1,000 switches within a second, and later failed back. The sources' own machine lost no time then, so the starved ingress is the likely cause. |
@@ -88,3 +88,24 @@ Such a newcomer asks for its seat amid the burst, so it is held to a mover's lim
 ## The second run
 
 The question: with a brake that follows the port, quicker repairs on QUIC, and neighbours that call a slowed relay's viewers, do hosts that slow down still break promises at full size?
+
+One run, of a0d9eab6, with relays chosen as before. Transmit queues held 5,000 packets in place of 2,000, and the machine of the 400 sources had 8 cores. **It is valid, and it did not pass.**
+The build, the hosts and the queues all differ from the first run's, so the gain can't be given to any one of them.
+
+| Of 1.5 million viewers | First run | Second |
+|---|---|---|
+| Groups skipped, of 190 million | 13,619 | 2 |
+| Viewers who froze; skipped | 31,782; 10,606 | 2,188; 1 |
+| Promises breached | P2 to P5 | P2 and P5 |
+| Raw lateness away from faults, p50 and p99 ms | 150, 815 | 132, 775 |
+| Moves between relays | 755,372 | 582,994 |
+
+The seven faults of relays cost their own viewers no skip in the 6 s that followed, and froze 6 of them in all.
+
+| What was seen | What is known |
+|---|---|
+| 1,103 froze at r0-9 as the ingress beside it paused | It grew from 26,500 viewers to 29,100, and used up to 6.6 cores while its host withheld up to 1.8. Its port dropped nothing. The worst hit was 254 ms. |
+| 876 froze at 120 s, at nearly every relay, after the 400 sources' death | In the three stories read, the standby's second group came 1 s late. Not traced. |
+| P2: 123 after the transit relay's crash | As in the first run, the next group had to arrive within 1 s of its end. The one story read had it 18 ms too late, at the tail of a burst. |
+| P5: 713 viewers changed source four times with no fault, and there were 20,753 needless switches | Not traced. The first came during the joins. |
+| One stock viewer skipped two groups | Its relay had crashed 15 s before, and restarted. Not traced. |

@@ -67,8 +67,8 @@ The new cases ran once or twice each, on commits from e97f232c to 676addbc. The 
 | Ten changes a second at that edge, and a source's crash | Held, but 50 viewers skipped a group at the crash. With 80fb27ac, 49 did. |
 | Viewers who keep every channel, climb to dearer ones or renew their loans | Held. They take the room for movers, as with 80fb27ac, and under 8% more. |
 | Half a second of 50% to 100% loss on QUIC, five times | Nothing skipped. 80fb27ac passes too, so this shows no gain. |
-| An edge's port falls to 60% of its viewers' need | Held, with 46 of 200 over 1 s late once; 45 with 80fb27ac. An earlier run on a starved machine was void, and had 12 resumptions just after 3 s. |
-| An edge runs for 8 ms in each 100 | Void: the machine was starved. |
+| An edge's port falls to 60% of its viewers' need | Held, with 46 of 200 over 1 s late once; 45 with 80fb27ac. An earlier run on a starved machine was void, and had 12 resumptions just after 3 s. **On 5c0dd50f two viewers resumed late, the first after 3,046 ms**, which breaks P2. |
+| An edge runs for 8 ms in each 100 | Void at first, as the machine was starved. Held on 5c0dd50f. |
 | Stalled sources and poor lines, with 124 Go viewers | Held. One needless move in each of the two runs whose logs were read. |
 | A site with relays and libraries of ae1f77f5 | Held |
 | HLS's silent rendition, in AAC and MP2, through a failover | Held. A relay of ae1f77f5 answers the silent AAC playlist's URL with the other language. |

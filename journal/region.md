@@ -51,8 +51,10 @@
 | W, X | 614a953f; all 316 s, twice | 7,450 and 1,774 froze, and 304 and 26 skipped. P2 was breached. Most freezes were [movers put at a burst's tail](send-order.md). X's skips were stock viewers whose keep-alives had been turned off. |
 | Y | With movers stating their pace; the same machines | 86 froze and 11 skipped. P2 was breached 10 times, by viewers whose change of channel was refused just after the edge's pause, in the stories read. |
 | Z | d7707b39; other machines | **Every promise held, nobody skipped, and every hit met its target. 104 froze.** |
+| AA, AB | Six relays with mixed builds; ports narrowed for half a second | 755 and 9,319 viewers skipped. One host withheld 4 cores, so the other relays were over full. They led to [three changes](port-stalls.md), but could not compare them. |
+| AC | With those, and spares that follow a planned move; all 316 s | Every promise held, and nobody skipped. 50 froze. |
 
-Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores.
+Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores. From AC on, transmit queues held 5,000 packets in place of 2,000.
 
 **Huge pages.** In F every other machine had them. The collection at 25,000 viewers took 394 to 446 ms on four relays with them, and 539 to 762 ms on four without. Later runs had them everywhere.
 
