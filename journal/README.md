@@ -46,6 +46,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [sending-ahead](sending-ahead.md) | A group's bytes go while it is made, and its end waits for a slot. It replaced [whole-or-stream](whole-or-stream.md). |
 | [one-measure](one-measure.md) | Thin groups in two writes, collections, cheaper joins, and the end of withholding groups |
 | [lines-or-port](lines-or-port.md) | Telling losses on viewers' lines from those at the port |
+| [port-stalls](port-stalls.md) | When a port slows, the brake follows what it carried, and probes and signs of life keep to their shares |
 | [recovery](recovery.md) | Why an overloaded site stayed dark, and what each remedy gained |
 | [send-order](send-order.md) | A viewer is owed its group by its shortest wait so far |
 | [errands](errands.md) | Handshakes, refusals and signs of life share a bounded part of a relay; what that gained on real machines, and what it did not |
@@ -117,6 +118,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
 | [full-size](full-size.md) | The full-size drill, rehearsed on one machine |
+| [full-ports](full-ports.md) | Real bitrates, full ports and lossy lines together |
+| [lost-site](lost-site.md) | Where the time goes when a site is cut off |
 | [one-machine](one-machine.md) | The reference mesh on one machine, beside the last release and `baseline`, and what got worse |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
 | [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md), [seen-once](seen-once.md), [cost-of-the-fixes](cost-of-the-fixes.md), [figures-between-releases](figures-between-releases.md), [release-figures](release-figures.md) | The builds that later ones are measured against |
@@ -157,6 +160,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A dip of a wide link slows a later failover](bugs/dip-of-a-wide-link-slows-a-later-failover.md)
 - [A drain of many sources takes twice as long](bugs/a-drain-of-many-sources-takes-twice-as-long.md)
 - [A draining relay ignores a revocation](bugs/draining-relay-ignores-a-revocation.md)
+- [A failback on a lossy link cuts a group](bugs/failback-on-a-lossy-link-cuts-a-group.md)
 - [A failover on a narrow link can resume late](bugs/failover-on-a-narrow-link-resumes-late.md)
 - [A failover prefers a source that is seconds late to a healthy one](bugs/failover-prefers-a-late-source.md)
 - [A failover withdraws the copy that would be in time](bugs/failover-withdraws-the-copy-that-is-in-time.md)
@@ -208,6 +212,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
 - [A link of nine tenths carries too few groups of small frames](bugs/link-of-nine-tenths-carries-too-few-small-groups.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
+- [A link that is too narrow for the channel changes source, or wastes room](bugs/overfull-link-changes-source-or-wastes-room.md)
 - [A link that was once narrow counts as narrow for good](bugs/link-that-was-once-narrow-counts-as-narrow-for-good.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
@@ -334,6 +339,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A viewer on QUIC resumes late after its only relay wakes](bugs/quic-viewer-resumes-late-after-its-only-relay-wakes.md)
 - [A viewer skips a group, or resumes late, when it moves on a lossy line](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
 - [A viewer on QUIC whom its relay can't hear gets thin groups 3.5 s late](bugs/unheard-viewer-of-thin-groups-plays-late.md)
+- [Two rare seeds of overlapping faults](bugs/two-rare-seeds-of-overlapping-faults.md)
 - [Viewers of 3 Mbit/s on a long, lossy line freeze when their relay goes silent](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md)
 - [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
 - [A viewer stays too long on a count that can't serve it, beside a punctual one](bugs/viewer-stays-on-a-count-that-is-too-late.md)
@@ -490,6 +496,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The receiver recipes lose a channel, or its sound, when the feed's streams change](bugs/receiver-loses-a-channel-when-streams-change.md)
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
 - [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
+- [Viewers of a small site with full ports and lossy lines skip](bugs/full-ports-on-lossy-lines-skip.md)
 - [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
 - [A full gateway refuses stock viewers while its site has room](bugs/full-gateway-refuses-stock-viewers.md)
 - [The crowd of a site that is lost resumes late](bugs/a-lost-sites-crowd-resumes-late.md)

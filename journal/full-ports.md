@@ -3,6 +3,20 @@
 The full-size drill has small groups. The question for separate machines: does a site of three keep its promises with 3 Mbit/s channels, when a relay's death leaves the other ports 70% full and lines have up to 80 ms and 1% loss?
 The scenario is `scenarios/scale/full-ports.yaml`.
 
+## On 11 real machines
+
+It does not. One run, of a build just before 2c83cf3d, had an MTU of 1,500, ports capped at 500 Mbit/s and 234 viewers.
+
+| Fault | Groups skipped | Freezes |
+|---|---|---|
+| One source crashes | 0 | 0 |
+| A relay crashes | 0 | 1 |
+| One source stalls | 0 | 1 |
+| Every active source dies | 8 | 8 |
+| A relay pauses | 26 | 26 |
+
+In all, 28 viewers froze and 33 skipped, with 19 breaches of P2.
+
 ## Rehearsals
 
 One run a row. P1 held in all.

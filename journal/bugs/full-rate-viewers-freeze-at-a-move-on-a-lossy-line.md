@@ -42,3 +42,5 @@ With 16 viewers and one seed a cell, nobody skipped. Each cell has those who fro
 Only resuming in the middle of a group would cure it. The case `stream-at-the-end` is marked as expected to fail.
 
 **Test.** `TestViewersOfThreeMegabitsOnALossyLineMoveUnharmed`, in `internal/check/world`.
+
+**Also open.** A source's stall 75% into a group makes about 10 of 32 viewers with stream delivery skip, on a line of 12.5 Mbit/s with 80 ms and 1% loss.
