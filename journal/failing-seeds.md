@@ -85,3 +85,13 @@ Afterwards, 3,000 seeds of each sweep from 6,200,000,000 all passed. Of 2,000 fr
 
 Six sweeps of 50,400 seeds from 7,100,000,000 failed on three seeds. 7100029800 and 7100040898 are [mended](bugs/overfull-link-changes-source-or-wastes-room.md), along with the last three in the table above.
 7100007840 is [open](bugs/two-overlaps-resume-just-late.md).
+
+## The sweep at a0d9eab6
+
+Six sweeps of 101,200 seeds from 7,200,000,000 had four failures, on three seeds. None is traced, and none has a marked test.
+
+| Seed | Sweep | Breach |
+|---|---|---|
+| 7200010044 | `-crowded` | P4: playback did not return after a signal |
+| 7200086153 | `-lineup`, and `-sources mixed` | P2: resumed late |
+| 7200087990 | `-sources mixed` | P1: a short group was delivered, which another source had whole. It passes with a line-up. |

@@ -53,6 +53,8 @@
 | Z | d7707b39; other machines | **Every promise held, nobody skipped, and every hit met its target. 104 froze.** |
 | AA, AB | Six relays with mixed builds; ports narrowed for half a second | 755 and 9,319 viewers skipped. One host withheld 4 cores, so the other relays were over full. They led to [three changes](port-stalls.md), but could not compare them. |
 | AC | With those, and spares that follow a planned move; all 316 s | Every promise held, and nobody skipped. 50 froze. |
+| AD, AE, AF | a0d9eab6; all 316 s, three times on the same machines | All valid, and none passed. 4, 300 and 213 froze, and 1, 24 and 78 skipped. P2 was breached 1, 2 and 13 times, and P4 10 times in AF. Several hosts withheld 2 to 4 cores, so other relays carried up to 33,000. |
+| AG | The same; six of twelve relays pause | 193,700 played meanwhile, and 299,846 within 10 to 12 s of the waking. |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores. From AC on, transmit queues held 5,000 packets in place of 2,000.
 
@@ -66,9 +68,12 @@ Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0
 
 ## What is left
 
-- **A few viewers still freeze.** In Z, 55 had lost a paused relay and 28 waited at a slowed one. In the stories read, a standby that led by 200 ms had set their players' pace.
-- **A host that halves a machine within seconds** harms its viewers, here and [at full size](full-size.md).
-- **Recovery from overload was last shown on six relays**, once for each kind. On twelve, the last tries (O and P) came before the cures.
+- **A few viewers still freeze.** In most stories read, a standby that led by 200 ms had set their players' pace. In AC some movers also waited 0.55 s at their successor, which was not traced.
+- **A site whose hosts are slow has no room for a failed relay's viewers.** In AF one relay was being emptied just as another paused. Some movers were refused, and asked again only 5 to 7 s later.
+- **AD's one skip** was a stock viewer on TLS that learnt of its relay's crash after 17 s. The second run [at full size](full-size.md) had one with a like gap.
+- **AE's skips at the sources' death** were not traced.
+- **The last build did worse than AC**, on worse hosts. It adds the [call of a slowed relay's viewers](half-alive.md) among other changes, and the two builds never ran on the same machines.
+- **Recovery from a flood was last shown on six relays**, once.
 - **With `egress` at the scenario's 750 Mbit/s**, whole groups would not fit in a burst. That has not been run since C.
 
 [region-breaches.md](region-breaches.md) traces the breaches of G, H and J.
