@@ -78,6 +78,9 @@ Three rules were wrong for viewers who change channel, and those records were ju
 The third limited each viewer's seats, though a viewer may take any that are free, and now limits the relay's total. The limit on needless moves, which nothing promises, was first 0 with a counter that missed most moves. It is now one viewer in 20.
 Nobody else has read these changes.
 
+**The whole check, on a0d9eab6.** 32 of 33 runs held, none was void, and no planted breach was missed. The run with stalled sources broke no promise, but failed on 12 needless moves among 124 viewers, where 6 are allowed.
+Earlier builds made one, so the quicker doubt when frames stop is the suspect. It was not traced.
+
 ## A second reading of the changed tests
 
 This covers b1cbac16 to bfc4c379.
