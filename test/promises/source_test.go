@@ -172,9 +172,6 @@ func (s *source) encode(ctx context.Context, track string, frames int, out outle
 			count, gap, batch = s.ch.shape(slot)
 		}
 		sent := Sent{Slot: slot, Due: begins, Covers: gap}
-		if s.w.mixed {
-			sent.Covers = 0 // the older release promised ages from the first frame
-		}
 		for i := range count {
 			due := begins + skew + Time(i-i%batch+batch-1)*gap
 			if !s.await(ctx, track, begins+skew, due) {

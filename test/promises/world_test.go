@@ -62,7 +62,6 @@ type world struct {
 	layout   layout
 	site     bool
 	spare    string
-	mixed    bool // some relays are of an older release
 	mesh     *meshtest.Mesh
 	epoch    time.Time
 	links    map[string]*proxy
@@ -93,7 +92,7 @@ func (w *world) must(err error) {
 func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *Record {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	w := &world{t: t, ctx: ctx, layout: l, site: c.site, spare: c.spare, mixed: len(c.old) > 0, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
+	w := &world{t: t, ctx: ctx, layout: l, site: c.site, spare: c.spare, mesh: meshtest.New(t, l.main), links: map[string]*proxy{}, sources: map[string][]*source{}}
 	w.rec.Down, w.rec.Running, w.rec.Full = map[string][]Span{}, map[string][]Span{}, map[string][]Span{}
 	delay := 10 * time.Millisecond
 	if c.site {

@@ -63,23 +63,6 @@ func wantALateTakeSeen(t *testing.T, text string) {
 	}
 }
 
-func TestATakeGoesRoundARelayOfTheLastVersionAndNamesIt(t *testing.T) {
-	d := diamond{declared: true, viewers: "{at: [edge], join: 1s, expect: main spare}"}
-	w, err := newWorld("", d.with(fmt.Sprintf(takeSpare, 12500)), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, l := range w.Host("right").Links {
-		l.Version = 4
-	}
-	if w.play(); w.result.Breach != nil {
-		t.Error(w.result.Breach)
-	}
-	if got := w.relays[w.Host("left").Index].node.Routes.Unconfirmed("news/one"); fmt.Sprint(got) != "[right]" {
-		t.Errorf("%v have not confirmed it", got)
-	}
-}
-
 func TestATakeNeedsNoRoomForASecondCopy(t *testing.T) {
 	for at := 20100; at < 22000; at += 400 {
 		r := pass(t, narrowLink{percent: 130}.with(fmt.Sprintf("do: take, sources: {name: spare}, to: edge, at: %dms", at)))

@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
-// A link of protocol 4 sends a spare as an equal of the primary.
 func TestANarrowLinkOfTheLastVersionKeepsThePromises(t *testing.T) {
 	for name, fault := range map[string]string{
 		"hiccup":    "do: stall, for: 400ms, " + main,
@@ -24,7 +25,7 @@ func TestANarrowLinkOfTheLastVersionKeepsThePromises(t *testing.T) {
 					if err != nil {
 						t.Fatal(err)
 					}
-					w.Host("near").LinkTo("gateway").Version = 4
+					w.Host("near").LinkTo("gateway").Version = wire.OldestVersion
 					if w.play(); w.result.Breach != nil {
 						t.Error(w.result.Breach)
 					}

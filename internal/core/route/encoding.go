@@ -33,7 +33,7 @@ const (
 	kindHealth
 	kindStranded
 	kindUnseen
-	kindTake // this is wire.FirstItemOf5
+	kindTake
 	kindReceipt
 )
 
@@ -52,7 +52,7 @@ type item interface{ append(b []byte) []byte }
 // helloItem opens a session, and says which life of the relay is speaking.
 type helloItem struct{ incarnation uint64 }
 
-// hasHealthItem comes before the hello. A peer of protocol version 4 asks for no health records without it.
+// hasHealthItem says nothing. A peer of protocol version 5 sends it before its hello.
 type hasHealthItem struct{}
 
 // syncedItem follows the offers that open a session.

@@ -31,11 +31,11 @@ const (
 	kindLarge
 	kindPiece
 	kindFence
-	kindRosters
-	kindHealth
+	_ // unused
+	_ // unused
 	kindSite
 	kindMark
-	kindStranded
+	_ // unused
 	kindProbe
 	kindReceipt
 
@@ -54,7 +54,7 @@ var zeros [MaxPiece]byte
 // limit returns the most bytes in the body of a message of this kind.
 func (k kind) limit() uint64 {
 	switch k {
-	case kindAdvert, kindRosters, kindHealth, kindStranded, kindSite:
+	case kindAdvert, kindSite:
 		return MaxAdvert
 	case kindPiece, kindIdle:
 		return MaxPiece
@@ -140,9 +140,6 @@ var readers = [...]func(*coder) Message{
 	kindProbe:       read((*Probe).code),
 	kindReceipt:     read((*Receipt).code),
 	kindAdvert:      read((*Advert).code),
-	kindRosters:     read((*Advert).code), // version 4 sends some adverts as these three kinds
-	kindHealth:      read((*Advert).code),
-	kindStranded:    read((*Advert).code),
 	kindSite:        read((*Site).code),
 	kindSubscribe:   read((*Subscribe).code),
 	kindUpdate:      read((*Update).code),

@@ -154,7 +154,7 @@ func (r *Reader) allocate(size int) []byte {
 // message is like frame, for every other kind.
 func (r *Reader) message(b []byte) (int, error) {
 	k := kind(b[0])
-	if k == 0 || int(k) >= len(readers) {
+	if int(k) >= len(readers) || readers[k] == nil {
 		return 0, fmt.Errorf("unknown kind %d", k)
 	}
 	size, n := binary.Uvarint(b[1:])

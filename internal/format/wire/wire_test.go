@@ -104,17 +104,6 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 	}
 }
 
-func TestVersion4sOtherKindsOfAdvertAreRead(t *testing.T) {
-	want := []Message{Advert{Data: []byte("data")}}
-	for _, k := range []kind{kindRosters, kindHealth, kindStranded} {
-		encoded := encode(want...)
-		encoded[0] = byte(k)
-		if got, err := decode(bytes.NewReader(encoded), epoch); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("kind %d: got %v, error %v", k, got, err)
-		}
-	}
-}
-
 func TestLargestMessagesPass(t *testing.T) {
 	name := strings.Repeat("n", media.MaxName)
 	want := []Message{
