@@ -60,6 +60,8 @@ type common struct {
 	snapshot         atomic.Pointer[route.Snapshot]  // the router's latest
 	catchingUp       atomic.Bool                     // see route.Table.CatchingUp
 	split            atomic.Bool                     // see splice.Routing
+	settled          atomic.Bool                     // see route.Table.Settled
+	missingSince     atomic.Pointer[time.Time]       // see route.Table.MissingSince
 	whole            atomic.Bool                     // see route.Table.Whole; false while catching up
 	latest           atomic.Pointer[lineup.Lineup]   // the last that any shard was given
 	inView           atomic.Pointer[map[string]bool] // see route.Table.InView

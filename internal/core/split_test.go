@@ -23,11 +23,15 @@ func twoSites(t *testing.T, far ...string) (*mesh, *encoder, *screen) {
 	main := m.encode("i1", "news", "main", 0, map[string]*encoded{"video": {}})
 	s := m.watch("e1", "news", "video")
 	m.run(6 * time.Second)
-	m.at("i1").LinkDown(m.now, "i2")
-	m.at("i2").LinkDown(m.now, "i1")
-	m.flight = slices.DeleteFunc(m.flight, func(p parcel) bool { return p.from+p.to == "i1i2" || p.from+p.to == "i2i1" })
+	m.sever("i1", "i2")
 	m.run(10 * time.Second)
 	return m, main, s
+}
+
+func (m *mesh) sever(a, b string) {
+	m.at(a).LinkDown(m.now, b)
+	m.at(b).LinkDown(m.now, a)
+	m.flight = slices.DeleteFunc(m.flight, func(p parcel) bool { return p.from == a && p.to == b || p.from == b && p.to == a })
 }
 
 func (e *encoder) exit(clean bool) {
@@ -42,9 +46,6 @@ func (s *screen) wasTold(word string) bool {
 func TestAChannelDoesNotEndWhileASourceMayHaveStartedBeyondACut(t *testing.T) {
 	for name, far := range map[string][]string{"a site": {"e2"}, "one relay": nil} {
 		t.Run(name, func(t *testing.T) {
-			if far == nil {
-				knownbug.Always(t, `a source is live, and the viewer had .* ended`)
-			}
 			m, main, s := twoSites(t, far...)
 			m.encode("i2", "news", "backup", 1, map[string]*encoded{"video": {}})
 			m.run(6 * time.Second)
@@ -71,8 +72,14 @@ func TestAnEndDuringACutIsToldWhenItHeals(t *testing.T) {
 	}
 }
 
-func TestAChannelEndsWhileOneRelayIsDead(t *testing.T) {
-	m, main, s := twoSites(t)
+func TestAChannelEndsWhileARelayThatDrainedIsAway(t *testing.T) {
+	m := pair(t)
+	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+	s := m.watch("edge", "news", "video")
+	m.at("in2").Routes.SetDraining(m.now)
+	m.run(6 * time.Second)
+	m.sever("edge", "in2")
+	m.run(10 * time.Second)
 	main.exit(true)
 	if m.run(time.Second); s.now != port.Ended || s.wasTold("cut off") {
 		t.Errorf("the viewer had %v", s.signals)
@@ -80,14 +87,14 @@ func TestAChannelEndsWhileOneRelayIsDead(t *testing.T) {
 }
 
 func TestViewersLookBeyondACutWhenTheirSourceFails(t *testing.T) {
-	for name, far := range map[string][]string{"a site": {"e2"}, "one relay, which is more likely dead": nil} {
+	for name, far := range map[string][]string{"a site": {"e2"}, "one relay": nil} {
 		for how, fail := range map[string]func(*encoder){"crash": func(e *encoder) { e.exit(false) }, "stall": func(e *encoder) { e.gone = true }} {
 			m, main, s := twoSites(t, far...)
 			if s.wasTold("cut off") {
 				t.Errorf("%s: while the source was well: %v", name, s.signals)
 			}
 			fail(main)
-			if m.run(2 * time.Second); s.wasTold("cut off") != (far != nil) {
+			if m.run(2 * time.Second); !s.wasTold("cut off") {
 				t.Errorf("%s, after a %s: %v", name, how, s.signals)
 			}
 		}

@@ -1,4 +1,4 @@
-# Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut (partly open)
+# Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut
 
 **Found by** a tester of the core, with real processes.
 
@@ -10,7 +10,7 @@
 
 **Cause.** An edge counted only the sources that it had heard of, though it knew that relays were missing.
 
-**Fix.** The mesh is split once two or more relays have been missing for 3 s, which were linked when they went or which this relay has never seen (`route/split.go`). While it is:
+**First fix.** The mesh was split once two or more relays had been missing for 3 s, which were linked when they went or which this relay has never seen (`route/split.go`). While it is:
 
 - No track ends. Library, stock and HLS viewers get `unavailable`, and `ended` follows the heal if no source has turned up.
 - A track with no usable route, or none that has given hope for 1 s, tells its viewers to move.
@@ -27,11 +27,11 @@ That lasts until all but one are back, or are dropped from the mesh file. With n
 **Why no relay can do better.** Take two histories. In one, some relays are killed, and later the only source finishes. In the other they are cut off at the same moment, a standby starts at one of them, and the same source finishes.
 Nothing crosses in either, so each near relay has the same messages at the same times. The first is owed `ended` and the second must not get it, so any rule is wrong in one.
 
-**Still open.** A relay that goes alone is taken for dead, as are several that had no link to one another or went at different times. If a source starts at one that is only cut off, viewers can still be told `ended`, or move after 5 to 7 s.
-So they can in a cut's first 3 s. The case `one relay` of `TestAChannelDoesNotEndWhileASourceMayHaveStartedBeyondACut` is marked as expected to fail.
+**Second fix.** The first took a relay that went alone for dead, and waited 3 s. An independent test of the core showed a false `ended` there, on real processes. Now any relay that is missing when the last source finishes holds back the end, and splits the mesh 3 s after it went.
+A relay that drained is not missing. Relays tell each new peer how the absent ones went (`route/parting.go`), so that this outlasts their own restarts.
+The tests are the case `one relay` of `TestAChannelDoesNotEndWhileASourceMayHaveStartedBeyondACut`, `TestViewersLookBeyondACutWhenTheirSourceFails` and `TestARelayThatDrainedIsMissingNowhereUntilItHasBeenBack`.
 
-The safe answer there would keep every channel of the mesh from ending while any relay is dead, and send the viewers of each failed source round their lists.
-`TestPublishAndWatchOutliveTheirRelaysAndEndCleanly` requires `ended` after two relays with no link between them have been killed.
+The cost above now applies while any one relay is dead: no channel without a line-up ends.
 
 **Not tried.** A library that lists the missing relay could ask it before believing an end. Every viewer would then dial its whole list at each end while any relay is dead, and stock and HLS viewers would gain nothing.
 

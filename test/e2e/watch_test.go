@@ -41,6 +41,9 @@ func TestPublishAndWatchOutliveTheirRelaysAndEndCleanly(t *testing.T) {
 	if err := publish.Stop(ctx); err != nil {
 		t.Errorf("hitless publish: %v", err)
 	}
+	// A source may be live at a relay that is missing.
+	m.Restart("out")
+	m.Restart("in")
 	if err := watch.Wait(ctx); err != nil || strings.Count(watch.Log(), "signal=ended") != 1 {
 		t.Errorf("hitless watch exited with %v, having written:\n%s", err, watch.Log())
 	}

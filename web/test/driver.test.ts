@@ -342,6 +342,17 @@ test("a notice survives extra bytes, and no truncation of it parses", () => {
   for (let length = 0; length < bytes.length; length++) assert.throws(() => parseNotice(bytes.subarray(0, length)));
 });
 
+test("a viewer who has had a group asks to be told of an end that it missed", async (t) => {
+  const { send, say, video, ends, wait } = await scene(t, "x");
+  await send("x", 7);
+  await say({ kind: Kind.signal, code: Code.unavailable });
+  video.close();
+  await wait(10);
+  await wait(2000);
+  await sleep(10);
+  assert.deepEqual(ends.slice(0, 2), [undefined, 2 ** 53 - 2]);
+});
+
 test("a refused viewer asks again when its relay says", async (t) => {
   const { relay, wait } = await scene(t, "x");
   await relay("x").say({ kind: Kind.signal, code: Code.overloaded, text: "this relay is full; retry in 5000 ms" });

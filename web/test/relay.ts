@@ -39,6 +39,7 @@ export function fakeRelay(now: Clock): FakeRelay {
   const questions = control.createTrack(noticeTrack);
   const [notices, video] = [questions.appendGroup(), channel.createTrack("video")];
   channel.consume(); // The broadcast would close with its last consumer.
+  const ends: (number | undefined)[] = [];
   const subscribes: (number | undefined)[] = [];
   const connection = {
     consume: (path: string) => {
@@ -46,6 +47,7 @@ export function fakeRelay(now: Clock): FakeRelay {
       const subscribe = consumer.subscribe.bind(consumer);
       consumer.subscribe = (name, options) => {
         if (name === "video") subscribes.push(options?.startGroup);
+        if (name === "video") ends.push(options?.endGroup);
         return subscribe(name, options);
       };
       return consumer;
@@ -70,5 +72,5 @@ export function fakeRelay(now: Clock): FakeRelay {
     return group;
   };
   const asked = () => questions.subscription.peek();
-  return { connection, video, notices, subscribes, question: () => asked()?.startGroup, standing: () => asked()?.priority, say, greet, begin };
+  return { connection, video, notices, subscribes, ends, question: () => asked()?.startGroup, standing: () => asked()?.priority, say, greet, begin };
 }

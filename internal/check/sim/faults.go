@@ -68,7 +68,7 @@ func (s *source) effect(f *plan.Fault) effect {
 	case scenario.Kill:
 		return effect{s.kill, s.revive}
 	case scenario.Exit:
-		return effect{func() { s.cutShort(true); s.leave(true); s.kill() }, s.revive}
+		return effect{s.exit, s.revive}
 	case scenario.Drop:
 		return effect{func() { s.offline++; s.leave(false) }, func() { s.offline-- }}
 	case scenario.Move:

@@ -106,6 +106,7 @@ type viewer struct {
 	openSeq   media.Seq
 	appended  []media.Frame
 	condition port.Condition
+	over      bool
 	last      *record.Event // delivered; nil before the first, and after a renumbering
 }
 
@@ -145,6 +146,9 @@ func (v *viewer) Append(f media.Frame) {
 func (*viewer) Failover() {}
 
 func (*viewer) Lapsed(bool) {}
+
+// Over implements port.Concluder.
+func (v *viewer) Over(over bool) { v.over = over }
 
 func (v *viewer) Cut() {
 	v.logf("%v: cut %d after %d frames", v, v.openSeq, len(v.appended))

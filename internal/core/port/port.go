@@ -140,6 +140,12 @@ type Sink interface {
 	Lapsed(bool)
 }
 
+// Concluder is a Sink that can tell a viewer who has been watching from one who waits for the next programme.
+type Concluder interface {
+	// Over reports whether the channel's last programme has ended, however long ago. For a viewer who comes back to it, the track is then Ended.
+	Over(bool)
+}
+
 // Condition is what a track's viewers should expect. A track starts as Flowing.
 type Condition uint8
 
@@ -161,6 +167,9 @@ const (
 	// TooLong: groups last longer than the largest budget; detail names both.
 	TooLong
 )
+
+// WhyEnded is the detail of Ended.
+const WhyEnded = "every source has finished"
 
 // Directory learns which channels can be watched. A failover changes nothing
 // here; a channel turns inactive when it has ended or become unavailable.

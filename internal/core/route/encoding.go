@@ -35,6 +35,10 @@ const (
 	kindUnseen
 	kindTake
 	kindReceipt
+	kindHasWords // this is wire.FirstItemOf6
+	kindWord
+	kindWorded
+	kindParting
 )
 
 const (
@@ -102,7 +106,8 @@ type rosterItem struct {
 // strandedItem follows a roster, and says which ingress one of its sources went out of reach with.
 type strandedItem struct {
 	sourceKey
-	stranded
+	ingress  string // empty if it is not known
+	replaced bool
 }
 
 // healthItem is like recordsItem, for the health of an ingress's sources.
@@ -259,6 +264,10 @@ func (r *reader) fixed() uint64 { return binary.BigEndian.Uint64(r.take(8)) }
 
 func (r *reader) text(what string, limit uint64) string { return string(r.take(r.number(what, limit))) }
 
+func (r *reader) age(what string) time.Duration {
+	return time.Duration(r.number(what, math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+}
+
 func (r *reader) version() (life lifeID, seq, base uint64) {
 	life, seq = lifeID(r.fixed()), r.number("version", math.MaxInt64)
 	if seq == 0 {
@@ -294,6 +303,14 @@ func (r *reader) item() (item, error) {
 		it = r.takeItem()
 	case kindReceipt:
 		it = r.receipt()
+	case kindHasWords:
+		it = hasWordsItem{}
+	case kindParting:
+		it = r.parting()
+	case kindWord:
+		it = r.word()
+	case kindWorded:
+		it = wordedItem{lifeID(r.fixed()), r.number("version", math.MaxInt64)}
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}
@@ -309,7 +326,7 @@ func (r *reader) health() healthItem {
 		e.channel = r.text("length of a channel's path", media.MaxPath)
 		e.source = r.text("length of a source's name", media.MaxName)
 		e.record = r.text("length of a health record", MaxHealth)
-		if e.age = time.Duration(r.number("age of a health record", math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond; r.err != nil {
+		if e.age = r.age("age of a health record"); r.err != nil {
 			break
 		}
 		it.entries, it.size = append(it.entries, e), it.size+e.size()

@@ -89,20 +89,19 @@ func (t *Table) setReachable(n *node, reachable bool) {
 	if reachable {
 		t.wasLinked = true
 		delete(t.unseen, n.name)
-		delete(t.wentLinked, n.name)
+		delete(t.partings, n.name)
 		delete(t.awaited, n.name)
 		maps.DeleteFunc(t.hearsay, func(it unseenItem, _ time.Time) bool { return it.relay == n.name })
 		t.offerLinks(n) // a peer may have forgotten it, or never been offered it
 	} else {
 		n.links.from = nil
-		t.dropRecords(n)
+		if t.dropRecords(n); !t.Reachable(n.name) && len(t.partings) < MaxRelays {
+			t.partings[n.name] = parting{n.id, n.draining, t.now}
+		}
 		if delete(t.failures, Part{A: n.name}); !n.draining {
 			t.failures.add(Part{A: n.name}, t.now)
 			if !t.Reachable(n.name) {
 				t.unseen.add(n.name, t.now)
-				if _, room := t.unseen[n.name]; room {
-					t.wentLinked[n.name] = len(n.edges) > 0
-				}
 			}
 		} else if t.expected[n.name] && !t.Reachable(n.name) {
 			t.awaited.add(n.name, t.now.Add(joinWithin)) // it may start again beyond a cut

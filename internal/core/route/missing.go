@@ -25,26 +25,28 @@ func (m missing[K]) expire(now time.Time) {
 
 // LostChannels returns, sorted, the channels that have no source left, and lost one
 // that had not finished.
-func (t *Table) LostChannels() []string {
-	names := slices.Collect(maps.Keys(t.lostChannels))
-	for channel, d := range t.departed {
-		if len(d.lost) > 0 && !t.Has(channel) && !d.dismissed() {
+func (t *Table) LostChannels() (names []string) {
+	for channel := range t.words.bereft {
+		if !t.Has(channel) && t.missed(channel) > 0 {
 			names = append(names, channel)
 		}
 	}
 	slices.Sort(names)
-	return slices.Compact(names)
+	return names
 }
 
 // LostSources returns how many sources have lately vanished without finishing, and have not been replaced.
 func (t *Table) LostSources() (n int) {
-	for _, d := range t.departed {
-		if t.now.Sub(d.at) < missedFor && !d.dismissed() {
-			n += len(d.lost)
-		}
+	for channel := range t.words.bereft {
+		n += t.missed(channel)
 	}
-	for key, at := range t.lostSources {
-		if t.lostChannels[key[0]].Equal(at) { // or else the channel has been back since
+	return n
+}
+
+// missed is LostSources for one channel.
+func (t *Table) missed(channel string) (n int) {
+	for _, w := range t.words.byChannel[channel] {
+		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && w.At.After(t.dismissed[channel]) {
 			n++
 		}
 	}
@@ -52,14 +54,7 @@ func (t *Table) LostSources() (n int) {
 }
 
 // Dismiss takes a channel out of LostChannels, and its sources out of LostSources, until another goes. Its viewers are told nothing new.
-func (t *Table) Dismiss(channel string) {
-	delete(t.lostChannels, channel)
-	if d := t.departed[channel]; d != nil {
-		d.dismissedAt = d.at
-	}
-}
-
-func (d *departures) dismissed() bool { return d.dismissedAt.Equal(d.at) }
+func (t *Table) Dismiss(channel string) { t.dismissed.add(channel, t.now) }
 
 // Part is the link between two relays, of which A sorts first, or relay A if B is empty.
 type Part struct{ A, B string }

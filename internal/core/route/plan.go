@@ -34,24 +34,23 @@ type planner struct {
 	swept   uint64 // no plan is older than this era
 }
 
-func (t *Table) list(r *record) {
-	c := t.channels[r.channel]
+func (t *Table) list(r *record, worded bool) {
+	c, idle := t.channels[r.channel], t.idle(r.channel)
 	if c == nil {
 		c = &channel{name: r.channel}
 		t.channels[c.name] = c
-		delete(t.lostChannels, c.name)
 	}
-	t.arrive(c, r.source)
 	c.records = append(c.records, r)
+	t.arrive(r, idle, worded)
 	t.stats.Sources++
 	t.Reconsider(c.name)
 }
 
-func (t *Table) unlist(r *record, finished bool) {
+func (t *Table) unlist(r *record, fate Fate, worded bool) {
 	c := t.channels[r.channel]
 	c.records = slices.DeleteFunc(c.records, func(o *record) bool { return o == r })
 	t.stats.Sources--
-	t.depart(c, r, finished)
+	t.depart(r, fate, worded)
 	t.touch(c)
 	if len(c.records) == 0 {
 		delete(t.channels, c.name)
@@ -60,9 +59,17 @@ func (t *Table) unlist(r *record, finished bool) {
 
 func (t *Table) touch(c *channel) {
 	c.paths, c.plan = nil, nil
-	if !c.changed {
+	t.noteChange(c.name)
+}
+
+// noteChange has Changed report a channel.
+func (t *Table) noteChange(name string) {
+	c := t.channels[name]
+	if c == nil || !c.changed {
+		t.changed = append(t.changed, name)
+	}
+	if c != nil {
 		c.changed = true
-		t.changed = append(t.changed, c.name)
 	}
 }
 

@@ -6,23 +6,22 @@ import (
 	"time"
 )
 
-// A relay that starts after a source was lost would never hear of it, as records have no
-// tombstones. So a link opens with the roster of each channel that one has left, and a
-// relay that learns of a loss from a roster passes its own on. A roster adds no route.
+// A peer of protocol version 5 has no words. A link to one opens with the roster of each channel that a source
+// has left, and a relay that learns of a loss sends it that channel's again. A roster adds no route.
 
-// rosterTransit is added to a roster's idle time at each hop, so that none can circle for ever.
-const rosterTransit = 100 * time.Millisecond
+const (
+	// rosterTransit is added to a roster's idle time at each hop, so that none can circle for ever.
+	rosterTransit = 100 * time.Millisecond
+	// maxDepartures bounds each list of names in a roster.
+	maxDepartures = 32
+)
 
 func (t *Table) roster(channel string) rosterItem {
-	it := rosterItem{channel: channel}
-	if d := t.departed[channel]; d != nil {
-		it.unfinished, it.finished = slices.Clone(d.lost), d.finished
-	}
-	if c := t.channels[channel]; c != nil {
-		for _, r := range c.records {
-			if !slices.Contains(it.unfinished, r.source) {
-				it.unfinished = append(it.unfinished, r.source)
-			}
+	d := t.departures(channel)
+	it := rosterItem{channel: channel, unfinished: d.lost, finished: d.finished}
+	for _, w := range t.words.byChannel[channel] {
+		if w.Present {
+			it.unfinished = append(it.unfinished, w.Source)
 		}
 	}
 	return it
@@ -33,88 +32,69 @@ func (it rosterItem) names(source string) bool {
 }
 
 func (t *Table) offerRosters(p *peer) {
-	for _, channel := range slices.Sorted(maps.Keys(t.departed)) {
-		t.putRoster(p, channel)
+	for _, channel := range slices.Sorted(maps.Keys(t.words.bereft)) {
+		if len(t.Departed(channel)) > 0 {
+			t.putRoster(p, channel)
+		}
 	}
 }
 
 func (t *Table) putRoster(p *peer, channel string) {
 	it := t.roster(channel)
 	if !t.Has(channel) { // the peer is to forget it when we do
-		if it.idle = t.now.Sub(t.departed[channel].at) + rosterTransit; it.idle >= forgetAfter {
+		if it.idle = t.idle(channel) + rosterTransit; it.idle >= forgetAfter {
 			return
 		}
 	}
-	d := t.departed[channel]
-	for _, source := range slices.Sorted(maps.Keys(d.stranded)) {
-		switch s := d.stranded[source]; {
-		case s.ingress != p.name && !t.Reachable(s.ingress):
-			it.unfinished = append(it.unfinished, source) // named twice, it may still be live
-			p.stranded.add(strandedItem{sourceKey{channel, source}, s}.append(nil))
-		case s.replaced: // its ingress is back, and has a record of it if it lives
-			it.unfinished = slices.DeleteFunc(it.unfinished, func(name string) bool { return name == source })
+	for _, w := range t.words.byChannel[channel] {
+		switch {
+		case !t.stranded(w):
+		case w.Ingress != p.name && !t.Reachable(w.Ingress):
+			it.unfinished = append(it.unfinished, w.Source) // named twice, it may still be live
+			p.stranded.add(strandedItem{sourceKey{channel, w.Source}, w.Ingress, w.Replaced}.append(nil))
+		case w.Replaced: // its ingress is back, and has a record of it if it lives
+			it.unfinished = slices.DeleteFunc(it.unfinished, func(name string) bool { return name == w.Source })
 		}
 	}
-	it.unfinished = it.unfinished[:min(len(it.unfinished), maxDepartures)]
+	it.unfinished, it.finished = it.unfinished[:min(len(it.unfinished), maxDepartures)], it.finished[:min(len(it.finished), maxDepartures)]
 	t.pending = true
 	p.rosters.add(it.append(nil))
 }
 
-// receiveRoster counts each unfinished source that we don't know of as lost, until its record
-// comes. One that only we know of is a newcomer to the peer, and takes the place of such a source
-// unless that is named twice.
-// Finished ones are remembered so that their return is not taken for a newcomer.
+// receiveRoster makes a word for each source that we don't know of, which any from an ingress outranks. One that
+// only we know of is a newcomer to the peer, and takes the place of an unfinished source unless that is named twice.
 func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 	ours := t.roster(theirs.channel)
-	unknown := slices.DeleteFunc(slices.Clone(theirs.unfinished), ours.names)
 	newcomers := len(slices.DeleteFunc(slices.Concat(ours.unfinished, ours.finished), theirs.names))
-	if t.listed(theirs.channel) {
-		newcomers = 0
-	}
-	learnt, at := false, t.now.Add(-theirs.idle)
-	var maybeLive []string
-	for i, source := range unknown {
-		if slices.Contains(unknown[:i], source) {
-			maybeLive = append(maybeLive, source)
+	for i, source := range slices.Concat(theirs.unfinished, theirs.finished) {
+		key := sourceKey{theirs.channel, source}
+		if w, known := t.words.of(key); known {
+			w.newcomer = false
+			t.store(key.channel, w)
+			continue
 		}
-	}
-	unknown = slices.DeleteFunc(unknown, func(source string) bool { return slices.Contains(maybeLive, source) })
-	lost := slices.Concat(maybeLive, unknown[min(newcomers, len(unknown)):])
-	for i, source := range lost {
-		learnt = t.remember(theirs.channel, source, false, at) || learnt
-		if d := t.departed[theirs.channel]; d != nil && i < len(maybeLive) {
-			d.strand(source, "")
+		w := Word{Source: source, Fate: Lost, At: t.now.Add(-theirs.idle)}
+		switch {
+		case i >= len(theirs.unfinished):
+			w.Fate = Finished
+		case slices.Contains(theirs.unfinished[i+1:], source):
+			w.Fate = Live
+		case newcomers > 0 && !t.listed(key.channel):
+			newcomers--
+			continue
 		}
-	}
-	finished := slices.DeleteFunc(theirs.finished, ours.names)
-	for _, source := range finished {
-		t.remember(theirs.channel, source, true, at)
-	}
-	if len(lost) > 0 || len(finished) > 0 {
-		t.changed = append(t.changed, theirs.channel)
-	}
-	for _, p := range t.peers {
-		if learnt && p != from && p.offered {
-			t.putRoster(p, theirs.channel)
+		if t.hasRoomFor(key) {
+			t.adopt(key.channel, w)
+			t.flood(from, key.channel, w)
 		}
 	}
 }
 
 // receiveStranded learns which ingress has to come back before a source is known to be gone.
 func (t *Table) receiveStranded(from *peer, it strandedItem) {
-	d := t.departed[it.channel]
-	if d == nil || it.ingress == "" {
-		return
-	}
-	s, listed := d.stranded[it.source]
-	if !listed || s.ingress != "" {
-		return
-	}
-	d.stranded[it.source] = stranded{it.ingress, s.replaced || it.replaced}
-	for _, p := range t.peers {
-		if p != from && p.offered {
-			t.pending = true
-			p.stranded.add(it.append(nil))
-		}
+	if w, _ := t.words.of(it.sourceKey); w.Fate == Live && w.life == 0 && it.ingress != "" {
+		w.Ingress, w.Replaced, w.life = it.ingress, w.Replaced || it.replaced, lifeOf(it.ingress, 0)
+		t.adopt(it.channel, w)
+		t.flood(from, it.channel, w)
 	}
 }

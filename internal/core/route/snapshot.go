@@ -40,8 +40,10 @@ type Listing struct {
 	Plan   []Route // see Table.Plan; only if it was asked for
 	// WaitUntil, if set, is when to stop expecting the preferred source, which the plan lacks.
 	WaitUntil time.Time
+	// FinishedAt is what Table.FinishedAt returns.
+	FinishedAt time.Time
 
-	departed *departures
+	departed departures
 	sources  []listedSource // only with Plan
 }
 
@@ -54,9 +56,7 @@ type listedSource struct {
 func (t *Table) Listing(channel string, withPlan bool) Listing {
 	l := Listing{Routed: t.Has(channel), Lost: t.Lost(channel)}
 	l.Paired = l.Routed && len(t.channels[channel].records) > 1
-	if d := t.departed[channel]; d != nil {
-		l.departed = &departures{lost: slices.Clone(d.lost), finished: slices.Clone(d.finished), at: d.at}
-	}
+	l.departed, l.FinishedAt = t.departures(channel), t.FinishedAt(channel)
 	if withPlan && l.Routed {
 		l.Plan, l.sources = t.Plan(channel), t.channels[channel].listed()
 		l.WaitUntil = t.awaitPreferred(t.channels[channel])
@@ -70,8 +70,10 @@ func (t *Table) ListingOf(name, source string) (l Listing) {
 	if c := t.channels[name]; c != nil {
 		alone.records = slices.DeleteFunc(slices.Clone(c.records), func(r *record) bool { return r.source != source })
 	}
-	d := t.departed[name]
-	l.Lost = d != nil && slices.Contains(d.lost, source) || slices.ContainsFunc(alone.records, func(r *record) bool { return r.unstable })
+	if w, known := t.words.of(sourceKey{name, source}); known {
+		l.FinishedAt = t.finishedAt([]*Word{&w})
+	}
+	l.Lost = slices.Contains(t.departures(name).lost, source) || slices.ContainsFunc(alone.records, func(r *record) bool { return r.unstable })
 	l.Routed, l.Plan, l.sources = len(alone.records) > 0, routes(t.plan(&alone)), alone.listed()
 	return l
 }

@@ -2,34 +2,41 @@ package route
 
 import "time"
 
-// splitAfter leaves the end of a channel to the viewers of a site that fails just then.
+// splitAfter is how long a relay is missing before viewers look for sources beyond it. By then its own viewers have moved.
 const splitAfter = 3 * time.Second
 
-// Split reports whether part of the mesh has been out of reach for long enough to have sources that this relay has never heard of.
-// A part is two relays or more, which were linked when they went or were never seen. One that goes alone is taken to have crashed.
-// With no mesh file to say that a relay is gone for good, it counts for as long as operators are shown it.
-func (t *Table) Split() bool {
-	if len(t.unseen)+len(t.awaited)+len(t.hearsay) < 2 {
-		return false
-	}
-	away := map[string]bool{}
+// MissingSince returns when the relay that has been missing longest went out of reach, or the zero time if none is missing.
+// A source that this relay has never heard of may be live there. One that drained is not missing. With no
+// mesh file to say that a relay is gone for good, it counts for as long as operators are shown it.
+func (t *Table) MissingSince() (first time.Time) {
 	count := func(name string, since time.Time) {
-		if age := t.ticked.Sub(since); age >= splitAfter && (age < missedFor || t.expected[name]) {
-			away[name] = true
+		last, told := t.partings[name]
+		if told && last.at.Before(since) {
+			since = last.at
+		}
+		if !last.drained && (t.ticked.Sub(since) < missedFor || t.expected[name]) && (first.IsZero() || since.Before(first)) {
+			first = since
 		}
 	}
 	for name, since := range t.unseen {
-		if t.wentLinked[name] {
-			count(name, since)
-		}
+		count(name, since)
 	}
 	for name, due := range t.awaited {
-		count(name, due.Add(-splitAfter)) // it has had its time
+		count(name, due.Add(-joinWithin))
 	}
 	for it, since := range t.hearsay {
 		if t.witnessed(it) {
 			count(it.relay, since)
 		}
 	}
-	return len(away) >= 2
+	return first
 }
+
+// Split reports whether a relay has been missing for long enough that viewers should look beyond it.
+func (t *Table) Split() bool {
+	since := t.MissingSince()
+	return !since.IsZero() && t.ticked.Sub(since) >= splitAfter
+}
+
+// Settled reports whether the relay has been running for long enough, since it started or was paused, to know which links it has.
+func (t *Table) Settled() bool { return t.ticked.Sub(t.started) >= pausedAfter }

@@ -5,32 +5,55 @@ import (
 	"time"
 )
 
-func TestOnlyRelaysThatGoTogetherSplitTheMesh(t *testing.T) {
-	for name, c := range map[string]struct {
-		crash []string
-		apart time.Duration
-		split bool
-	}{
-		"one":                      {crash: []string{"c"}},
-		"two with no link between": {crash: []string{"b", "d"}},
-		"two, one after the other": {crash: []string{"b", "c"}, apart: 10 * time.Second},
-		"two that were linked":     {crash: []string{"b", "c"}, split: true},
-	} {
+func TestAnyRelayThatIsMissingSplitsTheMesh(t *testing.T) {
+	for name, crash := range map[string][]string{"one": {"c"}, "two with no link between": {"b", "d"}, "two that were linked": {"b", "c"}} {
 		m := start(t, "a-b a-c a-d b-c")
-		for _, relay := range c.crash {
+		for _, relay := range crash {
 			m.Host(relay).Crash()
-			m.Run(c.apart)
 		}
-		if m.Run(2 * time.Second); m.at("a").Split() {
-			t.Errorf("%s: split at once", name)
+		if m.Run(2 * time.Second); m.at("a").Split() || m.at("a").MissingSince().IsZero() {
+			t.Errorf("%s: split at once, or nobody is missing", name)
 		}
-		if m.Run(2 * time.Minute); m.at("a").Split() != c.split {
-			t.Errorf("%s: split is %v", name, !c.split)
+		for _, relay := range crash {
+			if m.Run(2 * time.Minute); !m.at("a").Split() {
+				t.Errorf("%s: not split, though %s is away", name, relay)
+			}
+			m.Host(relay).Start()
 		}
-		m.Host(c.crash[0]).Start()
 		if m.Run(10 * time.Second); m.at("a").Split() {
-			t.Errorf("%s: split, though one is back", name)
+			t.Errorf("%s: split, though all are back", name)
 		}
+	}
+}
+
+func TestARelayThatDrainedIsMissingNowhereUntilItHasBeenBack(t *testing.T) {
+	for _, meshFile := range [][]string{nil, {"a", "b", "c", "d"}} {
+		m := start(t, "a-b a-c a-d")
+		expect := func(missing bool) {
+			t.Helper()
+			for _, relay := range []string{"a", "b", "c"} {
+				m.at(relay).Expect(m.Now(), meshFile)
+			}
+			m.Run(10 * time.Second)
+			for _, relay := range []string{"a", "b", "c"} {
+				if m.at(relay).Split() != missing {
+					t.Errorf("at %v, with the mesh file %v, %s's split is %v", m.Elapsed(), meshFile, relay, !missing)
+				}
+			}
+		}
+		// c sees none of what happens, and b restarts afterwards.
+		behindTheirBacks := func(steps ...func()) {
+			m.Host("c").Pause()
+			for _, step := range append(steps, m.Host("d").Crash, m.Host("b").Crash, m.Host("b").Start, m.Host("c").Wake) {
+				m.Run(3 * time.Second)
+				step()
+			}
+		}
+		expect(false)
+		behindTheirBacks(func() { m.at("d").SetDraining(m.Now()) })
+		expect(false)
+		behindTheirBacks(m.Host("d").Start)
+		expect(true)
 	}
 }
 

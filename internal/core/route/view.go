@@ -153,7 +153,6 @@ func (t *Table) Expect(now time.Time, relays []string) {
 	dropped := func(name string, _ time.Time) bool { return len(relays) > 0 && !expected[name] }
 	maps.DeleteFunc(t.unseen, dropped)
 	maps.DeleteFunc(t.awaited, dropped)
-	maps.DeleteFunc(t.wentLinked, func(name string, _ bool) bool { return t.unseen[name].IsZero() })
 	if t.expected = expected; len(relays) > 0 {
 		clear(t.hearsay)
 	}
@@ -208,7 +207,7 @@ func (t *Table) Partnered(channel, source string) bool {
 func (t *Table) Outnumbered() bool { return len(t.unseen) > 1 && len(t.unseen) > len(t.InView()) }
 
 // Departed names a channel's sources that have been lost or have finished, and have not been replaced.
-func (t *Table) Departed(channel string) []string { return t.departed[channel].absent(time.Time{}) }
+func (t *Table) Departed(channel string) []string { return t.departures(channel).absent(time.Time{}) }
 
 // HasLocal reports whether one of a channel's sources is connected to this relay.
 func (t *Table) HasLocal(channel string) bool {

@@ -72,6 +72,7 @@ type Cursor struct {
 	narrowness   narrowness
 
 	wanted    time.Time // it first asked for the track, perhaps in an earlier request
+	asked     time.Time // it subscribed
 	since     time.Time // it subscribed, or last had a group to be sent
 	served    time.Time // it subscribed, or last had a group finished
 	unfit     time.Time // since when groups have been too old to send
@@ -82,7 +83,7 @@ type Cursor struct {
 
 // New returns the Cursor of a viewer who subscribes now, and has wanted the track since some time.
 func New(contract Contract, wanted, now time.Time) Cursor {
-	return Cursor{Contract: contract, wanted: wanted, since: now, served: now, shortestWait: math.MaxInt64}
+	return Cursor{Contract: contract, wanted: wanted, asked: now, since: now, served: now, shortestWait: math.MaxInt64}
 }
 
 // StartAt passes over the groups below seq.

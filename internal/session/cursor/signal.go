@@ -13,7 +13,7 @@ import (
 
 const (
 	// HoldUnavailable is how long a new request waits on a track that is already
-	// unavailable. It lets a client ask again at once without spinning.
+	// unavailable, even if its last group is still fresh. It lets a client ask again at once without spinning.
 	HoldUnavailable = 3 * time.Second
 	// starvation is how long a viewer may get nothing from a track that flows.
 	starvation = 6 * time.Second
@@ -21,8 +21,8 @@ const (
 	SignalLimit = 9500 * time.Millisecond
 )
 
-// WasHeld reports whether the viewer has waited for HoldUnavailable with nothing to be sent.
-func (c *Cursor) WasHeld(now time.Time) bool { return now.Sub(c.since) >= HoldUnavailable }
+// WasHeld reports whether the viewer has waited for HoldUnavailable.
+func (c *Cursor) WasHeld(now time.Time) bool { return now.Sub(c.asked) >= HoldUnavailable }
 
 func (t *Turn) fail(kind Kind, code lite.Code, text string) {
 	t.do(Action{Kind: kind, Code: code, Text: text})
@@ -31,12 +31,12 @@ func (t *Turn) fail(kind Kind, code lite.Code, text string) {
 // judge ends a subscription that has been sent all it can be, if no more will come.
 func (t *Turn) judge() {
 	v := &t.View
-	budget, latest, held := t.Terms.MaxLatency, v.Latest(), t.since.Add(HoldUnavailable)
+	budget, latest, held := t.Terms.MaxLatency, v.Latest(), t.asked.Add(HoldUnavailable)
 	switch {
 	case v.Condition == port.Ended, !t.wants(t.next):
 		t.do(Action{Kind: Finish})
 	// The core says nothing more if a larger budget is still too short.
-	case (v.Condition == port.Unavailable && !t.joined || v.Condition == port.TooLong && budget > v.TooLongAt) && t.now.Before(held):
+	case (v.Condition == port.Unavailable && (!t.joined || v.WholeAt.Before(t.asked)) || v.Condition == port.TooLong && budget > v.TooLongAt) && t.now.Before(held):
 		t.wake(held)
 	case v.Condition == port.Unavailable:
 		t.do(Action{Kind: Lack, At: t.wanted, Code: lite.CodeUnavailable, Text: v.Detail})

@@ -39,3 +39,31 @@ func TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt(t *testing.T) {
 		waiting.ExpectSignal(lite.CodeEnded, "")
 	})
 }
+
+func TestOnlyThoseWhoHaveBeenWatchingAreToldOfAnOldEnd(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink := r.Sink("video")
+		sink.Signal(port.Unavailable, "no source")
+		sink.(port.Concluder).Over(true)
+		for terms, code := range map[lite.Terms]lite.Code{
+			{}: lite.CodeUnavailable, {Start: lite.At(0)}: lite.CodeUnavailable, {Start: lite.At(7)}: lite.CodeEnded, {End: lite.ToTheEnd}: lite.CodeEnded,
+		} {
+			c := r.Connect(0, false)
+			c.WatchWithNotices(terms)
+			hubtest.Sleep(4 * time.Second)
+			c.ExpectSignal(code, "source")
+		}
+	})
+}
+
+func TestARequestWaitsOnAnUnavailableTrackThoughItsLastGroupIsFresh(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink := r.Sink("video")
+		hubtest.Play(sink, 0, 0)
+		hubtest.Sleep(6 * time.Second)
+		sink.Signal(port.Unavailable, "no source")
+		stock := r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: 20 * time.Second})
+		hubtest.Sleep(4 * time.Second)
+		stock.ExpectEnd("unavailable", 11*time.Second)
+	})
+}

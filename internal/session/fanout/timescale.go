@@ -95,6 +95,12 @@ func (c *converter) Cut() { c.do(c.next.Cut) }
 
 func (c *converter) Failover() { c.do(c.next.Failover) }
 
+func (c *converter) Over(over bool) {
+	if next, ok := c.next.(port.Concluder); ok {
+		c.do(func() { next.Over(over) })
+	}
+}
+
 func (c *converter) Behind(link string) {
 	if next, ok := c.next.(port.Warnable); ok {
 		c.do(func() { next.Behind(link) })

@@ -51,6 +51,7 @@ type Subscription struct {
 	prepaid      int           // bytes booked on the port for this turn
 	cursor       cursor.Cursor
 	hold         fanout.Hold
+	watching     bool          // its terms show that its viewer has had a part of the programme
 	askedLatency time.Duration // the max latency that the viewer gave
 	epoch        uint64
 	opened       lite.Bound  // the last group that had a stream
@@ -224,6 +225,9 @@ func (s *Subscription) cleanUp() {
 }
 
 func (s *Subscription) setTerms(terms lite.Terms) {
+	if s.watching = terms.End == lite.ToTheEnd || terms.Start > lite.At(0); terms.End == lite.ToTheEnd {
+		terms.End = 0
+	}
 	if s.track.IsState {
 		terms.Start, terms.End = 0, 0 // each relay numbers a state track in its own way
 	}

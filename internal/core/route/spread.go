@@ -1,0 +1,179 @@
+package route
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A word travels down its ingress's tree, just ahead of the change of record that it goes with. The words of sources that
+// have gone must outlive their ingress, so each link opens with them too, and a relay floods those that are news to it.
+
+// hasWordsItem comes before the hello. A peer that doesn't send it gets rosters.
+type hasWordsItem struct{}
+
+// wordItem passes a word on. Its times are sent as ages, in whole ms.
+type wordItem struct {
+	channel string
+	Word
+	age, healthAge, healthIdle time.Duration // of At, Health.Made and HealthUntil
+	flooded                    bool          // it does not go with a record
+}
+
+// wordedItem says that the words which go with an update of an ingress's records have been sent.
+type wordedItem struct {
+	life lifeID
+	seq  uint64
+}
+
+func (t *Table) encodeWord(channel string, w Word, flooded bool) []byte {
+	it := wordItem{channel: channel, Word: w, flooded: flooded}
+	if w.Present && w.Fate == Live {
+		it.Health = Health{}
+		return it.append(nil)
+	}
+	if it.age = max(t.now.Sub(w.At), 0); w.Health.Record != "" {
+		it.healthAge, it.healthIdle = max(t.now.Sub(w.Health.Made), 0), max(t.now.Sub(w.HealthUntil), 0)
+	}
+	return it.append(nil)
+}
+
+// offerWords opens a link.
+func (t *Table) offerWords(p *peer) {
+	for _, channel := range slices.Sorted(maps.Keys(t.words.bereft)) {
+		for _, w := range t.words.byChannel[channel] {
+			if !w.Present {
+				p.words.add(t.encodeWord(channel, *w, true))
+			}
+		}
+	}
+}
+
+// flood sends a word to every peer but the one that it came from, if any.
+func (t *Table) flood(from *peer, channel string, w Word) {
+	encoded := t.encodeWord(channel, w, true)
+	for _, p := range t.peers {
+		switch {
+		case p == from || p.node == nil:
+		case p.hasWords:
+			t.pending = true
+			p.words.add(encoded)
+		case from != nil && p.offered && t.lost(w, t.idle(channel)):
+			t.putRoster(p, channel)
+		}
+	}
+}
+
+// wordsWith returns the items that go ahead of an update of n's records, which tells the state of keys.
+func (t *Table) wordsWith(n *node, keys []sourceKey) (items [][]byte) {
+	for _, key := range keys {
+		if w, held := t.words.of(key); held {
+			items = append(items, t.encodeWord(key.channel, w, false))
+		}
+	}
+	return append(items, wordedItem{n.id, n.records.seq}.append(nil))
+}
+
+// lastWordsOf returns, sorted, the sources that have gone from one life of an ingress.
+func (t *Table) lastWordsOf(n *node) []sourceKey {
+	return slices.SortedFunc(maps.Keys(t.words.departed[n.id]), sourceKey.compare)
+}
+
+// spreadLastWords floods the latest words of an ingress that has gone out of reach, since its tree may not have brought them to all.
+func (t *Table) spreadLastWords(n *node) {
+	for _, key := range t.lastWordsOf(n) {
+		if w, _ := t.words.of(key); w.Fate != Live && t.now.Sub(w.At) < finishedFor {
+			t.flood(nil, key.channel, w)
+		}
+	}
+}
+
+func (t *Table) receiveWord(from *peer, it wordItem) {
+	key, theirs := sourceKey{it.channel, it.Source}, it.Word
+	theirs.At, theirs.Health.Made, theirs.HealthUntil = t.now.Add(-it.age), t.now.Add(-it.healthAge), t.now.Add(-it.healthIdle)
+	ours, known := t.words.of(key)
+	if !known && !t.hasRoomFor(key) {
+		t.stats.Refused++
+		return
+	}
+	merged, order := ours, theirs.compare(&ours)
+	if t.outdates(theirs.Health, ours.Health) {
+		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
+	}
+	merged.newcomer = theirs.newcomer && (!known || ours.newcomer && ours.life == theirs.life)
+	switch {
+	case known && order == 0:
+		merged.Replaced = ours.Replaced || theirs.Replaced
+	case known && order < 0:
+	case known && t.insist(it.channel, &merged, &theirs):
+		return
+	default:
+		// A word that comes ahead of its record is not to pass for a loss meanwhile.
+		theirs.Present = t.present(key) || theirs.Present && theirs.Fate == Live && t.expect(key)
+		theirs.Health, theirs.HealthUntil, theirs.newcomer = merged.Health, merged.HealthUntil, merged.newcomer
+		merged = theirs
+	}
+	if known && order <= 0 && merged.Replaced == ours.Replaced && merged.newcomer == ours.newcomer {
+		t.store(it.channel, merged)
+		return
+	}
+	if t.adopt(it.channel, merged); it.flooded {
+		t.flood(from, it.channel, merged)
+	}
+}
+
+func (t *Table) hasRoomFor(key sourceKey) bool {
+	return t.words.byChannel[key.channel] != nil || t.words.departedBytes < 2*maxDepartedBytes
+}
+
+// expect gives a source's record a moment to follow its word, and reports false if too many are expected.
+func (t *Table) expect(key sourceKey) bool {
+	t.coming.add(key, t.now)
+	return !t.coming[key].IsZero()
+}
+
+// stopExpecting counts as gone the sources whose records have not followed their words.
+func (t *Table) stopExpecting() {
+	for _, key := range slices.SortedFunc(maps.Keys(t.coming), sourceKey.compare) {
+		if t.now.Sub(t.coming[key]) < tidyEvery {
+			continue
+		}
+		delete(t.coming, key)
+		if w, held := t.words.of(key); held && w.Present && !t.present(key) {
+			w.Present = false
+			t.adopt(key.channel, w)
+		}
+	}
+}
+
+func (hasWordsItem) append(b []byte) []byte { return append(b, kindHasWords) }
+
+func (it wordedItem) append(b []byte) []byte { return appendHead(b, kindWorded, it.life, it.seq) }
+
+func (it wordItem) append(b []byte) []byte {
+	b = appendHead(b, kindWord, it.life, it.generation)
+	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4)
+	for _, text := range []string{it.channel, it.Source, it.Ingress, it.Health.Record} {
+		b = appendString(b, text)
+	}
+	for _, age := range []time.Duration{it.age, it.healthAge, it.healthIdle} {
+		b = binary.AppendUvarint(b, uint64(age.Milliseconds()))
+	}
+	return binary.AppendUvarint(b, uint64(it.Cost))
+}
+
+func (r *reader) word() (it wordItem) {
+	it.life, it.generation = lifeID(r.fixed()), r.number("generation", math.MaxInt64)
+	it.Fate = Fate(r.number("fate of a source", uint64(Live)))
+	flags := r.number("flags of a word", 31)
+	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
+	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
+	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)
+	it.age, it.healthAge, it.healthIdle = r.age("age of a word"), r.age("age of a health record"), r.age("time since a health record")
+	it.Cost = uint32(r.number("cost of a source", math.MaxUint32))
+	return it
+}

@@ -1,0 +1,205 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// This file is how an ingress writes its sources' words. A name may be connected at two ingresses, as when a source
+// moves, and its word then belongs to the later connection.
+//
+// A relay of protocol version 5 neither writes words nor passes them on. So where records come from or through
+// one, the relay that gets them writes what their ingress would have.
+
+// deadConnection is longer than an ingress takes to find that a silent connection is gone. If its source
+// has moved and finished in that time, the loss is none.
+const deadConnection = 40 * time.Second
+
+// write gives r's source a new word.
+func (t *Table) write(r *record, fate Fate) {
+	old, known := t.words.of(r.sourceKey)
+	t.adopt(r.channel, Word{
+		Source: r.source, Ingress: r.ingress.name, Fate: fate, Cost: r.cost, Present: t.present(r.sourceKey), At: t.now,
+		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered,
+		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.listed,
+	})
+}
+
+// HadPartner notes that a local source says that it has had a partner, which the channel's end must then wait to hear of.
+func (t *Table) HadPartner(channel, source string) {
+	if r := t.self.records.all[sourceKey{channel, source}]; r != nil {
+		r.partnered = true
+	}
+}
+
+// present reports whether a source is in reach at any ingress.
+func (t *Table) present(key sourceKey) bool {
+	c := t.channels[key.channel]
+	return c != nil && c.has(key.source)
+}
+
+func (c *channel) has(source string) bool {
+	return slices.ContainsFunc(c.records, func(r *record) bool { return r.source == source })
+}
+
+// arrive notes that a source has just been listed, after its channel had none for some time. If its word has come too, it is worded.
+func (t *Table) arrive(r *record, idle time.Duration, worded bool) {
+	delete(t.coming, r.sourceKey)
+	w, known := t.words.of(r.sourceKey)
+	if known && (worded || w.life == r.ingress.id && w.Fate == Live && !w.Replaced) {
+		w.Present = true
+		t.store(r.channel, w)
+		return
+	}
+	if t.write(r, Live); idle >= forgetAfter && r.ingress.records.base != 0 { // a snapshot doesn't say when the source came
+		t.beginProgramme(r.channel)
+	}
+	t.replaceOne(r.sourceKey)
+}
+
+// depart notes that a source has just been unlisted. The fate is Live if it went with its ingress.
+func (t *Table) depart(r *record, fate Fate, worded bool) {
+	w, _ := t.words.of(r.sourceKey)
+	own := w.life == r.ingress.id
+	outlived := !own && t.outlived(r, &w)
+	if fate != Live && !worded && (!own || w.Fate == Live) && !outlived && !t.belongsToLater(r, &w, fate) {
+		t.write(r, fate)
+		return
+	}
+	if w.Present = t.present(r.sourceKey); w.Fate == Live {
+		w.At = t.now
+	}
+	if own && fate == Live && t.hasTwin(r.ingress) { // the name tells nothing
+		w.Ingress = ""
+	}
+	t.adopt(r.channel, w)
+}
+
+// outlived reports whether r may be the dead connection of a source that has since finished elsewhere.
+func (t *Table) outlived(r *record, w *Word) bool {
+	return w.Fate == Finished && w.At.After(r.listed) && t.now.Sub(w.At) < deadConnection
+}
+
+// belongsToLater reports whether r's end is to leave alone the word of a later connection.
+// A finish counts once that one is out of reach, since a source finishes wherever it still can.
+func (t *Table) belongsToLater(r *record, w *Word, fate Fate) bool {
+	if w.life == r.ingress.id || w.Fate != Live {
+		return false
+	}
+	return t.holds(w.life, r.sourceKey) || fate == Lost && !t.inView(w.Ingress)
+}
+
+// holds reports whether a source is in reach at one life of an ingress.
+func (t *Table) holds(life lifeID, key sourceKey) bool {
+	n := t.byID[life]
+	return n != nil && n.records.all[key] != nil
+}
+
+// hasTwin reports whether another relay has shared n's name for longer than a restart explains.
+func (t *Table) hasTwin(n *node) bool {
+	return slices.ContainsFunc(t.byName[n.name], func(m *node) bool { return m != n && m.reachable && t.now.Sub(m.since) >= conflictAfter })
+}
+
+// beginProgramme lets a source replace all that its channel had.
+func (t *Table) beginProgramme(channel string) {
+	for _, w := range t.Words(channel) {
+		if !w.Present && !w.Replaced {
+			t.replace(channel, w)
+		}
+	}
+}
+
+func (t *Table) replace(channel string, w Word) {
+	w.Replaced = true
+	t.adopt(channel, w)
+	t.flood(nil, channel, w)
+}
+
+// replaceOne lets a newcomer take the place of a source that left before it came.
+func (t *Table) replaceOne(key sourceKey) {
+	w, _ := t.words.of(key)
+	if old := t.predecessor(key.channel, &w); old != nil {
+		t.replace(key.channel, *old)
+		w.newcomer = false
+		t.store(key.channel, w)
+	}
+}
+
+// predecessor returns the word that a newcomer replaces, or nil. It is most likely the last to go, under a new name,
+// and else may be a finished source. No source that a line-up names is another under a new name.
+func (t *Table) predecessor(channel string, newcomer *Word) *Word {
+	if !newcomer.newcomer || t.words.bereft[channel] == 0 {
+		return nil
+	}
+	var gone []*Word
+	for _, w := range t.words.byChannel[channel] {
+		if !w.Present && !w.Replaced && w.Source != newcomer.Source && t.precedes(w, newcomer) {
+			gone = append(gone, w)
+		}
+	}
+	if len(gone) == 0 || t.listed(channel) {
+		return nil
+	}
+	if last := slices.MaxFunc(gone, func(a, b *Word) int { return a.At.Compare(b.At) }); last.generation > 0 {
+		return last
+	}
+	return slices.MinFunc(gone, func(a, b *Word) int { return cmp.Compare(a.Fate, b.Fate) }) // a roster doesn't say which went last
+}
+
+// precedes reports whether w is certainly from before the connection that a word written here tells of.
+func (t *Table) precedes(w, own *Word) bool {
+	earlierLife := w.Ingress == own.Ingress && w.life != own.life && !t.hasTwin(t.self)
+	return earlierLife || !w.At.After(own.connected)
+}
+
+// insist writes an own word again, above one that would win though it is from before that connection.
+// The ingress could not know of that generation, as it had just started or was cut off.
+func (t *Table) insist(channel string, own, theirs *Word) bool {
+	if own.life != t.self.id || theirs.life == t.self.id || theirs.Present && theirs.Fate == Live || !t.precedes(theirs, own) {
+		return false
+	}
+	own.generation = theirs.generation + 1
+	t.adopt(channel, *own)
+	t.flood(nil, channel, *own)
+	return true
+}
+
+// reviewWords brings this ingress's words into line with those that it has heard since it wrote them.
+func (t *Table) reviewWords() {
+	if t.CatchingUp() {
+		return
+	}
+	var due []sourceKey
+	for key := range t.self.records.all {
+		if w, _ := t.words.of(key); t.orphaned(key, &w) || w.life == t.self.id && t.predecessor(key.channel, &w) != nil {
+			due = append(due, key)
+		}
+	}
+	for key, w := range t.words.departed[t.self.id] {
+		if t.predecessor(key.channel, w) != nil {
+			due = append(due, key)
+		}
+	}
+	slices.SortFunc(due, sourceKey.compare)
+	for _, key := range due {
+		if w, _ := t.words.of(key); t.self.records.all[key] != nil && t.orphaned(key, &w) {
+			t.write(t.self.records.all[key], Live)
+			w, _ = t.words.of(key)
+			t.flood(nil, key.channel, w)
+		}
+		t.replaceOne(key)
+	}
+}
+
+// orphaned reports whether the word of a source that is connected here says that it has gone.
+func (t *Table) orphaned(key sourceKey, w *Word) bool {
+	switch w.Fate {
+	case Live:
+		return w.Replaced || !t.holds(w.life, key) && t.inView(w.Ingress) && t.now.Sub(w.At) >= tidyEvery
+	case Finished:
+		return !t.outlived(t.self.records.all[key], w)
+	default:
+		return true
+	}
+}

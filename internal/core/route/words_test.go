@@ -1,0 +1,155 @@
+package route_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/sim/routing"
+	"github.com/hitless/hitless/internal/check/sim/simnet"
+	"github.com/hitless/hitless/internal/core/route"
+)
+
+var (
+	stories    = flag.Uint64("stories", 200, "how many stories of sources and faults to play")
+	firstStory = flag.Uint64("first-story", 0, "the seed of the first")
+)
+
+// story is a random mesh in which two sources come and go at any relays, while relays and links fail.
+type story struct {
+	*routing.Mesh
+	rng  *rand.Rand
+	told []string
+}
+
+func (s *story) step(do func(), what ...any) {
+	s.told = append(s.told, fmt.Sprintln(s.Elapsed(), what))
+	do()
+	s.Run(s.Between(300*time.Millisecond, []time.Duration{time.Second, 4 * time.Second}[s.rng.IntN(2)]))
+}
+
+func (s *story) anyHost() *simnet.Host { return s.Hosts[s.rng.IntN(len(s.Hosts))] }
+
+// toggle connects a source that is away, and else has it finish or crash.
+func (s *story) toggle(name string, clean bool) {
+	i := slices.IndexFunc(s.Sources, func(o routing.Source) bool { return o.Name == name })
+	if i < 0 {
+		if h := s.anyHost(); h.Working() {
+			s.step(func() { s.Publish(routing.Source{Host: h, Channel: "c", Name: name}) }, "publish", name, h.Name)
+		}
+		return
+	}
+	if source := s.Sources[i]; source.Host.Working() {
+		s.step(func() {
+			if clean {
+				routing.Table(source.Host).Finish(s.Now(), "c", name)
+			}
+			s.Withdraw(source)
+		}, "leave", name, "clean", clean)
+	}
+}
+
+// underFault does something while a relay is paused, cut off or dead.
+func (s *story) underFault(do func()) {
+	h := s.anyHost()
+	eachEnd := func(change func(*simnet.Link, *simnet.Host)) func() {
+		return func() {
+			for _, other := range s.Hosts {
+				if l := h.LinkTo(other.Name); l != nil && other != h {
+					change(l, h)
+					change(l, other)
+				}
+			}
+		}
+	}
+	kind := s.rng.IntN(4)
+	fault := [][2]func(){{h.Pause, h.Wake}, {eachEnd((*simnet.Link).Cut), eachEnd((*simnet.Link).Heal)}, {h.Crash, h.Start}, {h.PowerOff, h.Start}}[kind]
+	s.step(fault[0], []string{"pause", "cut off", "crash", "power off"}[kind], h.Name)
+	do()
+	s.step(fault[1], "undo")
+}
+
+// play reports whether the last run of each source finished.
+func (s *story) play() (finished bool) {
+	names := []string{"main", "spare"}
+	for _, name := range append(names, "last") {
+		s.toggle(name, true)
+	}
+	s.Run(5 * time.Second)
+	for range 1 + s.rng.IntN(5) {
+		s.underFault(func() {
+			for range s.rng.IntN(5) {
+				s.toggle(names[s.rng.IntN(2)], s.rng.IntN(2) == 0)
+			}
+		})
+	}
+	finished = true
+	for _, name := range names {
+		if !slices.ContainsFunc(s.Sources, func(o routing.Source) bool { return o.Name == name }) {
+			s.toggle(name, true)
+		}
+		clean := s.rng.IntN(4) > 0
+		finished = finished && clean
+		s.Run(5 * time.Second) // a word dies with its ingress if nobody has heard it
+		s.underFault(func() { s.toggle(name, clean) })
+		if slices.ContainsFunc(s.Sources, func(o routing.Source) bool { return o.Name == name }) {
+			s.toggle(name, clean)
+		}
+	}
+	s.toggle("last", true)
+	s.Run(30 * time.Second)
+	return finished
+}
+
+func TestEveryRelayKnowsWhetherAllSourcesFinishedWhateverItMissed(t *testing.T) {
+	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+		rng := rand.New(rand.NewPCG(seed, 6))
+		s := story{Mesh: routing.New(simnet.Random(rng, 3+rng.IntN(4), rng.IntN(2), 40*time.Millisecond), rng), rng: rng}
+		finished := s.play()
+		if err := s.Check(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		for _, h := range s.Hosts {
+			if table := routing.Table(h); table.FinishedAt("c").IsZero() == finished {
+				t.Errorf("seed %d: finished is %v, and %s has %+v, after\n%s", seed, finished, h.Name, table.Words("c"), strings.Join(s.told, ""))
+				break
+			}
+		}
+	}
+}
+
+func TestARelayThatRestartsLearnsTheLastHealthOfItsSource(t *testing.T) {
+	for _, backFirst := range []bool{false, true} {
+		m := start(t, "e-t-a", "main@a")
+		m.at("a").SetHealth(m.Now(), "c", "main", "its last record")
+		made := m.Now()
+		if m.Run(time.Second); !backFirst {
+			m.Sources = nil
+		}
+		for _, relay := range []string{"a", "t", "e"} {
+			m.Host(relay).Crash()
+			m.Run(time.Second)
+			m.Host(relay).Start()
+			m.Run(3 * time.Second)
+		}
+		w := m.at("a").Words("c")[0]
+		if w.Health.Record != "its last record" || w.Health.Made.Sub(made) > 100*time.Millisecond || w.Fate != route.Live || w.Present != backFirst {
+			t.Errorf("it has %+v", w)
+		}
+	}
+}
+
+// start reads the relays whose links speak the older protocol from the test's name.
+func TestLossesAreKnownAcrossRelaysThatPassNoWordsOn(t *testing.T) {
+	for _, old := range []string{"a", "b", "t", "e"} {
+		t.Run("version 5 at "+old, func(t *testing.T) {
+			TestEveryRelayTellsALossFromAFinish(t)
+			TestARelayThatRestartsLearnsOfEarlierLosses(t)
+			TestASourceThatLeavesWhileATransitRelayIsSilentIsRightlyLostOrFinished(t)
+		})
+	}
+}

@@ -1,0 +1,40 @@
+# Last words
+
+## The problem
+
+A relay said `ended` if it had seen the last source finish, and had seen none vanish. So its answer depended on what it had witnessed. A finish during a cut counted as a loss, a crash during a cut as a finish, and a viewer who came back 4 s late heard nothing.
+Rosters told a restarted relay of earlier losses, but had no order, so a relay ignored any name that it knew.
+
+The simulator checked only for a false `ended`. Once it also demanded a true one after clean exits, pauses and cuts, 304 of 500 seeds failed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep finishes for 10 minutes, accept them late, and don't damp them | None of those 500 seeds failed. But nothing orders a finish and a later crash, or outlives the ingress. |
+| Flood a word for every source, as takes are | Not built. Each start would cross all 1,770 links of a full mesh of 60 relays, and each link would open with every source. |
+| **Send each word down its ingress's tree, and open links with the words of sources that have gone** | Chosen. A change crosses 59 links, as its record does. |
+
+## The design
+
+A word has a generation and a fate: live, lost or finished. It also keeps the source's last useful health record, for publishers that restart. Only an ingress writes one. The higher generation wins, and in a tie the unfinished one.
+
+- **A name may be connected twice,** as during a move. The word belongs to the later connection, so the loss of the dead one says nothing.
+- **An ingress that restarted, or was cut off, may write too low a generation.** Words carry their age. If one that would win is older than the ingress's own connection, it writes its word again above that. Ages only err towards "later", so two ingresses cannot both do so.
+- **Who replaced whom is a fact too.** The newcomer's ingress marks the word that it replaces. Before, each relay guessed by the order in which it heard.
+- **Relays of protocol 5 pass no words on.** An update of records is therefore marked if its words came with it. A relay that gets an unmarked one writes the words itself, and it exchanges rosters with such peers as before.
+
+## What failed on the way
+
+- A source that came back at the same ingress still counted as a newcomer, and replaced its lost partner. The existing tests caught that.
+- An ingress did not write its word again if the older one came from a relay that already had the new record. That gave a false `ended` in 5 of 4,000 random stories.
+- Requiring a word of every listed source: see [the partner that reconnects](bugs/ended-while-a-partner-reconnects.md).
+
+## Checks
+
+Every simulated run now ends with all sources finishing, some after quick restarts and some while a relay is paused or dead. No viewer may get `ended` before the last, and all must within 10 s.
+`go test ./internal/core/route -run WhateverItMissed -stories N` plays stories in which sources move, crash and finish during faults, and compares every relay's answer with the truth.
+
+## Cost
+
+Each relay keeps a word for each source, and for an hour after a channel's last. Health records in words take at most 16 MiB.
