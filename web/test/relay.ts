@@ -24,6 +24,8 @@ export interface FakeRelay {
   notices: Moq.Group.Producer;
   /** The start group of each subscription to the video. */
   subscribes: (number | undefined)[];
+  /** The end group of each of those. */
+  ends: (number | undefined)[];
   /** The number of the last question for the clock. */
   question: () => number | undefined;
   /** What the viewer said of itself with that. */
