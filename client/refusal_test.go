@@ -63,3 +63,23 @@ func TestARelayAtWhichASourceMayNotEnterDoesNotKeepARefusedOneRunning(t *testing
 		}
 	})
 }
+
+// misliking is a relay that takes a source, and refuses it once it has seen its tracks.
+type misliking struct{ *relay }
+
+func (m misliking) Attach(channel, name string, cost uint32, p port.Puller) (port.Ingest, error) {
+	time.AfterFunc(time.Second, func() { p.(port.Refuser).Refuse(errors.New("track video is in h264, but the line-up lists h265")) })
+	return m.relay.Attach(channel, name, cost, p)
+}
+
+func TestASourceThatIsRefusedForItsTracksStopsThoughAnotherRelayIsDown(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		own := w.relays[0]
+		own.server = session.NewServer(misliking{own}, own.hub, own, slog.New(slog.DiscardHandler))
+		w.relays[1].crash()
+		p, _ := w.publisher()
+		if w.until(20 * time.Second); !errors.Is(p.Err(), client.ErrRefused) {
+			t.Errorf("the publisher says %v", p.Err())
+		}
+	})
+}

@@ -68,6 +68,7 @@ func TestAnEdgeGoesByTheEntryOfTheIngress(t *testing.T) {
 	s := m.watch("edge", "news", "video")
 	expect("with no source", own)
 	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+	main.sendCatalog(0, onlyVideo)
 	expect("with one", theirs)
 	theirs = enteringAt("in1", "edge", "in2")
 	m.giveEntry(theirs, "in1")

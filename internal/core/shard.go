@@ -11,6 +11,8 @@ import (
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // pauseAfter is a gap between ticks that means this shard was not running.
@@ -42,10 +44,11 @@ type Shard struct {
 func newShard(c *common, out Output, index, count int) *Shard {
 	s, cfg := &Shard{common: c, lineup: c.cfg.Lineup, channels: map[string]*channel{}}, &c.cfg
 	s.Sources = ingress.NewTable(ingress.Config{
-		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish, HadPartner: s.hadPartner,
+		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish, HadPartner: s.hadPartner, Void: s.void,
 		Withdraw:  func(now time.Time, channel, source string) { s.withdraw(now, channel, source, false) },
 		Finish:    func(now time.Time, channel, source string) { s.withdraw(now, channel, source, true) },
 		Entry:     s.ownEntry,
+		Parse:     func(now time.Time, frame media.Frame) (*catalog.Catalog, bool) { return s.monitor.Parse(now, frame) },
 		Elsewhere: func() int { return int(c.sources.Load()) - s.counted },
 	})
 	s.Feeds = feed.NewTable(feed.Config{
@@ -54,7 +57,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 	})
 	s.monitor = monitor.NewTable(monitor.Config{
 		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Tell: s.setHealth,
-		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse, Checked: s.Sources.Checked,
+		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse,
 	})
 	s.host = splice.Host{
 		Feeds: s.Feeds, Wake: s.wake, OnSwitch: s.noteSwitch, Rations: &c.rations,

@@ -62,6 +62,31 @@ func (e Entry) Fit(offers map[string]Offer) (f Fit) {
 	return f
 }
 
+// Refusal returns an error for the first track that is unlike the listed one, but for those that the source had already.
+func (f Fit) Refusal(had map[string]Offer) error {
+	for _, name := range slices.Sorted(maps.Keys(f.Misfits)) {
+		if _, known := had[name]; !known {
+			return fmt.Errorf("track %.128s %s", name, f.Misfits[name])
+		}
+	}
+	return nil
+}
+
+// ListsFormats reports whether a source's catalog may be a reason to refuse it.
+func (e Entry) ListsFormats() bool { return slices.ContainsFunc(e.Tracks, Track.hasFormat) }
+
+// FormatsShown reports whether some offers supply every track whose format is listed.
+func (e Entry) FormatsShown(offers map[string]Offer) bool {
+	return !slices.ContainsFunc(e.Tracks, func(t Track) bool {
+		_, found := t.supplier(offers)
+		return t.hasFormat() && !found
+	})
+}
+
+func (t Track) hasFormat() bool {
+	return t.Codec != "" || t.SampleRate > 0 || t.Channels > 0 || t.Language != "" || t.Role != ""
+}
+
 // label returns the track's label, with an offer's role if none is listed.
 func (t Track) label(o Offer) catalog.Label {
 	return catalog.NewLabel(t.Language, cmp.Or(t.Role, o.Role))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Catalogs are parsed under the shard's lock, at up to 0.2 µs a byte. So all the sources of a table share an allowance.
@@ -34,24 +35,36 @@ func (t *Table) readWaiting(now time.Time) {
 	}
 }
 
+// Parse returns the catalog in a frame, or nil if there is none. It reports false if the allowance is spent.
+func (t *Table) Parse(now time.Time, frame media.Frame) (c *catalog.Catalog, read bool) {
+	_, payload, ok := frame.Split()
+	if !ok || len(payload) > maxCatalog {
+		return nil, true
+	}
+	if !t.allowance.AllowN(now, len(payload)) {
+		return nil, false
+	}
+	c, err := catalog.Parse(payload)
+	if err != nil {
+		return nil, true
+	}
+	return c, true
+}
+
 // read parses a source's latest catalog, unless the allowance is spent.
 func (t *Table) read(now time.Time, s *source) bool {
-	if _, payload, ok := s.latest.Split(); ok && len(payload) <= maxCatalog {
-		if !t.allowance.AllowN(now, len(payload)) {
-			return false
-		}
-		if c, err := catalog.Parse(payload); err == nil {
-			s.formats, s.spoken, s.videos = c.Formats(), relabel(now, c, s.spoken), c.Video.Names()
-			s.cmaf = inCMAF(c)
-			if err := s.check(c); err != nil {
-				t.cfg.Refuse(s.channel, s.name, err)
-			}
+	c, read := t.Parse(now, s.latest)
+	if read {
+		s.latest = nil
+	}
+	if c != nil {
+		s.formats, s.spoken, s.videos = c.Formats(), relabel(now, c, s.spoken), c.Video.Names()
+		s.cmaf = inCMAF(c)
+		if err := s.check(c); err != nil {
+			t.cfg.Refuse(s.channel, s.name, err)
 		}
 	}
-	if s.latest = nil; t.cfg.Checked != nil {
-		t.cfg.Checked(s.channel, s.name)
-	}
-	return true
+	return read
 }
 
 // inCMAF returns the tracks that can be served as HLS.

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -26,12 +25,7 @@ func (l *listing) check(c *catalog.Catalog) error {
 	known := l.checked
 	l.offers = lineup.Offers(c)
 	l.checked, l.fit = l.offers, l.entry.Fit(l.offers)
-	for _, name := range slices.Sorted(maps.Keys(l.fit.Misfits)) {
-		if _, had := known[name]; !had {
-			return fmt.Errorf("track %.128s %s", name, l.fit.Misfits[name])
-		}
-	}
-	return nil
+	return l.fit.Refusal(known)
 }
 
 // listed returns the listed track that one of the source's own stands for.

@@ -62,6 +62,9 @@ type Awaiter interface {
 	Awaited(track string) bool
 }
 
+// ErrTooManySources refuses a source past a limit.
+var ErrTooManySources = errors.New("too many sources")
+
 // ErrNameInUse refuses a source that yields.
 var ErrNameInUse = errors.New("another source has this name at the relay")
 

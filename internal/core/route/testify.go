@@ -21,7 +21,7 @@ func (t *Table) write(r *record, fate Fate) {
 	old, known := t.words.of(r.sourceKey)
 	t.adopt(r.channel, Word{
 		Source: r.source, Ingress: r.ingress.name, Fate: fate, Cost: r.cost, Present: t.present(r.sourceKey), At: t.now,
-		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered,
+		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, Replaced: r.void && fate == Lost,
 		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.listed,
 	})
 }
@@ -30,6 +30,13 @@ func (t *Table) write(r *record, fate Fate) {
 func (t *Table) HadPartner(channel, source string) {
 	if r := t.self.records.all[sourceKey{channel, source}]; r != nil {
 		r.partnered = true
+	}
+}
+
+// Void notes that a local source was never on the air. Its loss is then none, unless it stands for an earlier one.
+func (t *Table) Void(channel, source string) {
+	if r := t.self.records.all[sourceKey{channel, source}]; r != nil {
+		r.void = !r.heir && !r.unstable
 	}
 }
 
@@ -52,6 +59,7 @@ func (t *Table) arrive(r *record, idle time.Duration, worded bool) {
 		t.store(r.channel, w)
 		return
 	}
+	r.heir = known && (w.Present || t.lost(w, idle))
 	if t.write(r, Live); idle >= forgetAfter && r.ingress.records.base != 0 { // a snapshot doesn't say when the source came
 		t.beginProgramme(r.channel)
 	}
@@ -120,6 +128,9 @@ func (t *Table) replace(channel string, w Word) {
 func (t *Table) replaceOne(key sourceKey) {
 	w, _ := t.words.of(key)
 	if old := t.predecessor(key.channel, &w); old != nil {
+		if r := t.self.records.all[key]; r != nil {
+			r.heir = old.Fate != Finished
+		}
 		t.replace(key.channel, *old)
 		w.newcomer = false
 		t.store(key.channel, w)

@@ -1,12 +1,18 @@
 package source
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/port"
 )
 
 // Refuse implements port.Refuser. The code is the one at which publishers of every release give up, and show the reason.
 func (l *life) Refuse(why error) {
-	go l.session.Fail(fmt.Errorf("%w: channel %s: %w", auth.ErrUnauthorized, l.channel, why))
+	kind := auth.ErrUnauthorized
+	if errors.Is(why, port.ErrNameInUse) || errors.Is(why, port.ErrTooManySources) {
+		kind = ErrLimit // its place was taken during its trial
+	}
+	go l.session.Fail(fmt.Errorf("%w: channel %s: %w", kind, l.channel, why))
 }
