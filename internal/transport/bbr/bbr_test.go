@@ -18,7 +18,9 @@ type path struct {
 	rate        float64
 	rtt, buffer time.Duration
 	loss        float64
-	marks       bool // it marks packets that have queued for 5 ms
+	marks       bool    // it marks packets that have queued for 5 ms
+	marking     float64 // the share that it marks at random
+	polices     bool    // buffer is a token bucket, and nothing waits
 
 	sender     *Sender
 	dice       *rand.Rand
@@ -45,11 +47,11 @@ func (p *path) send(size int, period time.Duration) time.Duration {
 		for ; len(p.flying) > 0 && p.flying[0].at <= p.now; p.flying = p.flying[1:] {
 			switch o := p.flying[0]; {
 			case o.lost:
-				p.sender.OnLost()
+				p.sender.OnLost(o.number)
 				p.lost++
 				left++
 			case o.marked:
-				p.sender.OnMarked()
+				p.sender.OnMarked(1)
 				fallthrough
 			default:
 				p.sender.OnAcked(p.now, o.number, packet)
@@ -73,7 +75,11 @@ func (p *path) transmit() {
 	if wait <= p.buffer {
 		p.free = p.now + wait + time.Duration(packet/p.rate*float64(time.Second))
 	}
-	p.flying = append(p.flying, outcome{p.number, p.free + p.rtt, wait > p.buffer || p.dice.Float64() < p.loss, p.marks && wait > 5*ms})
+	o := outcome{p.number, p.free + p.rtt, wait > p.buffer || p.dice.Float64() < p.loss, p.marks && wait > 5*ms || p.marking > 0 && p.dice.Float64() < p.marking}
+	if p.polices {
+		o.at = p.now + p.rtt
+	}
+	p.flying = append(p.flying, o)
 }
 
 // use is the share of the path's rate that ten seconds' worth of bytes gets.

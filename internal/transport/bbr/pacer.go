@@ -7,6 +7,7 @@ import "time"
 type pacer struct {
 	pace  float64 // bytes a second
 	burst float64
+	slack float64 // what a late timer may add to a burst
 
 	tokens float64
 	at     time.Duration // when tokens was right
@@ -26,7 +27,7 @@ func (p *pacer) spend(now time.Duration, size int64) {
 	if p.at == 0 {
 		p.tokens, p.at = p.burst, now
 	} else if now > p.at {
-		p.tokens = min(p.tokens+p.pace*(now-p.at).Seconds(), p.burst+p.pace*timerSlack.Seconds())
+		p.tokens = min(p.tokens+p.pace*(now-p.at).Seconds(), p.burst+p.slack)
 		p.at = now
 	}
 	p.tokens -= float64(size)

@@ -5,11 +5,15 @@ import "time"
 // idleAfter is how long a sender may leave its turn unused before it counts as out of data.
 const idleAfter = time.Millisecond
 
+// usualFlights is how many an idle sender may keep room for.
+const usualFlights = 64
+
 // sampler measures the delivery rate over the time that each packet is in flight.
 type sampler struct {
 	inFlight int64
 	last     int64    // the number of the last packet sent
-	flights  []flight // oldest first, from the one that was last acknowledged
+	flights  []flight // oldest first, from the one that was last acknowledged or lost
+	most     int      // that flights has held
 	progress progress
 
 	allowedAt    time.Duration // since when a packet could have been sent, or 0
@@ -43,7 +47,9 @@ func (s *sampler) allowed(now time.Duration) {
 
 func (s *sampler) sent(now time.Duration, number int64, quiet bool) {
 	if s.inFlight == 0 || len(s.flights) == 0 {
-		s.flights = s.flights[:0]
+		if s.flights = s.flights[:0]; s.most > usualFlights {
+			s.flights, s.most = nil, 0
+		}
 		s.progress.ackedAt, s.progress.sentAt = now, now
 	}
 	if s.allowedAt != 0 && now-s.allowedAt > idleAfter {
@@ -52,6 +58,14 @@ func (s *sampler) sent(now time.Duration, number int64, quiet bool) {
 	s.allowedAt, s.last = 0, number
 	if n := len(s.flights); n == 0 || s.flights[n-1].sentAt != now {
 		s.flights = append(s.flights, flight{number, now, s.progress, s.progress.bytes <= s.limitedUntil, quiet})
+		s.most = max(s.most, n+1)
+	}
+}
+
+// forgetBefore drops the flights before that of a packet which has been acknowledged or lost.
+func (s *sampler) forgetBefore(number int64) {
+	for len(s.flights) > 1 && s.flights[1].first <= number {
+		s.flights = s.flights[1:]
 	}
 }
 
@@ -60,9 +74,7 @@ func (s *sampler) sent(now time.Duration, number int64, quiet bool) {
 func (s *sampler) acked(now time.Duration, number, size int64) (*flight, float64) {
 	s.progress.bytes += size
 	s.progress.ackedAt = now
-	for len(s.flights) > 1 && s.flights[1].first <= number {
-		s.flights = s.flights[1:]
-	}
+	s.forgetBefore(number)
 	if len(s.flights) == 0 || number < s.flights[0].first {
 		return nil, 0
 	}

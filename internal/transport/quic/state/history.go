@@ -49,6 +49,12 @@ func (h *history) live() []record { return h.records[h.first:] }
 
 func (h *history) empty() bool { return h.first == len(h.records) }
 
+// excess returns how many bytes the records hold, with the congestion control's, beyond those of any connection.
+func (h *history) excess() int64 {
+	const usual, each = 4 * pooledRecords, 112
+	return int64(max(cap(h.records)-usual, 0)) * each
+}
+
 // awaitsAck is false if only a probe of the path's size is in flight. That may well be lost, and the next packet will tell.
 func (h *history) awaitsAck() bool {
 	return slices.ContainsFunc(h.live(), func(r record) bool { return r.kind != mtuProbe })

@@ -14,6 +14,8 @@ const (
 	// blackHoleAfter is how many acknowledgements may miss large packets, with none arriving, before the path is taken to have narrowed.
 	// Timeouts don't count: a port that drops everything for a while would then be sent a fifth more packets.
 	blackHoleAfter = 3
+	// One acknowledgement is enough if it has a small probe, and misses wholeFlight large packets with none arriving.
+	wholeFlight = 16
 	// searchAgain is how long a search stands that has not found the largest size. Its probes may only have met congestion.
 	searchAgain = time.Minute
 )
@@ -39,15 +41,26 @@ func (m *mtuSearch) onAcked(size int) {
 
 func (m *mtuSearch) onProbeAcked(size int) { m.size, m.probing = max(m.size, size), false }
 
-func (m *mtuSearch) onLoss() {
-	if m.misses++; m.misses >= blackHoleAfter && m.size > packet.MinSize {
-		*m = mtuSearch{size: packet.MinSize}
+// onLoss reports whether the path has narrowed.
+func (m *mtuSearch) onLoss() bool {
+	if m.misses++; m.misses < blackHoleAfter {
+		return false
 	}
+	m.restart()
+	return true
+}
+
+// restart falls back to the least size. If the path has not narrowed after all, the first probe undoes that.
+func (m *mtuSearch) restart() { *m = mtuSearch{size: packet.MinSize, wanted: true} }
+
+// isLarge reports whether a packet's loss says anything about the size in use.
+func (m *mtuSearch) isLarge(r *record) bool {
+	return r.size > packet.MinSize && int(r.size) <= m.size && r.kind != mtuProbe
 }
 
 // packetSize is the least size while the client is silent, so that something gets through if the path has narrowed.
 func (c *Conn) packetSize() int {
-	if c.timeouts > 1 {
+	if c.timeouts > 0 {
 		return packet.MinSize
 	}
 	return c.mtu.size

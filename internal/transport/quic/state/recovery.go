@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/transport/bbr"
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 )
 
@@ -161,8 +162,10 @@ func (c *Conn) onAck(now time.Duration, s *space, f *packet.Frame) *Error {
 		c.measure(now, s, f.Delay)
 	}
 	probed, lost := c.timeouts > 0, c.stats.Lost
-	if marked := c.resolve(now, s, f.Acked); newest && marked > 0 && c.ecn.onAck(f, marked) {
-		c.sender.OnMarked()
+	if marked := c.resolve(now, s, f.Acked); newest && marked > 0 {
+		if congested := c.ecn.onAck(f, marked); congested > 0 {
+			c.sender.OnMarked(min(congested, marked))
+		}
 	}
 	if probed && c.stats.Lost > lost {
 		c.host.ProbeHelped()
@@ -206,7 +209,8 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 		patience += patience / 4
 	}
 	patience = max(patience+patience/8, granularity)
-	h, kept, lostLarge := &s.history, make([]record, 0, leastReordering), false
+	h, kept, lostLarge := &s.history, make([]record, 0, leastReordering), 0
+	timedOut, largeArrived := c.timeouts > 0, false
 	for s.lossAt = 0; !h.empty() && h.live()[0].number <= s.acked; {
 		number, arrived := h.live()[0].number, int64(0)
 		for len(acked) > 0 && acked[len(acked)-1].To <= number {
@@ -219,6 +223,7 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 		case arrived > 0:
 			if c.onFrameAcked(s, r); r.size > 0 {
 				c.onPacketAcked(now, s, r)
+				largeArrived = largeArrived || int(r.size) >= c.mtu.size
 			}
 			if r.marked {
 				marked += r.packets()
@@ -226,14 +231,19 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 		case s.acked-r.number >= c.reordering || now >= r.sentAt+patience:
 			if c.onFrameLost(s, r); r.size > 0 && s.level == Application {
 				c.onPacketLost(r)
-				lostLarge = lostLarge || r.size > packet.MinSize && r.kind != mtuProbe
+				if c.mtu.isLarge(r) {
+					lostLarge++
+				}
 			}
 		default:
 			s.lossAt, kept = sooner(s.lossAt, r.sentAt+patience), append(kept, *r)
 		}
 	}
-	if h.putBack(kept); lostLarge {
-		c.mtu.onLoss()
+	switch h.putBack(kept); {
+	case timedOut && !largeArrived && lostLarge >= wholeFlight:
+		c.mtu.restart()
+	case lostLarge > 0 && c.mtu.onLoss():
+		c.sender = bbr.New(c.rtt.least) // the old one has cut its rate for each of those losses
 	}
 	return marked
 }
@@ -254,7 +264,10 @@ func (c *Conn) onPacketLost(r *record) {
 	}
 	c.stats.Lost++
 	c.tails.lossyUntil = c.app.next + lossyFor
-	if c.sender.OnLost(); len(c.lately) < rememberedLosses {
+	if int(r.size) > c.mtu.size {
+		return // it was lost for its size
+	}
+	if c.sender.OnLost(r.number); len(c.lately) < rememberedLosses {
 		c.lately = append(c.lately, r.number)
 	}
 }

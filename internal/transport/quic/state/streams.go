@@ -123,9 +123,9 @@ func (c *Conn) releaseStreams(direction, n int64) {
 	}
 }
 
-// Load returns what the client makes the connection hold: streams that it has opened, and room for bytes that it has sent.
+// Load returns what the client makes the connection hold: streams that it has opened, and room for bytes that it has sent and for packets that it has not acknowledged.
 func (c *Conn) Load() (bidiStreams, uniStreams, bytes int64) {
-	return c.theirs[bidi].used - c.theirs[bidi].released, c.theirs[uni].used - c.theirs[uni].released, c.buffered
+	return c.theirs[bidi].used - c.theirs[bidi].released, c.theirs[uni].used - c.theirs[uni].released, c.buffered + c.app.history.excess()
 }
 
 // Backlog returns how many bytes of all streams have not been sent, and how many the client lacks.
