@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/hitless/hitless/internal/clients/ingest"
 )
 
 // version is set by the release build. Other builds report their module version.
@@ -98,7 +100,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	}
 	code, chosen := errors.AsType[exitCode](err)
 	if error(code) != err { //nolint:errorlint // a bare code has nothing to say
-		root.PrintErrf("%s: %v\n", cmd.CommandPath(), err)
+		root.PrintErrf("%s: %s\n", cmd.CommandPath(), ingest.Redact(err.Error())) // it may quote a mistyped argument
 	}
 	if chosen {
 		return int(code)

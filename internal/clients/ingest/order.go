@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -78,11 +77,11 @@ func newOrder(name, source, secret string, options url.Values) (order, error) {
 	if last := path.Base(o.channel); isKey(last) { // what stands before it is only there because an encoder wants it
 		o.channel, o.secret = "", last
 	}
-	switch {
+	switch shown := fmt.Sprint(o.channel, " ", source, options["language"]); {
 	case o.channel == "" && !isKey(o.secret):
 		return order{}, errNoChannel
-	case auth.Redact(name+" "+source) != name+" "+source || isKey(source):
-		return order{}, errors.New("its token stands where the channel or the source belongs")
+	case Redact(shown) != shown || isKey(source):
+		return order{}, errors.New("its token, key or passphrase stands where the channel or the source belongs")
 	}
 	for key, store := range map[string]func(uint64){
 		"cost":    func(n uint64) { o.cost = new(uint32(n)) },

@@ -39,7 +39,7 @@ func TestStreamIDsAreReadInEachForm(t *testing.T) {
 		"":                                                      errNoChannel.Error(),
 		"#!::m=request,r=news/one":                              errNotSender.Error(),
 		"read:news/one":                                         errNotSender.Error(),
-		"publish:news/one:T":                                    "its token stands where the channel or the source belongs",
+		"publish:news/one:T":                                    "its token, key or passphrase stands where the channel or the source belongs",
 		"news/one?cost=-1":                                      "its cost is not a whole number",
 	} {
 		if !strings.Contains(id, "hlk0") {
@@ -47,6 +47,21 @@ func TestStreamIDsAreReadInEachForm(t *testing.T) {
 		}
 		if got := describe(parseStreamID(id)); got != want {
 			t.Errorf("%q gave %q, want %q", id, got, want)
+		}
+	}
+}
+
+func TestNoSlipPutsAKeyOrAPassphraseWhereItIsLogged(t *testing.T) {
+	const secret = "ABCDEFGHIJKLMNOPQRST"
+	for _, form := range []string{
+		"live/hlk0%s/stream1", "hlk0%s,latency=200", "hlk0%s&latency=200", `"hlk0%s"`, "streamid=hlk0%s", "publish:news:hlk0%s,x",
+		"#!::r=news,u=hlk0%s ", "news?source=hlk0%s/", "news?language=hlk0%s", "news&passphrase=%s", "news,passphrase=%s",
+	} {
+		for _, secret := range []string{secret, strings.ToLower(secret)} {
+			o, err := parseStreamID(fmt.Sprintf(form, secret))
+			if logged := fmt.Sprint(o.channel, o.source, o.languages, err); strings.Contains(logged, secret) {
+				t.Errorf("%s would log %s", form, logged)
+			}
 		}
 	}
 }
