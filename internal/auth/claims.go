@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -107,7 +109,19 @@ type payload struct {
 
 func (p *payload) UnmarshalJSON(data []byte) error {
 	p.raw = slices.Clone(data)
-	return json.Unmarshal(data, &p.RegisteredClaims)
+	var times struct{ Exp, Nbf json.Number }
+	err := errors.Join(json.Unmarshal(data, &p.RegisteredClaims), json.Unmarshal(data, &times))
+	keepInRange(p.ExpiresAt, times.Exp)
+	keepInRange(p.NotBefore, times.Nbf)
+	return err
+}
+
+// keepInRange mends a time that is so far off that the library's conversion may have overflowed.
+func keepInRange(date *jwt.NumericDate, stated json.Number) {
+	const farthest = 1 << 40
+	if seconds, _ := stated.Float64(); date != nil && math.Abs(seconds) > farthest {
+		date.Time = time.Unix(int64(math.Copysign(farthest, seconds)), 0)
+	}
 }
 
 // id returns a token's jti or, without one, a digest. That leaves the signature

@@ -71,6 +71,7 @@ type credentials struct {
 	sealer       *tls.Config // of tickets, for public
 	roots        *x509.CertPool
 	keys         []tokenKey
+	password     string
 	open         patterns // watched without a token
 	audience     string
 	otherClaims  []string        // that a token may have beside its scope
@@ -96,7 +97,7 @@ func Dev(name string) *Store {
 		panic(err) // only a name that is not UTF-8 fails, and callers check names
 	}
 	s := &Store{dev: true}
-	s.current.Store(&credentials{mesh: cert, public: cert})
+	s.current.Store(&credentials{mesh: cert, public: cert, password: passwordOf(nil)})
 	return s
 }
 
@@ -128,13 +129,13 @@ func (s *Store) Reload(o Options) error {
 	if c.keys, err = loadKeys(filepath.Join(o.Dir, TokenKeysFile)); err != nil {
 		return err
 	}
-	c.sealer = sealerFor(c.public)
+	c.sealer, c.password = sealerFor(c.public), passwordOf(c.keys)
 	s.current.Store(c)
 	return nil
 }
 
 // ServerTLS returns a new config for accepting sources and viewers. The caller
-// sets NextProtos, as for the two peer configs.
+// adds NextProtos, as for the two peer configs.
 func (s *Store) ServerTLS() *tls.Config {
 	return s.shareTickets(&tls.Config{
 		MinVersion: tls.VersionTLS12,
@@ -154,6 +155,7 @@ func (s *Store) PeerServerTLS() *tls.Config {
 		MinVersion:             tls.VersionTLS13,
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}, // the larger curves cost ten times as much
 		VerifyConnection:       s.verifyPeer,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			return s.current.Load().mesh, nil
@@ -166,6 +168,7 @@ func (s *Store) PeerServerTLS() *tls.Config {
 func (s *Store) PeerClientTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
+		NextProtos:         []string{s.Password()},
 		InsecureSkipVerify: true, // verifyPeer checks the chain
 		VerifyConnection:   s.verifyPeer,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {

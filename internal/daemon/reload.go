@@ -17,6 +17,7 @@ import (
 func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
+	expiries := time.Tick(10 * time.Second)
 	// The watcher reports the files' first state too, which covers an edit made
 	// while the relay was starting. That reload is logged only if it finds one.
 	var watcher config.Watcher
@@ -25,6 +26,8 @@ func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-expiries:
+			d.relay.CloseUntrusted()
 		case <-hangup:
 			d.reload(false, true)
 			// The watcher has not seen what was loaded, and would take its undoing for no change.
@@ -64,6 +67,7 @@ func (d *daemon) reload(first, asked bool) {
 		_, listed := s.Sites[peer]
 		return s.Sites != nil && !s.Dev && !listed
 	})
+	d.relay.CloseUntrusted()
 	d.relay.SetPeers(peers(s))
 	d.relay.SetLineup(s.Lineup())
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))

@@ -49,7 +49,7 @@ func (s *session) Use() (inUse bool, covered int64) {
 	if !s.isReady() {
 		return false, 0
 	}
-	inUse, requests := s.viewer.Use()
+	inUse, parked, requests := s.viewer.Use()
 	if !inUse {
 		requests = min(requests, fewRequests)
 	}
@@ -61,7 +61,7 @@ func (s *session) Use() (inUse bool, covered int64) {
 	groups := groupsPerChannel * channels
 	// HTTP/3 keeps a request and three streams of its own.
 	covered = int64((requests+1)*ledger.BidiCost + 3*ledger.UniCost + groups*(ledger.UniCost+uniHandlerCost))
-	return inUse || s.viewer.Spare || channels > 0, covered
+	return inUse || parked || channels > 0, covered
 }
 
 // GiveWay implements ledger.Holder.

@@ -35,7 +35,7 @@ func refusedAsBusy(err error) bool {
 }
 
 // HandshakeQueue stands between a client's hello and the key exchange, where a refusal costs
-// one small packet and no cryptography. Peers do not pass through it.
+// one small packet and no cryptography.
 //
 // A handshake and the join after it cost as much as dozens of sends, and Go's
 // scheduler knows no priorities: with a thousand handshakes runnable, a send that
@@ -49,7 +49,7 @@ type HandshakeQueue struct {
 	Busy func(Purpose) bool
 	// Pause is how long each core should rest between handshakes just now.
 	Pause func(Purpose) time.Duration
-	// OnRefusal is called for each client that is refused, spares aside.
+	// OnRefusal is called for each client that is refused, spares and peers aside.
 	OnRefusal func()
 
 	waiting atomic.Int64
@@ -63,9 +63,9 @@ func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
 	}
 	conf = conf.Clone()
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		p := purposeOf(hello.SupportedProtos)
+		p := purposeOfHello(hello)
 		err := h.enter(hello.Context(), p, hello.Conn)
-		if errors.Is(err, ErrBusy) && p != Spare {
+		if errors.Is(err, ErrBusy) && p.isClient() {
 			h.OnRefusal()
 		}
 		return nil, err
@@ -85,8 +85,12 @@ func (h *HandshakeQueue) WouldRefuse(p Purpose) bool {
 func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) error {
 	full := func() bool { return p.watches() && h.Busy(p) }
 	q, t := &h.queues[p], &policies[p]
-	defer h.waiting.Add(-1)
-	if h.waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience, t.smoothing) {
+	waiting := &h.waiting
+	if p >= Peer {
+		waiting = &q.own // or those who only claim to be relays could keep clients out
+	}
+	defer waiting.Add(-1)
+	if waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience, t.smoothing) {
 		return ErrBusy
 	}
 	defer q.leave()
@@ -98,7 +102,9 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 		return ErrBusy
 	}
 	// Each core lets one in for each pass through the runnable goroutines.
-	time.Sleep(h.Pause(p))
+	if p != Link {
+		time.Sleep(h.Pause(p))
+	}
 	runtime.Gosched()
 	return nil
 }
@@ -106,6 +112,7 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 // turnQueue is first come, first served, and knows how fast it moves.
 type turnQueue struct {
 	turns chan struct{} // a place for each core
+	own   atomic.Int64  // those in it, for a purpose that is counted apart
 
 	mu      sync.Mutex
 	waiting int

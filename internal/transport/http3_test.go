@@ -52,7 +52,7 @@ func TestHTTP3IsServedByTheSameHandler(t *testing.T) {
 		body                 []byte
 	}{
 		{http.MethodGet, "/abort", "b=2", 0, nil},
-		{http.MethodGet, "/shared", strings.Repeat("b", 17_000), http.StatusRequestHeaderFieldsTooLarge, nil},
+		{http.MethodGet, "/shared", strings.Repeat("b", 33_000), http.StatusRequestHeaderFieldsTooLarge, nil},
 		{http.MethodGet, "/shared", "b=2", http.StatusOK, segment},
 		{http.MethodGet, "/copied", "b=2", http.StatusOK, segment},
 		{http.MethodHead, "/copied", "b=2", http.StatusOK, nil},

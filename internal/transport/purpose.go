@@ -18,6 +18,8 @@ const (
 	Move                    // a viewer that is leaving another relay
 	Publish                 // a source
 	Spare                   // a viewer of another relay, who parks a connection here
+	Peer                    // it names the mesh's protocol
+	Link                    // and has the mesh's password, so no flood of strangers is ahead of it
 )
 
 // policies are how a relay treats each purpose. Waiting clients and files are counted over
@@ -34,6 +36,8 @@ var policies = [...]struct {
 	Move:     {"move", 2 * time.Second, 64, 3072, 0.975},
 	Unstated: {"", 4 * time.Second, 64, 3328, 0.98}, // stock QUIC clients give up after 5 s
 	Publish:  {"publish", 4 * time.Second, 64, 3584, 0.985},
+	Peer:     {"peer", 4 * time.Second, 64, 3328, 1},
+	Link:     {"link", 4 * time.Second, 64, maxHandshakes, 1},
 }
 
 const (
@@ -65,7 +69,10 @@ func (p Purpose) String() string { return policies[p].name }
 
 func (p Purpose) token() string { return "hitless-" + policies[p].name }
 
-func (p Purpose) watches() bool { return p != Unstated && p != Publish }
+func (p Purpose) watches() bool { return p == Join || p == Move || p == Spare }
+
+// isClient reports whether a refusal leaves a viewer or a source without this relay.
+func (p Purpose) isClient() bool { return p < Spare }
 
 // offer returns the ALPN tokens for a client that speaks protocols.
 func (p Purpose) offer(protocols ...string) []string {

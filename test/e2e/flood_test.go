@@ -169,6 +169,27 @@ func TestFloodOfIdleConnectionsLeavesFilesForOthers(t *testing.T) {
 	}
 }
 
+func TestFloodOfSessionsThatOnceWatchedLeavesFilesForOthers(t *testing.T) {
+	o := operateAlone(t, "", "a,b")
+	token := o.run("token", "--publish", "/", "--watch", "/")
+	o.publish("news/one", "main", 0, o.reach(token, "a"))
+	o.follow("news/one", o.reach(token, "a")).playsOn(2)
+	o.limitFiles(150)
+	h := o.sessionHog("tls", "/?jwt="+token, func(ctx context.Context, s transport.Session) {
+		s.Accept(func(s transport.RecvStream) { _, _ = io.Copy(io.Discard, s) }, func(transport.Stream) {})
+		if stream, err := s.OpenBidi(ctx); err == nil {
+			_, _ = stream.Write(lite.Subscribe{Path: "news/one", Track: synthetic.Track}.Append(nil))
+			_ = stream.SetReadDeadline(time.Now().Add(time.Second))
+			_, _ = stream.ReadByte() // of the answer
+			stream.Reset(0)
+		}
+	})
+	for range 200 {
+		_ = h(t.Context())
+	}
+	o.letsIn(token)
+}
+
 // A hello may name any purpose, and a stock viewer's names none.
 func TestFloodOfViewersLeavesTheLastFilesToSources(t *testing.T) {
 	for _, claim := range []transport.Purpose{transport.Unstated, transport.Publish} {

@@ -82,6 +82,28 @@ func TestAFullRelayKeepsAViewerWhoseLineStalls(t *testing.T) {
 	})
 }
 
+func TestViewersThatHaveVanishedDoNotTakeTheirSeatsAgain(t *testing.T) {
+	hubtest.Run(t, viewer.Options{Capacity: 20 * hubtest.Bitrate}, func(r *hubtest.Rig) {
+		sink := r.Sink("video")
+		hubtest.Play(sink, 0, 0)
+		var all []*hubtest.Client
+		for i := range 10 {
+			all = append(all, r.ConnectAs(0, viewer.Config{Mover: true}))
+			all[i].WatchWithNotices(lite.Terms{})
+		}
+		hubtest.Play(sink, 1, 2)
+		for _, c := range all {
+			c.Stopped.Store(true)
+		}
+		hubtest.Play(sink, 3, 10)
+		for seq := media.Seq(11); seq < 14; seq++ {
+			if hubtest.Play(sink, seq, seq); r.Hub.Room() < 0.9 {
+				r.Errorf("at group %d, %.2f of the room is free", seq, r.Hub.Room())
+			}
+		}
+	})
+}
+
 func TestASessionThatStopsReadingLosesItsSeats(t *testing.T) {
 	hubtest.Run(t, viewer.Options{Capacity: 100 * hubtest.Bitrate}, func(r *hubtest.Rig) {
 		sink, c := r.Sink("video"), r.ConnectAs(0, viewer.Config{Mover: true})

@@ -93,7 +93,7 @@ func (d *dialer) connect(ctx context.Context, c *clock, reached func()) (*lane, 
 	reached()
 	defer d.m.answering(false)()
 	config := d.m.cfg.ClientTLS().Clone()
-	config.NextProtos = []string{transport.MeshALPN} // versions are agreed later, where a refusal can explain itself
+	config.NextProtos = append([]string{transport.MeshALPN}, config.NextProtos...) // versions are agreed later, where a refusal can explain itself
 	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(d.addr)

@@ -136,6 +136,7 @@ func (n *network) carry(from *relay, src, dst net.Conn) {
 
 // A relay is a Manager with a Handler that keeps a record and checks its contract.
 type relay struct {
+	distrusts string // a peer whose certificate it refuses
 	*Manager
 	t     *testing.T
 	store *auth.Store
@@ -166,11 +167,24 @@ func (r *relay) handshakeWait() (wait time.Duration) {
 	return wait
 }
 
+func (r *relay) clientTLS() *tls.Config {
+	config := r.store.PeerClientTLS()
+	config.VerifyConnection = func(state tls.ConnectionState) (err error) {
+		r.locked(func() {
+			if auth.PeerName(state) == r.distrusts {
+				err = errors.New("the certificate has expired")
+			}
+		})
+		return err
+	}
+	return config
+}
+
 // start runs a relay at an address.
 func (n *network) start(name, addr string, peers ...Peer) *relay {
 	r := &relay{t: n.t, store: auth.Dev(name), up: map[string]bool{}}
 	r.Manager = New(Config{
-		Name: name, ClientTLS: r.store.PeerClientTLS, Handler: r, Log: slog.New(slog.NewTextHandler(r, nil)),
+		Name: name, ClientTLS: r.clientTLS, Handler: r, Log: slog.New(slog.NewTextHandler(r, nil)),
 		Dial: func(ctx context.Context, _, addr string) (net.Conn, error) { return n.dial(ctx, r, addr) },
 	})
 	r.outbox = NewOutbox(r.Manager)

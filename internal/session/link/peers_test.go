@@ -167,6 +167,19 @@ func TestExpelClosesOnlyThatLink(t *testing.T) {
 	})
 }
 
+func TestALinkEndsWithItsPeersCertificate(t *testing.T) {
+	simulate(t, func(_ *testing.T, n *network) {
+		a, b := n.pair()
+		n.start("c", "c:1", Peer{Addr: "b:1"})
+		time.Sleep(time.Second)
+		b.locked(func() { b.distrusts = "a" })
+		b.CloseUntrusted()
+		time.Sleep(2 * oneWay)
+		b.expect("up c 0", "down a")
+		a.expectLog("the certificate has expired", 1)
+	})
+}
+
 // The network's certificates are always accepted, as one is whose handshake was over before the relay was dropped.
 func TestAnExpelledPeerThatHasPassedTLSGetsNoLinkUntilItIsListedAgain(t *testing.T) {
 	for _, name := range []string{"a", "z"} { // either end may be the one that decides

@@ -19,6 +19,13 @@ func (s *Subscription) admit(v *fanout.View) bool {
 	if s.seat.ReviewLoan(); s.seat.Taken() || v.Period == 0 || v.Latest() == nil {
 		return true
 	}
+	if s.answered != nil && !s.answered() {
+		return false
+	}
+	if wait := time.Until(s.NotBefore); wait > 0 {
+		s.recheck(wait)
+		return false
+	}
 	switch patience := s.askForSeat(v); {
 	case s.seat.Taken(), s.firstAsked.IsZero():
 	case time.Since(s.firstAsked) < patience:
@@ -47,6 +54,12 @@ func (s *Subscription) refuse() {
 	s.peer.CountRefusal()
 	s.fail(lite.CodeOverloaded, s.peer.sender.Gate.Refusal("this relay is full", s.isMover()))
 }
+
+// WasSeated reports whether the subscription was ever admitted. It is for its Request's Done.
+func (s *Subscription) WasSeated() bool { return !s.seat.TakenAt().IsZero() }
+
+// SeatLingersUntil is admit.Seat.LingersUntil, likewise.
+func (s *Subscription) SeatLingersUntil() time.Time { return s.seat.LingersUntil }
 
 // isMover reports whether the viewer was watching already, here or on another relay.
 func (s *Subscription) isMover() bool {
@@ -82,6 +95,6 @@ func (s *Subscription) noteUnread(v *fanout.View) {
 		s.refuse()
 	case failures > 2 && time.Since(served) > cursor.SignalLimit:
 		s.seat.Forfeit(!s.cursor.Joining())
-		s.firstAsked = time.Time{}
+		s.firstAsked, s.answered = time.Time{}, s.peer.Session.Ping()
 	}
 }

@@ -23,6 +23,11 @@ const (
 
 // Subscription is one viewer's cursor into a track.
 type Subscription struct {
+	// NotBefore, if set before Start, is when it may first ask for a seat.
+	NotBefore time.Time
+	// answered, if set, reports whether the viewer has been heard since it lost its seat for taking nothing.
+	answered func() bool
+
 	peer     *Peer
 	track    *fanout.Track
 	request  Request
@@ -114,6 +119,9 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 
 // Track returns the name of the subscription's track.
 func (s *Subscription) Track() fanout.Key { return s.track.Key }
+
+// IsState reports whether that is a state track.
+func (s *Subscription) IsState() bool { return s.track.IsState }
 
 // Path returns the viewer's name for the track's channel.
 func (s *Subscription) Path() string { return s.path }

@@ -21,7 +21,7 @@ type request struct {
 	viewer *Viewer
 	stream transport.Stream
 	id     uint64
-	leave  func() // gives its token's seat back
+	leave  func(freeAt time.Time) // gives its token's seat back
 }
 
 func (r *request) AppendHeader(b []byte, seq media.Seq) []byte {
@@ -63,7 +63,6 @@ func (r *request) Renew(channel string)   { r.viewer.hub.directory.renew(r.viewe
 func (r *request) Waited() { r.viewer.pace.ReserveN(time.Now(), -2) }
 
 func (r *request) Done(code lite.Code) {
-	r.leave()
-	r.viewer.remove(r.id)
+	r.leave(r.viewer.remove(r.id, code))
 	r.viewer.end(r.stream, code)
 }

@@ -96,7 +96,7 @@ func (a *Account) Add(n int64) bool { return a.change(func() { a.load += n }) }
 // that has been let in counts for itself what becomes of them.
 func (a *Account) Read(n int) (counted bool) {
 	a.change(func() {
-		if counted = a.pool == &a.ledger.pools[Stranger] || a.holder.Load() == nil; counted {
+		if counted = !a.isLetIn(); counted {
 			a.read = min(a.read+readFactor*int64(n), maxRead)
 		}
 	})
@@ -147,9 +147,9 @@ func (a *Account) Move(class Class) {
 		a.leavePool()
 		a.pool = &a.ledger.pools[class]
 		a.entry, a.read = a.pool.accounts.PushBack(a), 0
-		if a.idle != nil && class != Stranger && a.holder.Load() != nil {
+		if a.idle != nil && a.isLetIn() {
 			a.leaveIdle()
-			a.idle = a.ledger.waiting.PushBack(idler{a, time.Now()})
+			a.enterIdle()
 		}
 	})
 }
@@ -176,9 +176,28 @@ func (a *Account) Idle() {
 		a.ledger.mu.Lock()
 		defer a.ledger.mu.Unlock()
 		if a.idle == nil {
-			a.idle = a.ledger.idle.PushBack(idler{a, time.Now()})
+			a.enterIdle()
 		}
 	})
+}
+
+// IdleAgain is Idle for a connection that was in use until now, so it is the last to give way.
+func (a *Account) IdleAgain() {
+	a.Busy()
+	a.Idle()
+}
+
+// isLetIn reports whether the connection has a session that may watch or publish.
+func (a *Account) isLetIn() bool {
+	return a.pool != &a.ledger.pools[Stranger] && a.holder.Load() != nil
+}
+
+func (a *Account) enterIdle() {
+	idlers := &a.ledger.idle
+	if a.isLetIn() {
+		idlers = &a.ledger.waiting
+	}
+	a.idle = idlers.PushBack(idler{a, time.Now()})
 }
 
 // Busy undoes Idle.

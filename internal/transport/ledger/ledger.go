@@ -23,12 +23,13 @@ type Class uint8
 const (
 	Stranger Class = iota // it has been allowed nothing yet
 	Peer                  // it says that it is a relay, and its handshake is in progress
+	Link                  // likewise, and it has the mesh's password
 	Viewer                // it may watch, with a session or by HTTP
 	Source                // it may publish, and has been asked for its channels
 )
 
 // divisors give each class its share of the memory.
-var divisors = [...]int64{Stranger: 8, Peer: 16, Viewer: 4, Source: 8}
+var divisors = [...]int64{Stranger: 8, Peer: 32, Link: 32, Viewer: 4, Source: 8}
 
 // What a stream that a client has opened may hold, its unread bytes aside.
 const (
@@ -80,6 +81,14 @@ func (l *Ledger) Fit(share float64, cost, most int64) int64 {
 		return most
 	}
 	return min(most, int64(share*float64(l.memory/cost)))
+}
+
+// Held returns how many bytes are counted in all.
+func (l *Ledger) Held() (bytes int64) {
+	for i := range l.pools {
+		bytes += l.pools[i].total.Load()
+	}
+	return bytes
 }
 
 // Evicted returns how many connections have had to give way.
@@ -173,6 +182,9 @@ func (l *Ledger) closeOldest(idlers *list.List, spared int) bool {
 		a := oldest.Value.(idler)
 		if inUse, _ := a.use(); inUse {
 			a.Busy()
+			if inUse, _ = a.use(); !inUse { // its Idle may have come just before that
+				a.Idle()
+			}
 		} else if few && time.Since(a.since) < grace {
 			return false
 		} else if a.evict(nil) {

@@ -40,7 +40,7 @@ func perSecond(n int) *rate.Limiter { return rate.NewLimiter(rate.Limit(n), n) }
 // pace follows a change of class. A source's connection is never paced again, whatever else comes on it.
 func (a *Account) pace(from *pool, to Class) {
 	switch pools := &a.ledger.pools; {
-	case to == Peer, to == Source:
+	case to == Peer, to == Link, to == Source:
 		a.shared.Store(nil)
 	case from == nil:
 		a.shared.Store(a.ledger.strangers)

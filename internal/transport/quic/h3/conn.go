@@ -23,7 +23,7 @@ const ALPN = "h3"
 
 const (
 	// maxHeaders bounds a request's fields, as they are sent and as RFC 9114 counts them. It bounds the client's settings too.
-	maxHeaders = 16 << 10
+	maxHeaders = 32 << 10
 	// patience is how long a client may take over a request's fields, and how long a connection is kept with no request or session.
 	patience = 10 * time.Second
 

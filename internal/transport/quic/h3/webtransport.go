@@ -86,7 +86,7 @@ func Upgrade(writer http.ResponseWriter, r *http.Request, protocols []string) (m
 	if s.protocol == "" {
 		return nil, errors.New("no protocol in common")
 	}
-	if err := c.begin(s); err != nil {
+	if err := c.begin(r.Context(), s); err != nil {
 		return nil, err
 	}
 	chosen, _ := httpsfv.Marshal(httpsfv.NewItem(s.protocol)) // it was read as such an item
@@ -109,11 +109,11 @@ func choose(h http.Header, protocols []string) string {
 	return ""
 }
 
-func (c *conn) begin(s *session) error {
+func (c *conn) begin(ctx context.Context, s *session) error {
 	select {
 	case <-c.settled:
-	case <-c.base.Done():
-		return context.Cause(c.base)
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	case <-time.After(patience):
 		return errors.New("the client has sent no settings")
 	}
@@ -147,6 +147,7 @@ func (c *conn) serveWebStream(stream *server.Stream, bidirectional bool) {
 	accepting, room := s != nil && s.accepting, len(c.early) < maxEarly
 	if !accepting && room {
 		c.early = append(c.early, w)
+		c.quic.Account().Add(earlyCost)
 	}
 	if c.mu.Unlock(); accepting {
 		s.handOver(w)
@@ -157,6 +158,9 @@ func (c *conn) serveWebStream(stream *server.Stream, bidirectional bool) {
 
 // maxEarly is more streams than a client may have open. Only those that have ended could add up to it.
 const maxEarly = 1024
+
+// earlyCost is what such a stream holds. QUIC stops counting it once it has ended.
+const earlyCost = 1 << 10
 
 func (s *session) handOver(w webStream) {
 	switch {
@@ -181,6 +185,7 @@ func (s *session) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
 	for _, w := range c.early {
 		go s.handOver(w)
 	}
+	c.quic.Account().Add(-earlyCost * int64(len(c.early)))
 	c.early = nil
 }
 

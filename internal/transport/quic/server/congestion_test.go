@@ -22,3 +22,23 @@ func TestGroupsOf3MbitKeepTimeUnderLossAndAfterAChangeOfAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestGroupsKeepTimeWhenThePathNarrows(t *testing.T) {
+	for _, largest := range []int{1372, 1232} {
+		onLine(t, 0, func(l *line) {
+			l.set(0, 12_000_000/8)
+			for seq := range 6 {
+				sent := time.Now()
+				l.send(seq, 750_000, sent.Add(2*time.Second))
+				time.Sleep(time.Until(sent.Add(2 * time.Second)))
+				if took := l.arrival(seq).Sub(sent); took < 0 || took > 1800*ms {
+					l.Errorf("down to %d bytes, group %d took %v", largest, seq, took)
+				}
+				if l.mu.Lock(); seq == 2 {
+					l.largest = largest
+				}
+				l.mu.Unlock()
+			}
+		})
+	}
+}

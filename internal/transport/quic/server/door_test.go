@@ -37,6 +37,9 @@ type rig struct {
 	sent, retries  atomic.Int64
 	beforeDelivery func()
 	queue          atomic.Int64 // a Duration that the server's datagrams wait
+	curve          tls.CurveID
+	spread         atomic.Int64 // a Duration by which every other datagram of the client's is late
+	heard          atomic.Int64
 }
 
 func (r *rig) SendPacket(p simnet.Packet) error {
@@ -46,6 +49,8 @@ func (r *rig) SendPacket(p simnet.Packet) error {
 		if r.sent.Add(1); p.Data[0] >= 0xf0 {
 			r.retries.Add(1)
 		}
+	} else if r.heard.Add(1)%2 == 0 {
+		delay += time.Duration(r.spread.Load())
 	}
 	time.AfterFunc(delay, func() {
 		if r.beforeDelivery != nil {
@@ -66,7 +71,7 @@ func (r *rig) conns() []*Conn {
 // withRig also checks that the server holds nothing once its clients have gone silent.
 func withRig(t *testing.T, retryAbove int64, f func(*testing.T, *rig)) {
 	synctest.Test(t, func(t *testing.T) {
-		r, conf := new(rig), auth.Dev("dev").ServerTLS()
+		r, conf := &rig{curve: tls.CurveP256}, auth.Dev("dev").ServerTLS()
 		near, far := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 1}, r), simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 2}, r)
 		conf.NextProtos = []string{"test"}
 		r.Server, _ = New([]net.PacketConn{near}, Config{
@@ -80,7 +85,7 @@ func withRig(t *testing.T, retryAbove int64, f func(*testing.T, *rig)) {
 		defer r.Close()
 		dialer := &quic.Transport{Conn: far}
 		r.dial = func(protocols ...string) (*quic.Conn, error) {
-			secure := &tls.Config{InsecureSkipVerify: true, NextProtos: protocols, CurvePreferences: []tls.CurveID{tls.CurveP256}}
+			secure := &tls.Config{InsecureSkipVerify: true, NextProtos: protocols, CurvePreferences: []tls.CurveID{r.curve}}
 			return dialer.Dial(t.Context(), near.LocalAddr(), secure, &quic.Config{MaxIdleTimeout: time.Minute, DisablePathMTUDiscovery: true})
 		}
 		f(t, r)
@@ -221,6 +226,16 @@ func TestUnderLoadAClientProvesItsAddressUnlessItIsRefused(t *testing.T) {
 		}
 		if _, err := r.dial("unknown"); err == nil {
 			t.Error("an unknown protocol was accepted")
+		}
+	})
+}
+
+func TestUnderLoadAHelloInPiecesProvesItsAddressToo(t *testing.T) {
+	withRig(t, 0, func(t *testing.T, r *rig) {
+		r.curve = tls.X25519MLKEM768
+		r.spread.Store(int64(20 * time.Millisecond))
+		if _, err := r.dial("test"); err != nil || r.retries.Load() == 0 {
+			t.Errorf("no Retry, or %v", err)
 		}
 	})
 }

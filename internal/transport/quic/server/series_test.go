@@ -44,6 +44,7 @@ type line struct {
 	random   *rand.Rand
 	loss     float64
 	rate     float64 // bytes a second towards the viewer; 0 is unlimited
+	largest  int     // datagram that passes, unless 0
 	free     time.Time
 	last     [2]time.Time
 	finished map[int]time.Time // when the viewer had each group whole
@@ -55,6 +56,9 @@ var viewerAddr, relayAddr = &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}, &
 func (l *line) SendPacket(p simnet.Packet) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.largest > 0 && len(p.Data) > l.largest {
+		return nil
+	}
 	way, leaves := 0, time.Now()
 	if p.To.String() != relayAddr.String() {
 		way = 1

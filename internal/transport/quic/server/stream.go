@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/transport/ledger"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/quic/state"
 )
@@ -118,6 +119,7 @@ func (c *Conn) awaitEnd() error {
 		time.AfterFunc(patience, func() { c.Abort(noError, "the client has given up its session") })
 	}
 	c.mu.Unlock()
+	c.Held.Add(ledger.BidiCost) // for this reader, since its stream no longer counts
 	<-c.ctx.Done()
 	c.mu.Lock()
 	return c.err
