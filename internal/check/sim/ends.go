@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/record"
@@ -21,10 +22,7 @@ func (w *world) checkEnds() {
 	if slices.ContainsFunc(w.Shortest(w.Hosts[0], (*simnet.Link).Working)[:len(w.plan.Relays)], func(d simnet.Distance) bool { return d.Hops < 0 }) {
 		return // the mesh is in pieces
 	}
-	defer func(at time.Duration) { w.result.CutOff = at }(w.result.CutOff)
-	for _, c := range w.channels {
-		c.eachViewer(func(v *viewer) { v.seen = &record.Subscription{Notes: map[int]record.Note{}} }) // the record is closed
-	}
+	defer w.offTheRecord()()
 	for _, s := range w.sources {
 		if s.channel != w.channels[0] {
 			s.exit()
@@ -55,6 +53,22 @@ func (w *world) checkEnds() {
 			return
 		}
 		w.Run(time.Second)
+	}
+}
+
+// offTheRecord keeps what follows out of the scenario's result, and out of its trace unless there is a breach.
+func (w *world) offTheRecord() (done func()) {
+	for _, c := range w.channels {
+		c.eachViewer(func(v *viewer) { v.seen = &record.Subscription{Notes: map[int]record.Note{}} })
+	}
+	cutOff, trace, held := w.result.CutOff, w.trace, new(strings.Builder)
+	if trace != nil {
+		w.trace = held
+	}
+	return func() {
+		if w.result.CutOff, w.trace = cutOff, trace; w.result.Breach != nil {
+			w.logf("> the sources finished as follows\n%s", held)
+		}
 	}
 }
 
