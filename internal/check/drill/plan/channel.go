@@ -35,6 +35,16 @@ func (c *Channel) FrameSize(i int) int {
 	return max(int(unit), MinFrame)
 }
 
+// FrameSizeIn is FrameSize in one group, which may be a quiet one.
+func (c *Channel) FrameSizeIn(group, i int) int {
+	for _, q := range c.Quiet {
+		if at := time.Duration(group) * c.Group; q.During.Min <= max(at, 0) && at < q.During.Max {
+			return max(int(float64(q.Share)*float64(c.FrameSize(i))), MinFrame)
+		}
+	}
+	return c.FrameSize(i)
+}
+
 // GroupSize returns the sum of a group's frames' lengths.
 func (c *Channel) GroupSize() int { return c.FrameSize(0) + (c.Frames-1)*c.FrameSize(1) }
 

@@ -88,6 +88,8 @@ type Breach struct {
 	Aside   bool    `json:"aside"` // the load ran late near them
 	Count   int     `json:"count"`
 	First   Example `json:"first"`
+	// TurnedAway of them befell viewers for whom there was no room, and who were told so in time.
+	TurnedAway int `json:"turned_away,omitempty"`
 }
 
 // HitKey says whose hits are counted together.
@@ -149,6 +151,7 @@ func (r *Record) AddBreach(b Breach) {
 	for _, have := range r.Breaches {
 		if have.Promise == b.Promise && have.Entry == b.Entry && have.Aside == b.Aside {
 			have.Count += b.Count
+			have.TurnedAway += b.TurnedAway
 			if b.First.At < have.First.At {
 				have.First = b.First
 			}

@@ -17,6 +17,7 @@ func (c *checker) err() error { return errors.Join(c.errs...) }
 func (c *checker) refuseWorld() {
 	const why = "only a simulated world can do this; see docs/simulator.md"
 	c.require(c.Mesh.Machine == Machine{}, "mesh.machine", why)
+	each(c, "channels", c.Channels, func(set *Channels) { c.require(len(set.Quiet) == 0, "quiet", why) })
 	each(c, "viewers", c.Viewers, func(v *Viewers) {
 		c.require(!v.NoUDP, "no_udp", why)
 		c.require(v.NAT == 0, "nat", why)

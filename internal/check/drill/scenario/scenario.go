@@ -3,7 +3,7 @@
 //
 // Each runner refuses what it can't do. Only the simulator has a link's free; a source's url, stamped,
 // unstamped, batch and jitter; viewers' expect; a truncation's finish; and the actions drop, move and reprice.
-// Only a world has mesh.machine, and viewers' no_udp and nat.
+// Only a world has mesh.machine, channels' quiet, and viewers' no_udp and nat.
 package scenario
 
 import (
@@ -99,6 +99,13 @@ type Channels struct {
 	// Listed gives the relays a line-up with the channels' periods, tracks and sources.
 	Listed  bool     `yaml:"listed,omitempty"`
 	Sources []Source `yaml:"sources,omitempty"`
+	Quiet   []Quiet  `yaml:"quiet,omitempty"`
+}
+
+// Quiet is a time in which channels have only a share of their bitrate.
+type Quiet struct {
+	During Span  `yaml:"during,omitempty"`
+	Share  Share `yaml:"share,omitempty"`
 }
 
 // Source describes one source of each channel in a set.
