@@ -1,6 +1,10 @@
 package site
 
-import "github.com/hitless/hitless/internal/format/lite"
+import (
+	"slices"
+
+	"github.com/hitless/hitless/internal/format/lite"
+)
 
 // Shortage says whom most of a relay's neighbours have no room for. A crowd that tried them one by one
 // would make them all late, so the relay speaks for them.
@@ -15,6 +19,11 @@ const (
 	// OfAll means that they are full, late or have just fallen silent. Viewers should stay where they are.
 	OfAll
 )
+
+// Cramped reports whether any neighbour says that it is.
+func (s *Site) Cramped() bool {
+	return slices.ContainsFunc(s.heard.Load().members, func(m Member) bool { return m.Cramped })
+}
 
 // AlsoFull is lite.AlsoFull for the neighbours that refuse newcomers, or are late.
 func (s *Site) AlsoFull() string { return s.heard.Load().alsoFull }

@@ -52,6 +52,8 @@ type Member struct {
 
 	Late bool `json:"late,omitempty"` // its groups have lately been, so a viewer would gain nothing there
 
+	Cramped bool `json:"cramped,omitempty"` // it has just refused viewers more than they had, who now ask as movers
+
 	Newcomers  bool `json:"newcomers,omitempty"`  // it has room for them,
 	Movers     bool `json:"movers,omitempty"`     // for a dead relay's viewers,
 	Spares     bool `json:"spares,omitempty"`     // and for spare connections;
@@ -223,7 +225,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y, -x, -y)/50 }
 	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Excess, b.Excess) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Life != b.Life ||
+		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Excess, b.Excess) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Cramped != b.Cramped || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 

@@ -3,7 +3,6 @@ package admit
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
@@ -15,38 +14,50 @@ const seatKept = 5 * time.Second
 
 // keptSeat is the seat of a subscription that the relay has ended.
 type keptSeat struct {
-	seat  room.Seat
+	tenure
 	track *fanout.Track
 }
 
 // Keep takes the seat from its subscription, for the session's next subscription to the track.
 func (s *Seat) Keep() {
-	p, kept := s.party, &keptSeat{s.place, s.prices.track}
-	if !s.taken {
+	p, kept := s.party, &keptSeat{s.tenure, s.prices.track}
+	p.seating.Lock()
+	defer p.seating.Unlock()
+	if !s.taken || p.keptSeats[kept.track.Key] != nil {
 		return
 	}
-	if _, taken := p.keptSeats.LoadOrStore(s.prices.track.Key, kept); taken {
-		return
+	if p.keptSeats == nil {
+		p.keptSeats = map[fanout.Key]*keptSeat{}
 	}
-	s.taken = false
-	p.release(s.rate, s.worth(), seatKept) // it may turn to another channel instead
+	p.keptSeats[kept.track.Key], s.taken = kept, false
+	p.left.Store(false)
 	time.AfterFunc(seatKept, func() {
-		if p.keptSeats.CompareAndDelete(kept.track.Key, kept) {
-			p.gate.free(&kept.seat)
+		p.seating.Lock()
+		defer p.seating.Unlock()
+		if p.keptSeats[kept.track.Key] == kept {
+			delete(p.keptSeats, kept.track.Key)
+			p.release(kept.tenure, kept.worth(kept.track), 0)
 		}
 	})
 }
 
+// giveUpKept offers the kept seats in exchange for one on a track, if they are another channel's. So it does
+// with that track's own, if the track was dropped meanwhile, since the seat no longer follows its bitrate.
+func (p *Party) giveUpKept(track *fanout.Track) {
+	for key, kept := range p.keptSeats {
+		if key.Channel != track.Key.Channel || key == track.Key && kept.track != track {
+			delete(p.keptSeats, key)
+			p.release(kept.tenure, kept.worth(kept.track), seatKept)
+		}
+	}
+}
+
 // takeKept takes a seat that has been kept for the session, if there is one.
 func (s *Seat) takeKept() bool {
-	found, _ := s.party.keptSeats.LoadAndDelete(s.prices.track.Key)
-	kept, ok := found.(*keptSeat)
-	switch {
-	case !ok:
-	case kept.track != s.prices.track: // the track was dropped meanwhile, so the seat no longer follows its bitrate
-		s.party.gate.free(&kept.seat)
-	default:
-		s.place, s.taken = kept.seat, true
+	if kept := s.party.keptSeats[s.prices.track.Key]; kept != nil {
+		delete(s.party.keptSeats, kept.track.Key)
+		s.tenure, s.taken, s.exchanged = kept.tenure, true, true
+		s.takenAt = time.Now()
 	}
 	return s.taken
 }

@@ -35,6 +35,7 @@ func (g *Gate) NewPrices(t *fanout.Track) *Prices {
 func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	size := v.Rate * v.Period.Seconds()
 	p := room.Price{Period: v.Period, Whole: v.UsuallyWhole.Sub(t.gate.started), Size: size, AtEnd: size, Weight: weight(by.kind), Unordered: by.kind.OverQUIC()}
+	p.Passing = max(v.Rate-v.Sustained, 0) * v.Period.Seconds()
 	if g := v.Latest(); g != nil {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
@@ -51,14 +52,16 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	return p
 }
 
-// Reprice follows the track's bitrate.
-func (t *Prices) Reprice(v *fanout.View) {
-	t.gate.Meter.ForSend(func(r *room.Room, _ time.Time) {
+// Reprice follows the track's bitrate, and reports whether Gate.Dismiss is due.
+func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
+	t.gate.Meter.ForSend(func(r *room.Room, now time.Time) {
 		t.sizeBatches(r, v)
 		for tariff, class := range t.classes {
 			r.Reprice(class, t.price(tariff, v))
 		}
+		overfull = r.Review(now) > 0
 	})
+	return overfull
 }
 
 // sizeBatches decides how large the track's batches are. The caller holds Meter.mu.

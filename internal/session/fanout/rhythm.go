@@ -23,6 +23,9 @@ type rhythm struct {
 	period time.Duration
 	due    time.Time
 	rate   float64 // bit/s, smoothed
+
+	earlier, latest float64 // that before the latest group, and the group's own
+	sustained       float64
 }
 
 // observe takes a whole group, and the period that its ingress gives.
@@ -55,7 +58,13 @@ func (r *rhythm) observe(g, previous *media.Group, period time.Duration, info me
 	// A ratio of sums, so that a backlog whose groups seem very short makes no huge rate.
 	if r.period > 0 {
 		r.bits, r.seconds = 0.75*r.bits+8*float64(g.Size), 0.75*r.seconds+r.period.Seconds()
-		r.rate = r.bits / r.seconds
+		// Two large groups in a row are a new bitrate, and a relay that it overfills can't wait for the mean.
+		const step = 1.25
+		latest := 8 * float64(g.Size) / max(r.period, Span(g, info)).Seconds()
+		if r.sustained = min(latest, r.latest); r.sustained > step*r.earlier && r.earlier > 0 {
+			r.bits = max(r.bits, r.sustained*r.seconds)
+		}
+		r.rate, r.earlier, r.latest = r.bits/r.seconds, r.rate, latest
 	}
 }
 

@@ -16,6 +16,10 @@ import (
 func (s *Subscription) admit(v *fanout.View) bool {
 	// The wait is short beside the time in which the load may double.
 	const suddenWait = 100 * time.Millisecond
+	if s.seat.Dismissed() {
+		s.giveSeatBack()
+		return false
+	}
 	if s.seat.ReviewLoan(); s.seat.Taken() || v.Period == 0 || v.Latest() == nil {
 		return true
 	}

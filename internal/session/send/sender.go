@@ -45,6 +45,7 @@ type Sender struct {
 	cores     int
 	mayHide   atomic.Pointer[func(channel string) bool] // see SetMayHide
 
+	dismissing                atomic.Bool
 	ranks                     atomic.Uint64
 	subscriptions, streaming  atomic.Int64
 	cutOff                    atomic.Int64

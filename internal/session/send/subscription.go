@@ -224,7 +224,7 @@ func (s *Subscription) cleanUp() {
 	s.peer.sender.scheduler.stopAlarm(&s.again)
 	s.spoken()
 	audienceOf(s.track).remove(s)
-	s.seat.Leave(!s.cursor.Joining())
+	s.seat.Leave(!s.cursor.Joining(), s.code == lite.CodeCancel)
 	s.seat.CountUnread(0)
 	s.forgetAdvice()
 	s.count(-1)
