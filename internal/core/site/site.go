@@ -46,6 +46,11 @@ type Member struct {
 	Open    int    `json:"open,omitempty"` // and of its room for newcomers that are not; negative if it is over full
 	Slow    int    `json:"slow,omitempty"` // thousandths of its speed that it may lack
 
+	// PortNeeded is the kbit/s of a port that its viewers need, and PortFree what its own has left for movers, or 0 if that is unknown.
+	// They follow Load, and so cause no report themselves.
+	PortNeeded int `json:"portNeeded,omitempty"`
+	PortFree   int `json:"portFree,omitempty"`
+
 	Excess int `json:"excess,omitempty"` // thousandths of its viewers that its neighbours should take at once
 
 	Busy bool `json:"busy,omitempty"` // its cores are, so it should be sent no viewers

@@ -79,3 +79,19 @@ func (g *Gate) Excess() (share float64) {
 }
 
 func (g *Gate) siteHasRoom() bool { return site.Shortage(g.shortage.Load()) == site.None }
+
+// PortShares returns site.Member's PortNeeded and PortFree.
+func (g *Gate) PortShares() (needed, free int) {
+	g.Meter.Locked(func(r *room.Room, _ time.Time) {
+		taken, left, known := r.PortShares()
+		if needed = int(taken / 1000); known {
+			free = max(int(left/1000), 1)
+		}
+	})
+	return needed, free
+}
+
+// Reserve is room.Room.Reserve.
+func (g *Gate) Reserve(rate float64) {
+	g.Meter.Locked(func(r *room.Room, _ time.Time) { r.Reserve(rate) })
+}

@@ -1,0 +1,38 @@
+package room
+
+// surplusLimits are those for movers beyond the room that is always kept for them.
+var surplusLimits = func(l limits) limits {
+	l.mean = surplusMean
+	return l
+}(moverLimits)
+
+// PortShares returns the rate of the port that the viewers need, and what is left of it for movers. known is false if the port's rate is not set.
+func (r *Room) PortShares() (needed, free float64, known bool) {
+	set, needed := r.port().Load.Ceiling, r.leastPort(surplusLimits, 0)
+	return needed, max(set-needed, 0), set > 0
+}
+
+// Reserve keeps so much of the port's rate from newcomers, for a neighbour's viewers who would have nowhere else to go.
+// If the whole port would not hold them it keeps half, or a small relay beside a large one would admit nobody.
+func (r *Room) Reserve(rate float64) {
+	if set := r.port().Load.Ceiling; rate > kept*set {
+		rate = set / 2
+	}
+	r.reserve, r.reserving = rate, rate > 0
+}
+
+// reservedUse is the share of the port that the viewers and the reserve take together.
+func (r *Room) reservedUse() float64 {
+	if r.reserve <= 0 {
+		return 0
+	}
+	const unreported = 0.05 // what the neighbours may have admitted since they last spoke
+	return (r.leastPort(surplusLimits, 0)+r.reserve)/r.port().Load.Ceiling + unreported
+}
+
+// drawOnReserve takes a mover who has been admitted.
+func (r *Room) drawOnReserve(p Price) {
+	if p.Period > 0 {
+		r.reserve -= max(p.Size/p.Period.Seconds()/surplusMean, p.AtEnd/surplusLimits.burst.Seconds())
+	}
+}
