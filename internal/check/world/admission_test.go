@@ -61,8 +61,8 @@ func inStep(count int, audience string) (all []string) {
 // servesAtLeast checks that every promise held for all but those who were turned away, and that so many played to the end.
 func servesAtLeast(viewers int) func(*testing.T, *judge.Report) {
 	return func(t *testing.T, r *judge.Report) {
-		if harmOf(r).breaches != (breaches{}) || playingBy(r, 68) < viewers {
-			t.Fatalf("%v, and %d played at the end:\n%v", harmOf(r), playingBy(r, 68), r)
+		if keepsPromises(t, r, breaches{}); playingBy(r, 68) < viewers {
+			t.Fatalf("%d played at the end, not %d:\n%v", playingBy(r, 68), viewers, r)
 		}
 	}
 }
@@ -144,4 +144,20 @@ func TestViewersWhoNoLongerFitMoveToANeighbour(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASmallEdgeThatMoversHaveFilledHandsSomeBack(t *testing.T) {
+	t.Parallel()
+	restart := crowd{
+		edges: 2, viewers: []string{"count: 78, at: [r0], channels: [news], join: 1s..10s"}, faults: []string{"do: kill, relays: [r0-1], at: 14s, for: 10s"},
+	}
+	sweep(t, "restart", restart.run(t), 1, "", func(t *testing.T, r *judge.Report) {
+		moves := 0
+		for _, step := range r.Timeline[24/2:] {
+			moves += step.Moves
+		}
+		if whole(t, r); moves < 78-74 {
+			t.Fatalf("only %d moved back:\n%v", moves, r)
+		}
+	})
 }

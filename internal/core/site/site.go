@@ -59,6 +59,8 @@ type Member struct {
 
 	Cramped bool `json:"cramped,omitempty"` // it has just refused viewers more than they had, who now ask as movers
 
+	Reserves bool `json:"reserves,omitempty"` // it keeps room from newcomers that its neighbours' viewers may have
+
 	Newcomers  bool `json:"newcomers,omitempty"`  // it has room for them,
 	Movers     bool `json:"movers,omitempty"`     // for a dead relay's viewers,
 	Spares     bool `json:"spares,omitempty"`     // and for spare connections;
@@ -230,7 +232,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y, -x, -y)/50 }
 	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Excess, b.Excess) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Cramped != b.Cramped || a.Life != b.Life ||
+		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Excess, b.Excess) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Cramped != b.Cramped || a.Reserves != b.Reserves || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 
