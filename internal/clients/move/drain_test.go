@@ -22,3 +22,22 @@ func TestAViewerOfAChannelWithNoSourceLeavesADrainingRelay(t *testing.T) {
 	}
 	w.share("drain-with-no-source")
 }
+
+func TestAViewerWhomItsSuccessorRefusesLeavesADrainingRelayForAnother(t *testing.T) {
+	for _, away := range []move.Time{0, 3000} {
+		w := newWorld(t, "abc", "abc", inOrder)
+		w.site("abc")
+		w.relay("a").parks = true
+		w.watch()
+		w.until(9000)
+		w.relay("b").verdict, w.relay("b").retry, w.relay("c").refuses = move.Full, 500, move.Gone
+		w.relay("a").draining = true
+		w.until(9000 + away)
+		w.relay("c").refuses = ""
+		w.until(25_000)
+		w.expectPlaying("c", 100)
+		if away > 0 {
+			w.share("drain-past-a-full-successor")
+		}
+	}
+}

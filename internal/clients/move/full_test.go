@@ -81,3 +81,20 @@ func TestANewcomerGivesUpAnUnansweredDialToARelayThatARefusalNames(t *testing.T)
 	}
 	w.share("also-deaf")
 }
+
+func TestAViewerWhoStoppedWatchingComesBackAsANewcomer(t *testing.T) {
+	for pause, mover := range map[move.Time]bool{100: true, 8000: false} {
+		w := newWorld(t, "ab", "ab", inOrder)
+		w.watch()
+		w.until(9000)
+		w.tell(move.Event{Kind: move.Unwatch, Sub: 1})
+		w.relay("a").refuses = move.Gone
+		w.until(9000 + pause)
+		w.last = 0
+		w.watch()
+		if w.until(10_000 + pause); len(w.conns) != 1 || w.conns[0].mover != mover {
+			t.Errorf("after %d ms it dialled %v, and the last is %+v", pause, w.dials, w.conns[0])
+		}
+		w.share(fmt.Sprint("back-after-", pause))
+	}
+}
