@@ -30,13 +30,11 @@ faults:
 
 func TestAPauseInASiteOfThreeFillsTheOtherPorts(t *testing.T) {
 	t.Parallel()
-	const harmed = "some viewers froze or skipped"
 	run := world.Run{Scenario: saved(t, fullPorts), Flags: []string{"--egress", "100Mbit"}}
-	sweep(t, "full-ports", run, 1, harmed, func(t *testing.T, r *judge.Report) {
+	sweep(t, "full-ports", run, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
 		if playingBy(r, 30) < 48 {
 			t.Fatal(r)
-		} else if r.Froze+r.Skipped > 0 {
-			t.Fatalf("%s: %d and %d", harmed, r.Froze, r.Skipped)
 		}
+		harmOf(r).expectNone(t, r, harm{breaches{p2: 16}, 16, 36})
 	})
 }

@@ -23,8 +23,12 @@ func TestRegion(t *testing.T) {
 func TestRecoveryFromOverload(t *testing.T) {
 	t.Parallel()
 	const begins, ends = 54, 68 // seconds, in both scenarios
-	for _, name := range []string{"half-pause", "twice-too-many"} {
-		sweep(t, name, world.Run{Scenario: "testdata/" + name + ".yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+	for name, known := range map[string]breaches{"half-pause": {p2: 100}, "twice-too-many": {}} {
+		mark := withinKnownHarm
+		if known == (breaches{}) {
+			mark = ""
+		}
+		sweep(t, name, world.Run{Scenario: "testdata/" + name + ".yaml"}, 1, mark, func(t *testing.T, r *judge.Report) {
 			playing := func(second int) int { return r.Timeline[second/2-1].Playing }
 			keptOut := r.Timeline[ends/2-2].Joined - playing(ends-2)
 			if before := playing(begins); before < r.Timeline[begins/2-1].Joined || keptOut < before/4 || r.Refusals < keptOut {
@@ -32,6 +36,7 @@ func TestRecoveryFromOverload(t *testing.T) {
 			} else if playing(ends+10) < before*99/100 || playing(ends+30) < before {
 				t.Fatalf("of %d viewers, %d play after 10 s and %d after 30 s:\n%v", before, playing(ends+10), playing(ends+30), r)
 			}
+			keepsPromises(t, r, known)
 		})
 	}
 }

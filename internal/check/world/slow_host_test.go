@@ -1,40 +1,36 @@
 package world_test
 
 import (
+	"os"
+	"regexp"
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
 func TestARelayWhoseHostSlowsDownHarmsNobody(t *testing.T) {
 	t.Parallel()
-	const beforeItHadShed = "up to 40 freezes and skips"
-	sweep(t, "slow-host", world.Run{Scenario: "testdata/slow-host.yaml"}, 1, beforeItHadShed, func(t *testing.T, r *judge.Report) {
-		for _, p := range r.Promises {
-			if !p.Held && p.Name != "P2" {
-				t.Fatal(r)
-			}
-		}
-		if harm := r.Froze + r.Missed; harm > 0 && harm <= 40 {
-			t.Fatal(beforeItHadShed)
-		}
-		unharmed(t, r)
-	})
+	text, err := os.ReadFile("testdata/slow-host.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	steep := harm{breaches{p2: 40, p3: 5, p4: 5}, 30, 90}
+	for name, c := range map[string]struct {
+		steal string
+		known harm
+	}{
+		"68-in-12s": {"68%, onset: 30s..42s", steep},
+		"60-in-12s": {"60%, onset: 30s..42s", steep},
+		"66-in-18s": {"66%, onset: 26s..44s", steep},
+		"60-in-32s": {"60%, onset: 14s..46s", harm{breaches{p2: 10}, 10, 40}},
+	} {
+		scenario := regexp.MustCompile(`steal: [^}]*`).ReplaceAllString(string(text), "steal: "+c.steal)
+		sweep(t, name, world.Run{Scenario: saved(t, scenario)}, 1, withinKnownHarm, harmsNobody(c.known))
+	}
 }
 
 func TestARelayWhoseHostSuddenlyHalvesItHarmsNobody(t *testing.T) {
 	t.Parallel()
-	const beforeTheCall = "up to 120 freezes and skips"
-	sweep(t, "halved-host", world.Run{Scenario: "testdata/halved-host.yaml"}, 1, beforeTheCall, func(t *testing.T, r *judge.Report) {
-		for _, p := range r.Promises {
-			if !p.Held && (p.Name == "P1" || p.Name == "P5") {
-				t.Fatal(r)
-			}
-		}
-		if harm := r.Froze + r.Missed; harm > 0 && harm <= 120 {
-			t.Fatalf("%s: %d and %d", beforeTheCall, r.Froze, r.Missed)
-		}
-		unharmed(t, r)
-	})
+	known := harm{breaches{p2: 40, p3: 5, p4: 5}, 40, 120}
+	sweep(t, "halved-host", world.Run{Scenario: "testdata/halved-host.yaml"}, 1, withinKnownHarm, harmsNobody(known))
 }

@@ -7,8 +7,6 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-const someSkipped = "some viewers skipped"
-
 // playingBy returns how many viewers played in the two seconds up to second.
 func playingBy(r *judge.Report, second int) int { return r.Timeline[second/2-1].Playing }
 
@@ -32,7 +30,7 @@ func othersSkipNothing(t *testing.T, r *judge.Report, fault string) {
 func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 	t.Parallel()
 	const viewers, ends = 3750, 54
-	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-half-pause.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-half-pause.yaml"}, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
 		othersSkipNothing(t, r, "half pause")
 		if during := playingBy(r, ends-2); during < viewers/2 || during > viewers*4/5 {
 			t.Fatalf("%d played meanwhile:\n%v", during, r)
@@ -40,30 +38,29 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 		if playingBy(r, ends+10) < viewers*99/100 || playingBy(r, ends+16) < viewers {
 			t.Fatalf("they were slow to return:\n%v", r)
 		}
+		keepsPromises(t, r, breaches{p2: 150})
 	})
 }
 
 func TestTwiceWhatFitsDoesNotDarkenASite(t *testing.T) {
 	t.Parallel()
 	const viewers, ends = 3750, 58
-	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-twice-too-many.yaml"}, 1, someSkipped, func(t *testing.T, r *judge.Report) {
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-twice-too-many.yaml"}, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
 		if r.Refusals < viewers || playingBy(r, ends-2) < viewers || playingBy(r, ends+10) < viewers*99/100 {
 			t.Fatal(r)
-		} else if r.Skipped > 0 {
-			t.Fatal(someSkipped)
 		}
+		harmOf(r).expectNone(t, r, harm{breaches{p2: 60, p3: 3, p4: 5}, viewers / 100, 200})
 	})
 }
 
 func TestASiteThatIsCutOffMovesToTheOthers(t *testing.T) {
 	t.Parallel()
 	const viewers, begins = 5400, 44
-	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-site-cut.yaml"}, 1, someSkipped, func(t *testing.T, r *judge.Report) {
+	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-site-cut.yaml"}, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
 		// Its stock viewers can't leave.
 		if othersSkipNothing(t, r, "site"); playingBy(r, begins+8) < viewers*99/100 {
 			t.Fatal(r)
-		} else if r.Skipped > 0 {
-			t.Fatal(someSkipped)
 		}
+		harmOf(r).expectNone(t, r, harm{breaches{p2: 300}, 300, 550})
 	})
 }
