@@ -1,0 +1,53 @@
+# Keeping admission true
+
+**The problem.** A relay tested its room only as a viewer came in. An independent test overfilled one [by changes of channel](bugs/changing-back-overfills-a-relay.md) and [by a rise in bitrate](bugs/a-risen-bitrate-overfills-a-relay.md), and took the movers' room [with a dead channel](bugs/a-dead-channel-fills-every-relay.md) and [with heavier ones](bugs/heavier-channels-take-the-movers-room.md).
+
+The figures here are single runs in virtual time, on edges with `egress: 20Mbit/s`.
+
+## Changes of channel
+
+Room that was given up can be kept for the viewer, or the exchange can be tested like any request. A test would cost a viewer its seat whenever a newcomer asked between its two requests, so the room is kept.
+
+A booking holds no seat of a token. So it ends with its session, and lasts at most twice as long as the seat did. As long as the seat was tried first, but viewers who change every 7 to 9 s then often lose it.
+
+## When to dismiss viewers
+
+A dismissal can be an outage for good, which is worse than a freeze. So the limit is where viewers begin to skip. The old code was filled, the bitrate was raised, and the source stalled at 92% of a group:
+
+| Share of the port | Froze | Skipped | Breaches of P2 |
+|---|---|---|---|
+| 79% | 0 | 0 | 0 |
+| 86% | 5 | 0 | 0 |
+| 90% | 10 | 0 | 0 |
+| 94% | 6 | 2 | 1 |
+| 99% | 6 | 4 | 1 |
+
+Growth up to 86% is left alone, which still leaves a tenth for movers. More may last for 10 s, and more than 97% for two groups.
+
+- **Acting on one group** dismissed viewers for a single large one. An existing test showed that.
+- **The smoothed bitrate** needs about five groups to follow a fourfold step, so two large groups in a row now set it.
+- **Only growth is taken back.** A relay that movers have filled, or whose port is underrated, dismisses nobody.
+- **Dismissed viewers come back as movers.** So movers get the newcomers' limit for 10 s, and those who name no group for as long as they keep asking.
+
+Without `egress`, on a port of 200 Mbit/s, a fourfold rise left 10 breaches for viewers who were not turned away, against 80. The port's rate has to be found first.
+
+## Room for a neighbour
+
+A tenth covers a dead neighbour only in a large site. Each relay now reports what its viewers need of a port, and what it has free. It keeps from newcomers what the fullest neighbour would need once the others were full.
+
+- Keeping half a port at most let an uneven pair admit 110 viewers, of whom 23 lost their picture. Half is now kept only for a neighbour that would not fit at all.
+- With no allowance for the age of reports, a pair admitted 89, and 2 lost theirs. The allowance is 5% of one port.
+
+## What it costs
+
+More viewers than fit, of 200 kbit/s each, come in 19 s, and then one edge is killed.
+
+| Edges | Admitted by dcde4000 | Who lost their picture | Admitted now | Share of the ports | Who lost their picture |
+|---|---|---|---|---|---|
+| 2 | 150 | 67 | 82 | 43% | 0 |
+| 3 | 223 | 57 | 160 | 56% | 0 |
+| 6 | 447 | 36 | 405 | 71% | 0 |
+
+A site that keeps to the documented (n-1)/n of its capacity is refused nothing. One whose viewers can fall back on another site pays for room that it does not need, since a relay can't see their lists.
+
+A single edge admits 74 as before, whatever the skew, and the limits on cores have not changed.
