@@ -18,6 +18,8 @@ const (
 	dearer = 1.1
 	// loan is the time for a first group, and then for the old subscriptions to end.
 	loan = 4 * time.Second
+	// A session that has not repaid one gets no other until it has stopped asking for barredFor.
+	barredFor = 30 * time.Second
 	// One viewer in borrowersOneIn may have a loan at a time, beyond the room for movers.
 	borrowersOneIn = 50
 )
@@ -39,8 +41,8 @@ type holding struct {
 	lapsesAt time.Time
 	awaited  bool // see awaitLapse
 
-	borrowedAt time.Time
-	defaulted  bool // it kept its old seats after a loan, so it watches several channels
+	borrowedAt  time.Time
+	barredUntil time.Time // it kept its old seats after a loan, so it wants several channels
 }
 
 // covers reports whether a seat of so many bit/s would take the place of those just given up.
@@ -78,7 +80,7 @@ func (h *holding) raise(now time.Time) {
 
 // mayBorrow reports whether a seat of so many bit/s could take the place of those that the session has yet to give up.
 func (h *holding) mayBorrow(rate float64) bool {
-	return !h.defaulted && rate <= dearer*h.granted && h.rate+rate <= (1+dearer)*h.granted
+	return time.Now().After(h.barredUntil) && rate <= dearer*h.granted && h.rate+rate <= (1+dearer)*h.granted
 }
 
 // borrows reports whether the session may have this seat on loan though not even a mover would fit, and books that.
@@ -106,7 +108,9 @@ func (s *Seat) ReviewLoan() {
 	p, h := s.party, &s.party.holding
 	p.seating.Lock()
 	owes := h.rate > dearer*h.granted
-	s.lent, h.defaulted = false, h.defaulted || owes
+	if s.lent = false; owes {
+		h.barredUntil = time.Now().Add(barredFor)
+	}
 	p.seating.Unlock()
 	if owes {
 		s.Forfeit(false)

@@ -227,3 +227,16 @@ func TestOneLargeGroupCostsNobodyASeat(t *testing.T) {
 		e.expectOpen("viewers", fans, fits, fits)
 	})
 }
+
+func TestAViewerWhoOnceWantedTwoChannelsCanStillChangeAtAFullRelay(t *testing.T) {
+	atAnEdge(t, func(e *edge) {
+		fan := e.join(fits, "news", false)[:1]
+		e.play(6)
+		e.expectOpen("second channels", add(fan, "sport"), 0, 0)
+		e.play(16)
+		next := add(fan, "sport")
+		e.play(1)
+		leaveAll(fan)
+		e.expectOpen("next channels", next, 1, 1)
+	})
+}
