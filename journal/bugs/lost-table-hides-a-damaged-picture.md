@@ -1,0 +1,16 @@
+# A lost programme table hides a damaged picture (open)
+
+**Found by** an independent test of the clients.
+
+**How it shows.** Send ffmpeg's MPEG-TS to `hitless publish --input udp://...` in datagrams of seven packets, and lose two of them, about 0.1 s apart:
+
+1. one that has a PAT and no video;
+2. the one that has the end of the last picture before the next PAT.
+
+The group is delivered as whole, with up to 28 of its 50 pictures damaged (P1). That is so for H.264 and H.265, with RTP headers, with `--frame-rate constant`, and through `hitless mend` and the manual's recipes.
+If only the second is lost, the group is dropped, as it should be.
+
+**Cause.** A jump in the PAT's counter just before one in the pictures' is taken for [a splice](unmarked-splice-costs-a-picture.md), and the picture in hand for whole: `tableJumped` in `demux.go` and `mend.go`, in `internal/format/mpegts`.
+But that counter jumps at the table after the lost one. `Demuxer.Lost` leaves the loss of a datagram or two to the counters, so RTP's word doesn't overrule the guess.
+
+**Test.** `TestALostTableDoesNotHideTheLossOfAPicturesEnd` in `internal/clients/transmux` is marked as expected to fail.
