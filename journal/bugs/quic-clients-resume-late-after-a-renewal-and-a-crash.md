@@ -1,0 +1,11 @@
+# After a renewal of certificates, a relay's next crash stalls its QUIC clients
+
+**Found by** an independent test of the operator's tools.
+
+**How it shows.** Watch over `moql://` or `https://`, listing one relay. Run `hitless certs --all`, and let the relay reload. Later, kill it and start it again within a second.
+The viewer waits 5.3 s between 2 s groups and skips one, so playback resumes over 3 s after the relay is back (P2). A lone source on QUIC costs its viewers one or two groups, and up to 6 s.
+Without the renewal nothing is skipped, and no wait reaches 3 s. Stock clients, which depend on the same reset, were not tried.
+
+**Cause.** `Store.RestartSecret` derives the key for stateless resets from `relay.key`, and `relay.Start` reads it once. A renewal makes a new key. So the running relay goes on issuing reset tokens that its next life cannot make, for however long it runs, and clients wait out their limit of silence.
+
+**Open.** `TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal` in `test/e2e` is expected to fail.
