@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // The period and the timestamps show that half of each is missing, whatever the count of frames is worth.
 func TestARunOfGroupsThatAreCutShortIsSkipped(t *testing.T) {
-	knownbug.Always(t, `group 1022 was delivered with 25 of its 50 frames`)
 	m := pair(t)
 	m.airVideo("in1", "main", 0, programme{declared: byURL, captured: true, frames: func(n int) int {
 		if n >= 20 && n < 26 {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -19,7 +18,6 @@ func (s *streamed) Open(seq media.Seq, _ time.Time) { s.opened = append(s.opened
 
 // A viewer who has had frames of a group is never sent an earlier one.
 func TestAMoverIsStreamedNothingBeyondTheGroupThatItWaitsFor(t *testing.T) {
-	knownbug.Always(t, `groups were opened in the order \[1016 1015`)
 	m := pair(t)
 	m.airVideo("in2", "backup", 100, programme{declared: byLibrary, sent: stepAt(0, 300*time.Millisecond)})
 	m.watch("in2", "news", "video")

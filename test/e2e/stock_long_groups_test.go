@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
@@ -13,7 +12,6 @@ import (
 
 func TestTheFirstStockViewerOfAPairsLongGroupsHasItsBudgetRaised(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the subscription was reset with "too long"`)
 	m, ctx := meshtest.Start(t, "a-b"), meshtest.Context(t)
 	for source, relay := range map[string]string{"main": "a", "backup": "b"} {
 		m.Hitless(source, "publish", "--synthetic", "--group", "4s", "--bitrate", "100000", "--source", source, "--relay", m.Relay(relay).URL(), "news")

@@ -45,7 +45,7 @@ func (t *Track) beginByNumbers(now time.Time, last, g *Group) time.Duration {
 
 // frameByNumbers returns how long a frame lasts by the count in a group, or 0 if that is not known.
 func (t *Track) frameByNumbers() time.Duration {
-	frames := t.claims.Frames
+	frames := t.claims.count()
 	if frames == 0 {
 		frames = t.filled
 	}

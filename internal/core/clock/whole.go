@@ -65,7 +65,8 @@ func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool
 // mayBeCut reports whether g has fewer frames than its track's groups are known to have, and nothing stated explains that.
 func (t *Track) mayBeCut(now time.Time, g *Group) bool {
 	r, stated := &t.rhythm, t.claims.believed()
-	if t.word.Rests || t.claims.Whole || t.claims.Frames > 0 || g.Frames == 0 || g != t.last || t.period() < leastTail {
+	counted := t.claims.Frames > 0 && (t.claims.frames > 0 || !t.claims.stampsAgree) // so Lacks will tell
+	if t.word.Rests || t.claims.Whole || counted || g.Frames == 0 || g != t.last || t.period() < leastTail {
 		return false
 	}
 	if stated && g.kind == Stamps && g.Frames > fewFrames && g.Step < g.frame()*3/2 {
@@ -105,7 +106,7 @@ func (g *Group) meets(next *Group) bool {
 func (t *Track) short(g *Group) bool {
 	c, r, period := &t.claims, &t.rhythm, t.period()
 	switch {
-	case c.believed() && c.Frames > 0:
+	case c.believed() && c.count() > 0:
 		return g.Frames < c.Frames && !c.seamless(g)
 	case c.believed() && c.Whole || g.Seamless:
 		return false

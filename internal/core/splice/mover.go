@@ -31,6 +31,12 @@ func (s *Splicer) leavesMoverOut(now time.Time, c *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.Source != c.Source && s.mayHave(now, other, seq) })
 }
 
+// passesMover reports whether early frames of a group would take a viewer past one that another source may yet supply.
+func (s *Splicer) passesMover(c *candidate, seq media.Seq) bool {
+	return s.resumesAt != nil && !s.output.Started && seq > *s.resumesAt &&
+		slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.Source != c.Source && other.Live() && other.Aligned() })
+}
+
 // mayHave reports whether c's source has begun a group that is still fresh, and has not shown that it lacks it.
 func (s *Splicer) mayHave(now time.Time, c *candidate, seq media.Seq) bool {
 	if !c.Live() && !c.leftWhole(seq) || !c.Aligned() || c.Clock == nil || c.Report.Head < seq {

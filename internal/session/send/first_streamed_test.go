@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestAStreamingStockViewersBudgetIsRaisedForATracksFirstGroup(t *testing.T) {
-	knownbug.Always(t, `it got \[1 2\] of groups 0 to 2`)
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, c := r.SinkWith("video", hubtest.Period), r.Connect(0, true)
 		c.Watch("video", lite.Terms{MaxLatency: time.Second})

@@ -50,18 +50,20 @@ func TestAStockViewerWhoAsksForLessThanAGroupPlaysThroughAFailover(t *testing.T)
 }
 
 func TestAStockViewersShortWaitIsAddedToGroupsLongerThanTheDefault(t *testing.T) {
-	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink := r.SinkWith("video", 6*time.Second)
-		control := r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: time.Second})
-		sink.Signal(port.TooLong, "groups last 6s")
-		hubtest.Sleep(time.Second)
-		control.ExpectEnd("", 0)
-		r.Mu.Lock()
-		defer r.Mu.Unlock()
-		if got := r.Budgets[1]; got != 7*time.Second {
-			r.Errorf("the core was told of a budget of %v", got)
-		}
-	})
+	for asked, want := range map[time.Duration]time.Duration{time.Second: 8 * time.Second, 3 * time.Second: 9 * time.Second} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			sink := r.SinkWith("video", 6*time.Second)
+			control := r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: asked})
+			sink.Signal(port.TooLong, "groups last 6s")
+			hubtest.Sleep(time.Second)
+			control.ExpectEnd("", 0)
+			r.Mu.Lock()
+			defer r.Mu.Unlock()
+			if got := r.Budgets[1]; got != want {
+				r.Errorf("the core was told of a budget of %v", got)
+			}
+		})
+	}
 }
 
 func TestInAStormAStockViewerIsSentNoGroupThatALostPacketWouldMakeTooOld(t *testing.T) {

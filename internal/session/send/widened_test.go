@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestARaisedBudgetHasRoomForAStandbyThatTrails(t *testing.T) {
-	knownbug.Always(t, `it got \[\] of the standby's groups 3 to 7`)
 	const period, skew = 4 * time.Second, 250 * time.Millisecond
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, c := r.SinkWith("video", period), r.Connect(0, false)
