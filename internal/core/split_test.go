@@ -116,7 +116,6 @@ func TestTheNextProgrammeMayCountAfreshThoughTheEndIsHeldBack(t *testing.T) {
 
 // A library that hears of a cut waits at every relay that it lists, for as long as the channel is off the air.
 func TestAWholeMeshSpeaksOfNoCutWhenTheOnlySourceCrashes(t *testing.T) {
-	knownbug.Always(t, `a relay that was not playing the channel said .* cut off`)
 	m := pair(t)
 	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
 	own := m.watch("edge", "news", "video")
@@ -131,4 +130,36 @@ func TestAWholeMeshSpeaksOfNoCutWhenTheOnlySourceCrashes(t *testing.T) {
 	if other.wasTold("cut off") {
 		t.Errorf("a relay that was not playing the channel said %v", other.signals)
 	}
+}
+
+func TestAnEdgeThatIsCutOffJustAfterAnEndDoesNotRepeatIt(t *testing.T) {
+	knownbug.Always(t, `the channel is back, and a newcomer had .* ended`)
+	m := pair(t)
+	first := m.startSource("in1", "main", 0)
+	m.run(6 * time.Second)
+	first.exit(true)
+	m.run(time.Second)
+	m.sever("edge", "in1")
+	m.startSource("in1", "main", 0)
+	s := m.watch("edge", "news", "video")
+	if m.run(2 * time.Second); s.wasTold("ended") {
+		t.Errorf("the channel is back, and a newcomer had %v", s.signals)
+	}
+}
+
+// To the relays, this is a standby that started just before the first source crashed.
+func TestASourceThatIsBackElsewhereUnderANewNameBeforeItIsMissedEndsTheChannel(t *testing.T) {
+	knownbug.Always(t, `viewer 0 has had \[[^ ]* unavailable`)
+	m := pair(t)
+	first := m.startSource("in1", "", 0)
+	s := m.watch("edge", "news", "video")
+	m.run(6 * time.Second)
+	first.gone = true
+	second := m.startSource("in2", "", 0)
+	m.run(3 * time.Second)
+	first.exit(false)
+	m.run(6 * time.Second)
+	second.exit(true)
+	m.run(10 * time.Second)
+	wantCondition(t, port.Ended, s)
 }

@@ -25,4 +25,6 @@ A relay that was not playing the channel says `cut off` until it says `unavailab
 
 **With a [line-up](../line-up.md).** A relay says `cut off` for want of a source only while a relay that the entry lists is missing (`TestARelayThatSeesAllOfAChannelsRelaysSpeaksOfNoCut`). For other channels, a mesh file whose relays are all in reach does the same (`TestWithAMeshFileOnlyAMissingRelayIsACut`). The marked test has no mesh file. A silence as the channel stops is unchanged.
 
-**The silence is fixed since.** A relay's clock answers say whether it reaches the whole mesh. A viewer that is told `unavailable` while it suspects a cut asks once, and if the mesh is whole it waits there and at two others (`TestAnOutageThatBeganInASilenceIsWaitedOutAtFewRelays`). The marked test, of a false `cut off` without a mesh file, is still open, but that word now holds viewers only until `unavailable`.
+**The silence is fixed since.** A relay's clock answers say whether it reaches the whole mesh. A viewer that is told `unavailable` while it suspects a cut asks once, and if the mesh is whole it waits there and at two others (`TestAnOutageThatBeganInASilenceIsWaitedOutAtFewRelays`).
+
+**So is the false `cut off` without a mesh file.** A relay that misses no other, and has each source's [last word](../last-words.md) that it left, speaks of no cut. The test has lost its mark, and this costs nothing.

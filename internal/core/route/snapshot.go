@@ -40,6 +40,8 @@ type Listing struct {
 	Plan   []Route // see Table.Plan; only if it was asked for
 	// WaitUntil, if set, is when to stop expecting the preferred source, which the plan lacks.
 	WaitUntil time.Time
+	// AllLeft: it has had sources, and the ingress of each has said that it left.
+	AllLeft bool
 	// FinishedAt is what Table.FinishedAt returns.
 	FinishedAt time.Time
 
@@ -57,6 +59,8 @@ func (t *Table) Listing(channel string, withPlan bool) Listing {
 	l := Listing{Routed: t.Has(channel), Lost: t.Lost(channel)}
 	l.Paired = l.Routed && len(t.channels[channel].records) > 1
 	l.departed, l.FinishedAt = t.departures(channel), t.FinishedAt(channel)
+	words := t.words.byChannel[channel]
+	l.AllLeft = len(words) > 0 && !slices.ContainsFunc(words, func(w *Word) bool { return w.Present || w.Fate == Live && !w.Replaced })
 	if withPlan && l.Routed {
 		l.Plan, l.sources = t.Plan(channel), t.channels[channel].listed()
 		l.WaitUntil = t.awaitPreferred(t.channels[channel])
