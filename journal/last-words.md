@@ -20,7 +20,7 @@ The simulator checked only for a false `ended`. Once it also demanded a true one
 A word has a generation and a fate: live, lost or finished. It also keeps the source's last useful health record, for publishers that restart. Only an ingress writes one. The higher generation wins, and in a tie the unfinished one.
 
 - **A name may be connected twice,** as during a move. The word belongs to the later connection, so the loss of the dead one says nothing.
-- **An ingress that restarted, or was cut off, may write too low a generation.** Words carry their age. If one that would win is older than the ingress's own connection, it writes its word again above that. Ages only err towards "later", so two ingresses cannot both do so.
+- **An ingress that restarted, or was cut off, may write too low a generation.** Words carry their age, and their connection's. If one that would win tells of an earlier connection than the ingress's own, it writes its word again above that. Ages only err towards "later", so two ingresses cannot both do so.
 - **Who replaced whom is a fact too.** The newcomer's ingress marks the word that it replaces. Before, each relay guessed by the order in which it heard.
 - **Relays of protocol 5 pass no words on.** An update of records is therefore marked if its words came with it. A relay that gets an unmarked one writes the words itself, and it exchanges rosters with such peers as before.
 
@@ -28,6 +28,9 @@ A word has a generation and a fate: live, lost or finished. It also keeps the so
 
 - A source that came back at the same ingress still counted as a newcomer, and replaced its lost partner. The existing tests caught that.
 - An ingress did not write its word again if the older one came from a relay that already had the new record. That gave a false `ended` in 5 of 4,000 random stories.
+- Once the stories had moves that leave a dead connection behind, 4 of 1,000 failed. A source that returned to its dead connection's relay did not take its word back, and a dead connection could win a tie. A relay now also answers a losing word with the winner, so that its writer hears of it. Then 6,000 fresh stories passed.
+  Story 10203 still gives `unavailable`: a word waited 8 s in a paused relay's socket, which made its dead connection seem the later one.
+- A word for which a channel had no room was flooded all the same, and circled for ever.
 - Requiring a word of every listed source: see [the partner that reconnects](bugs/ended-while-a-partner-reconnects.md).
 
 ## Checks

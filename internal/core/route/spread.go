@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -20,8 +21,8 @@ type hasWordsItem struct{}
 type wordItem struct {
 	channel string
 	Word
-	age, healthAge, healthIdle time.Duration // of At, Health.Made and HealthUntil
-	flooded                    bool          // it does not go with a record
+	age, healthAge, healthIdle, span time.Duration // of At, Health.Made, HealthUntil and connected
+	flooded                          bool          // it does not go with a record
 }
 
 // wordedItem says that the words which go with an update of an ingress's records have been sent.
@@ -31,7 +32,7 @@ type wordedItem struct {
 }
 
 func (t *Table) encodeWord(channel string, w Word, flooded bool) []byte {
-	it := wordItem{channel: channel, Word: w, flooded: flooded}
+	it := wordItem{channel: channel, Word: w, flooded: flooded, span: max(t.now.Sub(cmp.Or(w.connected, w.At)), 0)}
 	if w.Present && w.Fate == Live {
 		it.Health = Health{}
 		return it.append(nil)
@@ -55,6 +56,9 @@ func (t *Table) offerWords(p *peer) {
 
 // flood sends a word to every peer but the one that it came from, if any.
 func (t *Table) flood(from *peer, channel string, w Word) {
+	if _, kept := t.words.find(sourceKey{channel, w.Source}); !kept {
+		return // it would be news for ever
+	}
 	encoded := t.encodeWord(channel, w, true)
 	for _, p := range t.peers {
 		switch {
@@ -95,6 +99,7 @@ func (t *Table) spreadLastWords(n *node) {
 func (t *Table) receiveWord(from *peer, it wordItem) {
 	key, theirs := sourceKey{it.channel, it.Source}, it.Word
 	theirs.At, theirs.Health.Made, theirs.HealthUntil = t.now.Add(-it.age), t.now.Add(-it.healthAge), t.now.Add(-it.healthIdle)
+	theirs.connected = t.now.Add(-it.span)
 	ours, known := t.words.of(key)
 	if !known && !t.hasRoomFor(key) {
 		t.stats.Refused++
@@ -109,6 +114,10 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	case known && order == 0:
 		merged.Replaced = ours.Replaced || theirs.Replaced
 	case known && order < 0:
+		if ours.life != theirs.life { // its writer may never have been told of ours
+			t.pending = true
+			from.words.add(t.encodeWord(it.channel, merged, true))
+		}
 	case known && t.insist(it.channel, &merged, &theirs):
 		return
 	default:
@@ -160,7 +169,7 @@ func (it wordItem) append(b []byte) []byte {
 	for _, text := range []string{it.channel, it.Source, it.Ingress, it.Health.Record} {
 		b = appendString(b, text)
 	}
-	for _, age := range []time.Duration{it.age, it.healthAge, it.healthIdle} {
+	for _, age := range []time.Duration{it.age, it.healthAge, it.healthIdle, it.span} {
 		b = binary.AppendUvarint(b, uint64(age.Milliseconds()))
 	}
 	return binary.AppendUvarint(b, uint64(it.Cost))
@@ -174,6 +183,6 @@ func (r *reader) word() (it wordItem) {
 	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
 	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)
 	it.age, it.healthAge, it.healthIdle = r.age("age of a word"), r.age("age of a health record"), r.age("time since a health record")
-	it.Cost = uint32(r.number("cost of a source", math.MaxUint32))
+	it.span, it.Cost = r.age("age of a connection"), uint32(r.number("cost of a source", math.MaxUint32))
 	return it
 }

@@ -22,7 +22,7 @@ func (t *Table) write(r *record, fate Fate) {
 	t.adopt(r.channel, Word{
 		Source: r.source, Ingress: r.ingress.name, Fate: fate, Cost: r.cost, Present: t.present(r.sourceKey), At: t.now,
 		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, Replaced: r.void && fate == Lost,
-		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.listed,
+		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.connected,
 	})
 }
 
@@ -86,7 +86,7 @@ func (t *Table) depart(r *record, fate Fate, worded bool) {
 
 // outlived reports whether r may be the dead connection of a source that has since finished elsewhere.
 func (t *Table) outlived(r *record, w *Word) bool {
-	return w.Fate == Finished && w.At.After(r.listed) && t.now.Sub(w.At) < deadConnection
+	return w.Fate == Finished && w.At.After(r.connected) && t.now.Sub(w.At) < deadConnection
 }
 
 // belongsToLater reports whether r's end is to leave alone the word of a later connection.
@@ -164,10 +164,12 @@ func (t *Table) precedes(w, own *Word) bool {
 	return earlierLife || !w.At.After(own.connected)
 }
 
-// insist writes an own word again, above one that would win though it is from before that connection.
+// insist writes an own word again, above one that would win though it tells of an earlier connection.
 // The ingress could not know of that generation, as it had just started or was cut off.
 func (t *Table) insist(channel string, own, theirs *Word) bool {
-	if own.life != t.self.id || theirs.life == t.self.id || theirs.Present && theirs.Fate == Live || !t.precedes(theirs, own) {
+	over := (!theirs.Present || theirs.Fate != Live) && t.precedes(theirs, own)
+	maybeDead := own.Fate == Live || own.Fate == Finished && theirs.At.Sub(own.At) < deadConnection
+	if later := over || maybeDead && theirs.connected.Before(own.connected); !later || own.life != t.self.id || theirs.life == t.self.id {
 		return false
 	}
 	own.generation = theirs.generation + 1
@@ -195,12 +197,28 @@ func (t *Table) reviewWords() {
 	slices.SortFunc(due, sourceKey.compare)
 	for _, key := range due {
 		if w, _ := t.words.of(key); t.self.records.all[key] != nil && t.orphaned(key, &w) {
-			t.write(t.self.records.all[key], Live)
-			w, _ = t.words.of(key)
-			t.flood(nil, key.channel, w)
+			t.reclaim(t.self.records.all[key])
 		}
 		t.replaceOne(key)
 	}
+}
+
+// reconnect notes that a new connection has taken a local source's record, and with that its word.
+func (t *Table) reconnect(r *record) {
+	r.connected, r.heir, r.void = t.now, true, false
+	if w, _ := t.words.of(r.sourceKey); w.life != t.self.id {
+		t.reclaim(r)
+	} else {
+		w.connected = t.now
+		t.store(r.channel, w)
+	}
+}
+
+// reclaim says that a local source is live, with no change to its record.
+func (t *Table) reclaim(r *record) {
+	t.write(r, Live)
+	w, _ := t.words.of(r.sourceKey)
+	t.flood(nil, r.channel, w)
 }
 
 // orphaned reports whether the word of a source that is connected here says that it has gone.

@@ -55,7 +55,7 @@ type Word struct {
 	life       lifeID    // of its ingress
 	newcomer   bool      // nobody knows of an earlier source of its name, and it has replaced none
 	partnered  bool      // see Table.HadPartner
-	connected  time.Time // only at its ingress
+	connected  time.Time // later than the truth, as At is
 }
 
 // compare orders the words of one source, the same way at every relay.
@@ -135,9 +135,9 @@ func (t *Table) store(channel string, w Word) {
 // adopt is store, for a word that may change what is said of its channel.
 func (t *Table) adopt(channel string, w Word) {
 	if t.store(channel, w); t.words.bereft[channel] > maxWords {
-		// A finish goes before a loss, since a channel must not end for want of room.
+		// A finish goes before a loss, since a channel must not end for want of room. Every relay chooses the same one.
 		least := slices.MinFunc(t.words.byChannel[channel], func(a, b *Word) int {
-			return cmp.Or(cmp.Compare(bit(a.Present), bit(b.Present)), cmp.Compare(bit(b.Replaced), bit(a.Replaced)), cmp.Compare(a.Fate, b.Fate), a.At.Compare(b.At))
+			return cmp.Or(cmp.Compare(bit(a.Present), bit(b.Present)), cmp.Compare(bit(b.Replaced), bit(a.Replaced)), cmp.Compare(a.Fate, b.Fate), cmp.Compare(a.Source, b.Source))
 		})
 		t.dropWords(channel, func(w *Word) bool { return w == least })
 	}
@@ -193,7 +193,9 @@ func (t *Table) forgetWords(last time.Time) {
 				t.words.healthBytes, w.Health = t.words.healthBytes-len(w.Health.Record), Health{}
 			}
 		}
-		t.dropWords(channel, func(w *Word) bool { return idle >= missedFor && !t.stranded(w) })
+		if idle >= missedFor {
+			t.dropWords(channel, func(w *Word) bool { return !t.stranded(w) })
+		}
 	}
 	if t.words.departedBytes <= maxDepartedBytes {
 		return

@@ -53,6 +53,23 @@ func (s *story) toggle(name string, clean bool) {
 	}
 }
 
+// move takes a source to another relay. Its last one finds the dead connection up to 20 s later.
+func (s *story) move(name string) {
+	i, to := slices.IndexFunc(s.Sources, func(o routing.Source) bool { return o.Name == name }), s.anyHost()
+	if i < 0 || !to.Working() || s.Sources[i].Host == to {
+		return
+	}
+	old := s.Sources[i]
+	s.Sources = slices.Delete(s.Sources, i, i+1)
+	s.After(s.Between(0, 20*time.Second), func() {
+		if !slices.Contains(s.Sources, old) {
+			s.told = append(s.told, fmt.Sprintln(s.Elapsed(), "dead connection", name, old.Host.Name))
+			s.Withdraw(old)
+		}
+	})
+	s.step(func() { s.Publish(routing.Source{Host: to, Channel: "c", Name: name}) }, "move", name, to.Name)
+}
+
 // underFault does something while a relay is paused, cut off or dead.
 func (s *story) underFault(do func()) {
 	h := s.anyHost()
@@ -83,7 +100,11 @@ func (s *story) play() (finished bool) {
 	for range 1 + s.rng.IntN(5) {
 		s.underFault(func() {
 			for range s.rng.IntN(5) {
-				s.toggle(names[s.rng.IntN(2)], s.rng.IntN(2) == 0)
+				if name := names[s.rng.IntN(2)]; s.rng.IntN(4) == 0 {
+					s.move(name)
+				} else {
+					s.toggle(name, s.rng.IntN(2) == 0)
+				}
 			}
 		})
 	}
@@ -101,12 +122,16 @@ func (s *story) play() (finished bool) {
 		}
 	}
 	s.toggle("last", true)
-	s.Run(30 * time.Second)
+	s.Run(40 * time.Second)
 	return finished
 }
 
 func TestEveryRelayKnowsWhetherAllSourcesFinishedWhateverItMissed(t *testing.T) {
-	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+	seeds := []uint64{564, 587, 900, 2205, 2312, 11569, 13673} // each needs a rule that most stories don't
+	for i := range *stories {
+		seeds = append(seeds, *firstStory+i)
+	}
+	for _, seed := range seeds {
 		rng := rand.New(rand.NewPCG(seed, 6))
 		s := story{Mesh: routing.New(simnet.Random(rng, 3+rng.IntN(4), rng.IntN(2), 40*time.Millisecond), rng), rng: rng}
 		finished := s.play()
@@ -151,5 +176,24 @@ func TestLossesAreKnownAcrossRelaysThatPassNoWordsOn(t *testing.T) {
 			TestARelayThatRestartsLearnsOfEarlierLosses(t)
 			TestASourceThatLeavesWhileATransitRelayIsSilentIsRightlyLostOrFinished(t)
 		})
+	}
+}
+
+func TestMoreWordsThanAChannelKeepsDoNotCircle(t *testing.T) {
+	m := start(t, "a-b-c-d-a x-a")
+	m.Host("x").LinkTo("a").Cut(m.Host("a"))
+	m.Host("x").LinkTo("a").Cut(m.Host("x"))
+	for _, change := range []func(routing.Source){m.Publish, m.Withdraw} {
+		m.Run(3 * time.Second)
+		for i := range 100 {
+			change(m.source(fmt.Sprint("s", i, "@", []string{"a", "x"}[i%2])))
+		}
+	}
+	m.Host("x").LinkTo("a").Heal(m.Host("a"))
+	m.Host("x").LinkTo("a").Heal(m.Host("x"))
+	m.Run(10 * time.Second)
+	sent := m.at("c").Stats().Sent
+	if m.Run(time.Second); m.at("c").Stats().Sent != sent || len(m.at("c").Words("c")) > 64 || !m.at("c").Lost("c") {
+		t.Errorf("it had sent %+v, then %+v, and has %d words", sent, m.at("c").Stats().Sent, len(m.at("c").Words("c")))
 	}
 }
