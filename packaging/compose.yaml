@@ -9,8 +9,11 @@
 x-hitless: &hitless
   build: ..
   working_dir: /etc/hitless
-  volumes: ["./mesh:/etc/hitless:ro"]
+  volumes: ["./mesh:/etc/hitless:ro", "takes:/var/lib/hitless"]
   restart: unless-stopped
+
+volumes:
+  takes:
 
 services:
   setup:

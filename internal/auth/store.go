@@ -70,6 +70,7 @@ type credentials struct {
 	mesh, public *tls.Certificate
 	sealer       *tls.Config // of tickets, for public
 	roots        *x509.CertPool
+	authorities  []string // see Store.Authorities
 	keys         []tokenKey
 	password     string
 	open         patterns // watched without a token
@@ -125,6 +126,9 @@ func (s *Store) Reload(o Options) error {
 		if c.public, err = loadPair(o.PublicCert, o.PublicKey); err != nil {
 			return err
 		}
+	}
+	if c.authorities, err = loadAuthorities(filepath.Join(o.Dir, CAFile)); err != nil {
+		return err
 	}
 	if c.keys, err = loadKeys(filepath.Join(o.Dir, TokenKeysFile)); err != nil {
 		return err

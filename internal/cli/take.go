@@ -20,8 +20,10 @@ func newTake() *cobra.Command {
 		Long: `Make the whole mesh prefer a source, through any relay. Viewers change at a group
 boundary and skip nothing. The source still fails over if it dies.
 
-It needs a token from 'hitless token --operate', except under --dev. It warns of
-any relay that has not confirmed the take, which stands all the same.`,
+It needs a token from 'hitless token --operate', except under --dev. It fails if
+viewers could not get the source. It warns of any relay that has not confirmed or
+saved the take, which stands all the same. Of two takes the later wins, by the
+clocks of the machines that ran this command.`,
 		Example: `  hitless take news/one backup
   hitless take news/one --auto`,
 	}
@@ -36,8 +38,6 @@ any relay that has not confirmed the take, which stands all the same.`,
 		result, err := relay.Take(cmd.Context(), strings.TrimSpace(cmp.Or(*token, envOr("token", ""))), take)
 		var refusal *adminclient.Refusal
 		switch refused := errors.As(err, &refusal); {
-		case refused && strings.HasPrefix(refusal.Status, "405"):
-			return fmt.Errorf("the relay at %s runs a release without takes; upgrade it, or use another", relay.Addr)
 		case refused:
 			return fmt.Errorf("%.1000s", inert(refusal.Reason))
 		case err != nil:

@@ -28,7 +28,7 @@ func avoided(path string) (source string, ok bool) {
 func avoiding(plan []route.Route, source string) []route.Route {
 	var others, own []route.Route
 	for _, r := range plan {
-		if r.Taken = 0; r.Source == source {
+		if r.Taken, r.ByOperator = 0, false; r.Source == source {
 			own = append(own, r)
 		} else {
 			others = append(others, r)

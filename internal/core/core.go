@@ -44,7 +44,9 @@ type Config struct {
 	Memory    *feed.Memory // bounds the caches, if set
 	Directory port.Directory
 	OnSwitch  func(status.Switch)
-	OnTake    func(route.Take) // may be nil; the router calls it
+	OnTake    func(route.Take)    // may be nil; the router calls it
+	OnFailure func(route.Failure) // likewise
+	Saves     bool                // see route.Config
 }
 
 // Output takes what one shard sends to peers. See feed.Config.

@@ -24,7 +24,8 @@ func (m *mesh) unlink(a, b string) {
 }
 
 func (m *mesh) take(relay, source string) status.Take {
-	take, err := m.at(relay).Routes.Take(m.now, "news", source, "alice")
+	routes := m.at(relay).Routes
+	take, err := routes.Take(m.now, status.Take{Channel: "news", Source: source, Holder: "alice", Version: status.Stamp(m.now, routes.TakeOf("news"))})
 	if err != nil {
 		m.t.Fatal(err)
 	}
@@ -93,17 +94,17 @@ func TestARelayThatWasCutOffLearnsOfATakeAndRevivesNone(t *testing.T) {
 }
 
 func TestAKeptTakeIsRestoredUnlessTheMeshHasALaterOne(t *testing.T) {
-	kept := status.Take{Channel: "news", Source: "backup", Holder: "bob", Relay: "in1", Version: 7, Series: 1}
-	older := status.Take{Channel: "news", Source: "main", Holder: "bob", Relay: "in1", Version: 6, Series: 1}
+	kept := status.Take{Channel: "news", Source: "backup", Holder: "bob", Relay: "in1", Version: 7}
+	older := status.Take{Channel: "news", Source: "main", Holder: "bob", Relay: "in1", Version: 6}
 	m, _, _, viewer := onAir(t, lineup.Entry{})
 	for _, take := range []status.Take{older, kept, older} {
-		m.at("in1").Routes.RestoreTake(m.now, take)
+		m.at("in1").Routes.Restore(m.now, status.Choices{Takes: []status.Take{take}})
 	}
 	viewer.mustSee(20*time.Second, "main backup")
 
 	m, _, _, viewer = onAir(t, lineup.Entry{})
-	m.take("in1", "main") // version 1, since every relay has restarted
-	m.at("in1").Routes.RestoreTake(m.now, kept)
+	m.take("in1", "main") // in ignorance of it, since every relay has restarted
+	m.at("in1").Routes.Restore(m.now, status.Choices{Takes: []status.Take{kept}})
 	viewer.mustSee(20*time.Second, "main")
 }
 

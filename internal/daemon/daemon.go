@@ -79,11 +79,12 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	history := admin.NewHistory(d.log)
 	switches := admin.NewSwitches(d.log, history)
 	defer switches.Flush()
+	saved, save := d.openTakes()
 	d.relay, err = relay.Start(relay.Config{
 		Machine: machine, Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
 		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers,
 		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
-		Log: d.log, OnSwitch: switches.Record, OnTake: history.Took,
+		Log: d.log, OnSwitch: switches.Record, OnTake: history.Took, OnFailure: history.Failed, Save: save, Saved: saved,
 	})
 	if err != nil {
 		return fmt.Errorf("--listen: %w", err)

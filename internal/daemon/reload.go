@@ -63,6 +63,7 @@ func (d *daemon) reload(first, asked bool) {
 		return
 	}
 	d.relay.CloseRevoked()
+	d.relay.SaveTakes() // their file names the authorities
 	d.relay.Expel(func(peer string) bool {
 		_, listed := s.Sites[peer]
 		return s.Sites != nil && !s.Dev && !listed

@@ -49,7 +49,7 @@ func (s *session) tellNeed(origin port.Origin, take *keptTake) {
 		case <-time.After(newcomerEvery):
 		case <-s.viewer.Publisher.SideChanged():
 		}
-		take.exchange()
+		take.renew()
 		// Just after a cut, a publisher must soon know whether this side has kept any viewers.
 		if min(time.Since(s.began), s.viewer.Publisher.SideAge()) > countEvery && time.Since(looked) < countEvery {
 			continue

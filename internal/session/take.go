@@ -2,14 +2,14 @@ package session
 
 import "github.com/hitless/hitless/internal/core/status"
 
-// Relays keep nothing on disk, so our publishers keep their channel's take, and show it to each relay that they connect to.
+// Our publishers keep their channel's take, and show it to each relay that they connect to. It then outlasts relays that can't save it.
 
 // Takes are a relay's.
 type Takes interface {
 	// TakeOf returns a channel's latest take, or the zero Take. It is cheap.
 	TakeOf(channel string) status.Take
-	// RestoreTake offers the mesh a take. It reports false if the relay can't yet tell whether that is news.
-	RestoreTake(status.Take) bool
+	// RestoreTake offers the mesh a take, which a later one outranks.
+	RestoreTake(status.Take)
 	// Seal and Unseal are auth.Store's.
 	Seal(content any) (string, error)
 	Unseal(text string, content any) error
@@ -18,32 +18,28 @@ type Takes interface {
 // keptTake is the take that a session's publisher has.
 type keptTake struct {
 	*session
-	take    status.Take
-	offered bool // to the mesh
+	take status.Take // as this relay has sealed it
 }
 
 // keepTake reads the take that a publisher has brought. A bad one is ignored: it is no reason to keep a source off the air.
 func (s *session) keepTake(sealed string) *keptTake {
-	k, srv := &keptTake{session: s, offered: true}, s.server
+	k, srv := &keptTake{session: s}, s.server
 	if sealed == "" || srv.Takes == nil {
 		return k
 	}
 	var take status.Take
 	if err := srv.Takes.Unseal(sealed, &take); err == nil && s.grant.CanPublish(take.Channel) {
-		k.take, k.offered = take, srv.Takes.RestoreTake(take)
+		srv.Takes.RestoreTake(take)
 	} else if srv.complaints.Allow() {
 		srv.log.With(s.grant.Identity()...).Warn("ignoring a take that no relay of this mesh gave to this source", "remote", s.conn.RemoteAddr().String())
 	}
 	return k
 }
 
-// exchange offers the publisher's take to the mesh, and from then on tells the publisher of the mesh's.
-func (k *keptTake) exchange() {
+// renew tells the publisher of the mesh's take. That may be the one that it brought, whose seal is void once its relay is retired.
+func (k *keptTake) renew() {
 	takes := k.server.Takes
 	if takes == nil || k.source.Channels() != 1 { // our library publishes one
-		return
-	}
-	if k.offered = k.offered || takes.RestoreTake(k.take); !k.offered {
 		return
 	}
 	for path, channel := range k.source.Published() {

@@ -6,6 +6,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 // WithTakes adds one to four takes to a draft: at any time, at once with each other, or beside one of its faults.
@@ -40,7 +41,8 @@ func (w *world) scheduleTakes() {
 				}
 				w.logf("> %s is given a take of %q", r.Name, source)
 				r.Do(func() {
-					if _, err := r.node.Routes.Take(w.Now(), s.Channel.Path, source, "the scenario"); err != nil {
+					take := status.Take{Channel: s.Channel.Path, Source: source, Holder: "the scenario", Version: status.Stamp(w.Now(), r.node.Routes.TakeOf(s.Channel.Path))}
+					if _, err := r.node.Routes.Take(w.Now(), take); err != nil {
 						w.breach("takes", "%s: %v", r.Name, err)
 					}
 				})

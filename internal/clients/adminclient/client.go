@@ -7,10 +7,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/status"
@@ -73,8 +75,18 @@ func (c Client) Events(ctx context.Context, channel string, since time.Duration)
 	return getJSON[[]report.Event](ctx, c, "/events?"+url.Values{"channel": {channel}, "since": {since.String()}}.Encode())
 }
 
-// Take makes or ends a take, with an operator's token.
+// errUnsure is in the error for a take that was sent and got no answer.
+var errUnsure = errors.New("the take was sent, and may still come into force unless a later one is made")
+
+// Take stamps a take, and makes or ends it with an operator's token.
 func (c Client) Take(ctx context.Context, token string, take report.TakeRequest) (result report.TakeResult, err error) {
+	asked := time.Now() // before any wait, in which a later take may be made elsewhere
+	latest, err := getJSON[status.Take](ctx, c, "/take?channel="+url.QueryEscape(take.Channel))
+	// A relay of protocol version 5 has no such page, and numbers the take itself.
+	if refusal, ok := errors.AsType[*Refusal](err); err != nil && (!ok || !strings.HasPrefix(refusal.Status, "404")) {
+		return result, err
+	}
+	take.Stamp = status.Stamp(asked, latest)
 	body, _ := json.Marshal(take) // it has only text and a flag
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+"/take", bytes.NewReader(body))
 	if err != nil {
@@ -83,6 +95,9 @@ func (c Client) Take(ctx context.Context, token string, take report.TakeRequest)
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("Authorization", "Bearer "+token)
 	if body, err = c.do(req); err != nil {
+		if _, refused := errors.AsType[*Refusal](err); !refused {
+			err = fmt.Errorf("%w; %w", err, errUnsure)
+		}
 		return result, err
 	}
 	err = json.Unmarshal(body, &result)

@@ -10,7 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// An advert is a run of items, each a kind byte and its fields. Lives, incarnations and series are
+// An advert is a run of items, each a kind byte and its fields. Lives and incarnations are
 // 8 bytes, big-endian. Other numbers are unsigned LEB128, and text is a length and its bytes.
 //
 // Only an item's origin numbers its versions, and an older version is ignored, so no peer can bring
@@ -39,6 +39,8 @@ const (
 	kindWord
 	kindWorded
 	kindParting
+	kindUnsaved
+	kindFailure
 )
 
 const (
@@ -311,6 +313,10 @@ func (r *reader) item() (item, error) {
 		it = r.word()
 	case kindWorded:
 		it = wordedItem{lifeID(r.fixed()), r.number("version", math.MaxInt64)}
+	case kindUnsaved:
+		it = unsavedItem(r.receipt())
+	case kindFailure:
+		it = r.failure()
 	default:
 		r.fail(fmt.Errorf("unknown kind of item %d", kind))
 	}

@@ -16,8 +16,12 @@ type Route struct {
 	Unstable        bool     // the source is flapping, and may be away just now
 	Reserve         bool     // the source has a cost of its own, which is given to rank it behind another
 	Draining        bool     // its ingress is
-	// Taken is not 0 if a take or the line-up puts the source first. It changes with each take.
+	// Place ranks it ahead of all that, by takes, the line-up and manual failback. The lowest is best.
+	Place uint64
+	// Taken is not 0 if those put the source first. It changes with each take.
 	Taken uint64
+	// ByOperator: it is first because an operator has taken it.
+	ByOperator bool
 }
 
 // Ingress returns the relay that the source publishes to.
@@ -34,7 +38,6 @@ type path struct {
 const (
 	tierDraining = 1 << iota
 	tierUnstable
-	tierNotTaken
 )
 
 // find returns the best path to r under the terms. It repeats no name and is no
@@ -80,9 +83,6 @@ func (m *mesh) repeated(nodes []*node) *node {
 
 func measure(r *record, nodes []*node) path {
 	p := path{record: r, nodes: nodes, cost: uint64(r.cost)}
-	if r.taken == 0 {
-		p.tier |= tierNotTaken
-	}
 	if r.unstable {
 		p.tier |= tierUnstable
 	}
@@ -102,7 +102,7 @@ func measure(r *record, nodes []*node) path {
 // ingresses, and is the same on every relay; the rest only makes the order total.
 func (p path) compare(o path) int {
 	a, b := p.record, o.record
-	if c := cmp.Or(cmp.Compare(p.tier, o.tier), cmp.Compare(p.cost, o.cost), cmp.Compare(len(p.nodes), len(o.nodes))); c != 0 {
+	if c := cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(p.tier, o.tier), cmp.Compare(p.cost, o.cost), cmp.Compare(len(p.nodes), len(o.nodes))); c != 0 {
 		return c
 	}
 	return cmp.Or(
@@ -147,7 +147,10 @@ func (p path) route() Route {
 		hops[i] = n.name
 	}
 	r := p.record
-	return Route{Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, Reserve: r.cost > 0, Draining: r.ingress.draining, Taken: r.taken}
+	return Route{
+		Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, Reserve: r.cost > 0, Draining: r.ingress.draining,
+		Place: r.place, Taken: r.taken, ByOperator: r.byOperator,
+	}
 }
 
 func routes(paths []path) []Route {

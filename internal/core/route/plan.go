@@ -18,6 +18,7 @@ type channel struct {
 	records   []*record
 	changed   bool // it is in Table.changed
 	preferred preference
+	leader    string // see preference.leader
 
 	paths   []path // the last plan; nil once that is known to be wrong
 	plan    []Route
@@ -54,6 +55,8 @@ func (t *Table) unlist(r *record, fate Fate, worded bool) {
 	t.touch(c)
 	if len(c.records) == 0 {
 		delete(t.channels, c.name)
+	} else if len(c.preferred.failed) > 0 {
+		t.Reconsider(c.name)
 	}
 }
 

@@ -203,24 +203,11 @@ func (t *Table) Partnered(channel, source string) bool {
 	return c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.source != source })
 }
 
-// Outnumbered reports whether more relays have gone out of reach than are in it.
-func (t *Table) Outnumbered() bool { return len(t.unseen) > 1 && len(t.unseen) > len(t.InView()) }
-
-// Departed names a channel's sources that have been lost or have finished, and have not been replaced.
-func (t *Table) Departed(channel string) []string { return t.departures(channel).absent(time.Time{}) }
+// Draining reports whether SetDraining has been called.
+func (t *Table) Draining() bool { return t.self.links.draining }
 
 // HasLocal reports whether one of a channel's sources is connected to this relay.
 func (t *Table) HasLocal(channel string) bool {
 	c := t.channels[channel]
 	return c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.ingress == t.self })
-}
-
-// OwnCost returns the cost of a route's source, without its links'.
-func (t *Table) OwnCost(r Route) uint32 {
-	for _, n := range t.byName[r.Ingress()] {
-		if own := n.records.all[sourceKey{r.Channel, r.Source}]; own != nil {
-			return own.cost
-		}
-	}
-	return 0
 }

@@ -20,13 +20,14 @@ type Route struct {
 	Timing string `json:"timing,omitempty"`
 	// Health is what the source's ingress says of it: "working", "stalled" on some track, or "unknown".
 	Health string `json:"health,omitempty"`
-	// Preferred: a take or the line-up ranks the source first.
+	// Preferred: a take, the line-up or manual failback ranks the source first.
 	Preferred bool `json:"preferred,omitempty"`
 	// HeldHops and HeldCost are the path that State is about, if that is not the shortest. A standby's avoids the active route.
 	HeldHops []string `json:"held_hops,omitempty"`
 	HeldCost uint64   `json:"held_cost,omitempty"`
-	// Take is the channel's latest.
-	Take Take `json:"-"`
+	// Take is the channel's latest, and Standing what may overrule it.
+	Take     Take     `json:"-"`
+	Standing Standing `json:"-"`
 
 	// The encoded health.Record that this is drawn from, and when it was made. A track's feeds lack them.
 	Record    string    `json:"-"`
@@ -86,9 +87,9 @@ type Switch struct {
 	Failed string `json:"failed,omitempty"`
 }
 
-// BlamesSource reports whether the old source may have failed, as opposed to a planned move or a path known to be broken.
-func (s Switch) BlamesSource() bool {
-	return !slices.Contains([]string{"failback", "reroute", "take", "path_broken"}, s.Cause)
+// Planned reports whether the change was no failover.
+func (s Switch) Planned() bool {
+	return slices.Contains([]string{"failback", "reroute", "take"}, s.Cause)
 }
 
 // Counters only rise.
@@ -106,10 +107,45 @@ type Counters struct {
 // A Take says which source the whole mesh prefers for a channel.
 type Take struct {
 	Channel string `json:"channel"`
-	Source  string `json:"source"`           // empty ends the take before it
-	Holder  string `json:"holder,omitempty"` // of the operator's token; empty if a relay made it, to keep a failover
-	Relay   string `json:"relay"`            // at which it was made
-	Version uint64 `json:"version"`          // one more than that of the take which that relay knew of
-	// Series is the life of the relay that made version 1. Versions of two series say nothing of which came first.
-	Series uint64 `json:"series,string"`
+	Source  string `json:"source"` // empty ends the take before it
+	// Holder is that of the operator's token. It is empty if a relay of protocol version 5 made the take, to keep a failover.
+	Holder string `json:"holder,omitempty"`
+	Relay  string `json:"relay"` // at which it was made
+	// Version is the take's stamp, and the highest wins. See Stamp.
+	Version uint64 `json:"version"`
+}
+
+// Stamp returns the version for a take that is made now, by somebody who has read another: the
+// time in milliseconds since 1970, or one more than the other's if a wrong clock has put that ahead.
+func Stamp(now time.Time, read Take) uint64 {
+	return max(uint64(max(now.UnixMilli(), 0)), read.Version+1)
+}
+
+// Receipts are what the relays in reach have said of a take.
+type Receipts struct {
+	Take
+	Unconfirmed []string `json:"unconfirmed,omitempty"` // those that have not said that they have it
+	Unsaved     []string `json:"unsaved,omitempty"`     // those that have it only in memory
+}
+
+// A Failure says that a source failed while another worked, in a channel whose failback is manual. Only the source's ingress states it.
+type Failure struct {
+	Channel string `json:"channel"`
+	Source  string `json:"source"`
+	Under   uint64 `json:"under"` // the version of the channel's take at the time; a later take ends it
+	Place   uint64 `json:"place"` // it ranks behind the sources with a lower one, or none
+	// Cleared: the channel's failback has since been made automatic.
+	Cleared bool `json:"cleared,omitempty"`
+}
+
+// Choices are all that a relay saves.
+type Choices struct {
+	Takes    []Take    `json:"takes"`
+	Failures []Failure `json:"failures"`
+}
+
+// A Standing says what keeps a channel on a standby under manual failback. The zero value is for nothing.
+type Standing struct {
+	Failed string // the source whose Failure is the latest in force
+	Stays  string // the source that this relay alone has failed over to
 }

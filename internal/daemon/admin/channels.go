@@ -79,11 +79,7 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 	c, entry := report.Channel{Name: name, Sources: len(f.routes), Routes: f.routes, Up: map[string]bool{}}, entryOf(f.routes, own.Find(name))
 	if len(f.routes) > 0 {
 		diagnose(&c, f.routes, entry, now)
-		if take := f.routes[0].Take; take.Source != "" {
-			c.Take, c.Choice = take, report.DescribeTake(take)
-		} else if entry.Prefer != "" {
-			c.Choice = "The line-up prefers source " + entry.Prefer + "."
-		}
+		c.Take, c.Choice = describeChoice(f.routes, entry)
 	} else if f.lost {
 		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"It has no source left, and one was lost without finishing."}
 	}

@@ -89,6 +89,7 @@ func Handler(relay Relay, process func() Process, switches *Switches, controls C
 	mux.HandleFunc("GET /routes", s.serveRoutes)
 	mux.HandleFunc("GET /status", s.serveStatus)
 	mux.HandleFunc("GET /events", switches.history.serve)
+	mux.HandleFunc("GET /take", s.serveLatestTake)
 	mux.Handle("POST /take", http.NewCrossOriginProtection().Handler(http.HandlerFunc(s.serveTake)))
 	mux.HandleFunc("GET /hls/", s.servePreview)
 	mux.Handle("GET /metrics", s.metrics(switches))

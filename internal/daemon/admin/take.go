@@ -1,23 +1,32 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// maxTakeRequest has room for the longest names, with every byte escaped.
-const maxTakeRequest = 8 << 10
+const (
+	// maxTakeRequest has room for the longest names, with every byte escaped.
+	maxTakeRequest = 8 << 10
+	// maxStamp is the end of the year 9999. It leaves room above any take for the next.
+	maxStamp = 253_402_300_800_000
+	// clocksAgree is how far a stamp may be from the relay's clock without a remark.
+	clocksAgree = 5 * time.Second
+)
 
 // Controls are what an operator's token allows on the admin port.
 type Controls struct {
@@ -28,7 +37,7 @@ type Controls struct {
 
 // Taker makes takes; see relay.Relay.Take.
 type Taker interface {
-	Take(ctx context.Context, channel, source, holder string) (take status.Take, unconfirmed []string, err error)
+	Take(ctx context.Context, take status.Take) (status.Receipts, error)
 	TakeOf(channel string) status.Take
 }
 
@@ -39,6 +48,10 @@ func (s *server) servePreview(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.controls.HLS.ServeHTTP(w, r)
+}
+
+func (s *server) serveLatestTake(w http.ResponseWriter, r *http.Request) {
+	writeJSON(w, s.controls.TakeOf(media.CleanPath(r.URL.Query().Get("channel"))))
 }
 
 func (s *server) serveTake(w http.ResponseWriter, r *http.Request) {
@@ -67,31 +80,24 @@ func (s *server) serveTake(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) take(ctx context.Context, req report.TakeRequest, holder string) (result report.TakeResult, err error) {
-	p, routes := s.process(), s.relay.Routes(req.Channel)
-	c, entry := describeChannel(req.Channel, facts{routes: routes}, p.Lineup, time.Now()), entryOf(routes, p.Lineup.Find(req.Channel))
-	warn := func(format string, args ...any) {
-		result.Warnings = append(result.Warnings, fmt.Sprintf(format, args...))
+	p, now, latest := s.process(), time.Now(), s.controls.TakeOf(req.Channel)
+	take := status.Take{Channel: req.Channel, Source: req.Source, Holder: holder, Version: cmp.Or(req.Stamp, status.Stamp(now, latest))}
+	f := facts{routes: s.relay.Routes(req.Channel)}
+	switch c := describeChannel(req.Channel, f, p.Lineup, now); {
+	case take.Version > max(maxStamp, latest.Version+1):
+		err = errors.New("the stamp must be in milliseconds since 1970")
+	case len(c.Up) == 0 && (!req.Auto || latest.Source == ""):
+		err = fmt.Errorf("this relay knows no source of %s", req.Channel)
+	case !req.Auto:
+		result.Warnings, err = vetTake(c, f.routes, req.Source, now)
 	}
-	switch up, known := c.Up[req.Source]; {
-	case len(c.Up) == 0 && (!req.Auto || s.controls.TakeOf(req.Channel).Source == ""):
-		return result, fmt.Errorf("this relay knows no source of %s", req.Channel)
-	case req.Auto:
-	case !known:
-		return result, fmt.Errorf("%s has no source %q, only %.500s", req.Channel, req.Source, strings.Join(slices.Sorted(maps.Keys(c.Up)), ", "))
-	case !up && entry.Manual:
-		return result, fmt.Errorf("source %s is not sending, and with failback: manual nothing would return to it; take it once it works", req.Source)
-	case !up:
-		warn("Source %s is not sending. Viewers will get it once it does.", req.Source)
-	case slices.Contains(c.Risks, report.Misaligned):
-		warn("The channel's sources are misaligned. Viewers who are watching one can't change to the other, unless you stop theirs.")
-	case slices.Contains(c.Risks, report.Mismatched):
-		warn("The channel's sources differ in their tracks or formats, so some players may not follow.")
-	}
-	if result.Take, result.Unconfirmed, err = s.controls.Take(ctx, req.Channel, req.Source, holder); err != nil {
+	if err != nil {
 		return result, err
 	}
-	if latest := s.controls.TakeOf(req.Channel); latest != result.Take {
-		return result, fmt.Errorf("it was replaced at once. %s", report.DescribeTake(latest))
+	if result.Receipts, err = s.controls.Take(ctx, take); errors.Is(err, route.ErrLaterTake) {
+		return result, fmt.Errorf("%w. %s", err, report.DescribeTake(s.controls.TakeOf(req.Channel)))
+	} else if err != nil {
+		return result, err
 	}
 	for _, relay := range relays(s.relay.Topology(), s.relay.Links(), p) {
 		if relay.State == "unreachable" {
@@ -100,16 +106,54 @@ func (s *server) take(ctx context.Context, req report.TakeRequest, holder string
 			result.Confirmed++
 		}
 	}
-	if len(result.Unconfirmed) > 0 {
-		warn("Not confirmed by %s. A relay can't obey while it is paused, runs a release without takes, or is linked only through such relays.", strings.Join(result.Unconfirmed, ", "))
+	warn := func(format string, relays []string) {
+		if len(relays) > 0 {
+			result.Warnings = append(result.Warnings, fmt.Sprintf(format, strings.Join(relays, ", ")))
+		}
 	}
-	if len(result.Unreachable) > 0 {
-		warn("Out of reach: %s. Each learns of the take when it is back.", strings.Join(result.Unreachable, ", "))
+	warn("Not confirmed, and perhaps not saved, by %s. A relay can't confirm while it or its disk hangs, or while it is linked only through one that does.", result.Unconfirmed)
+	warn("Not saved at %s, so a restart of every relay may lose the take. A relay that can't write its file of takes logs why, and under --dev it has none.", result.Unsaved)
+	warn("Out of reach: %s. Each learns of the take when it is back.", result.Unreachable)
+	if apart := stampedAt(take).Sub(now).Abs(); apart > clocksAgree {
+		result.Warnings = append(result.Warnings, fmt.Sprintf(
+			"The take's stamp is %v from this relay's clock. Check the operators' clocks, which decide between takes made on two sides of a cut.", apart.Round(time.Second)))
 	}
 	return result, nil
 }
 
-// Took notes a take that has come into force.
+func stampedAt(k status.Take) time.Time { return time.UnixMilli(int64(k.Version)) }
+
+// Took notes a take that has come into force. One that the relay learns of late, as after a restart, says so.
 func (h *History) Took(k status.Take) {
-	h.add(report.Event{At: time.Now(), Channel: k.Channel, Kind: report.Took, Text: report.DescribeTake(k)})
+	now, text := time.Now(), report.DescribeTake(k)
+	if made := stampedAt(k); now.Sub(made) > clocksAgree && made.Year() > 2000 { // a relay of protocol version 5 counts from 1
+		text = fmt.Sprintf("This relay learnt what was decided at %s: %s", made.UTC().Format(time.RFC3339), text)
+	}
+	h.add(report.Event{At: now, Channel: k.Channel, Kind: report.Took, Text: text})
+}
+
+// Failed notes a failure that manual failback follows.
+func (h *History) Failed(f status.Failure) {
+	if !f.Cleared {
+		h.add(report.Event{At: time.Now(), Channel: f.Channel, Kind: report.Took, Text: report.DescribeFailure(f.Source)})
+	}
+}
+
+// describeChoice returns the take in force, if any, and sentences about whatever outranks the costs of a channel's sources.
+func describeChoice(routes []status.Route, entry lineup.Entry) (take status.Take, text string) {
+	var says []string
+	if k := routes[0].Take; k.Source != "" && (k.Holder != "" || entry.Manual) {
+		take, says = k, []string{report.DescribeTake(k)}
+	} else if entry.Prefer != "" {
+		says = []string{"The line-up prefers source " + entry.Prefer + "."}
+	}
+	switch s, others := routes[0].Standing, onAirInstead(routes, take.Source); {
+	case s.Stays != "":
+		says = append(says, fmt.Sprintf("This relay failed over to source %s and stays there, as the channel's failback is manual.", s.Stays))
+	case s.Failed != "":
+		says = append(says, report.DescribeFailure(s.Failed))
+	case take.Source != "" && others != "":
+		says = append(says, fmt.Sprintf("Viewers here have %s just now.", others))
+	}
+	return take, strings.Join(says, " ")
 }

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -36,6 +37,12 @@ func NewInput(flags *pflag.FlagSet, getenv func(string) string) Input {
 		}
 	}
 	return Input{flags, getenv}
+}
+
+// StateDir returns where the relay keeps its takes: in the directory that systemd or the container gives it, or else with its credentials.
+func (in Input) StateDir(s Settings) string {
+	first, _, _ := strings.Cut(in.getenv("STATE_DIRECTORY"), ":") // systemd lists all of a unit's
+	return cmp.Or(first, s.Credentials)
 }
 
 // Variable returns the environment variable that stands for a flag.

@@ -108,16 +108,23 @@ func (d *dialer) connect(ctx context.Context, c *clock, reached func()) (*lane, 
 	return n, nil
 }
 
-// answering notes that a peer has taken a connection, until done is called. Unless the peer is
-// sure to be a relay, that is then forgotten: a proxy may take a connection with nothing behind it.
+// hungAfter is how long a peer that takes connections, and finishes no handshake, may still be only busy.
+const hungAfter = 6 * time.Second
+
+// answering notes that a peer has taken a connection, until done is called. Unless the peer is sure to be a
+// relay, that is then forgotten: a proxy may take a connection with nothing behind it, and so does a hung relay's kernel.
 func (m *Manager) answering(sure bool) (done func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.settingUp++
+	count := &m.greeting
+	if sure {
+		count = &m.settingUp
+	}
+	*count++
 	return func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		if m.settingUp--; sure {
+		if *count--; sure {
 			m.answered = time.Now()
 		}
 	}
@@ -127,8 +134,9 @@ func (m *Manager) answering(sure bool) (done func()) {
 func (m *Manager) Unanswered() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.settingUp > 0 {
+	silence := time.Since(m.answered)
+	if m.settingUp > 0 || m.greeting > 0 && silence < hungAfter {
 		return 0
 	}
-	return time.Since(m.answered)
+	return silence
 }

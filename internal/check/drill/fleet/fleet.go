@@ -91,6 +91,9 @@ func (f *Fleet) start() error {
 				return err
 			}
 		}
+		if err := f.forgetTakes(r.summary.Name); err != nil {
+			return err
+		}
 		if err := r.start(); err != nil {
 			return err
 		}

@@ -93,7 +93,7 @@ type Launch func(name string, args []string) (localmesh.Child, error)
 func (f *Fleet) execute(name string, args []string) (localmesh.Child, error) {
 	cmd := exec.Command(f.Binary, args...)
 	// In a build with the race detector, a race ends the relay and so fails the drill.
-	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1")
+	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1", "STATE_DIRECTORY=") // see forgetTakes
 	return localmesh.StartProcess(cmd, filepath.Join(f.Dir, name+".log"))
 }
 

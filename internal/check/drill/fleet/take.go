@@ -2,12 +2,16 @@ package fleet
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/daemon/report"
+	"github.com/hitless/hitless/internal/daemon/takefile"
 )
 
 // takesAtOnce bounds the open files. Each take waits for its receipts, so one at a time would be late.
@@ -34,4 +38,16 @@ func (r *relay) operate(ctx context.Context, clock plan.Clock) {
 	if err := requests.Wait(); err != nil && ctx.Err() == nil {
 		f.fail("a take at relay %s: %v", name, err)
 	}
+}
+
+// forgetTakes removes what an earlier drill has saved with a relay's credentials.
+func (f *Fleet) forgetTakes(relay string) error {
+	if f.Credentials == nil {
+		return nil
+	}
+	path := takefile.Path(f.Credentials(relay), relay)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) { // the directory may be read-only
+		return nil
+	}
+	return os.Remove(path)
 }

@@ -48,8 +48,8 @@ func Check(net *simnet.Net, h *simnet.Host, routes []route.Route, sources []Sour
 }
 
 func outranks(a, b route.Route) bool {
-	if a.Taken != b.Taken {
-		return b.Taken == 0
+	if a.Place != b.Place {
+		return a.Place < b.Place
 	}
 	if a.Unstable != b.Unstable {
 		return b.Unstable

@@ -34,7 +34,11 @@ async function take(source) {
   const asked = channel;
   show("answer", "…");
   try {
-    const response = await ask("take", { method: "POST", body: JSON.stringify({ channel, source, auto: !source }), signal: AbortSignal.timeout(10_000) });
+    const [now, signal] = [Date.now(), AbortSignal.timeout(10_000)];
+    /** @type {unknown} */
+    const latest = await (await ask(`take?channel=${encodeURIComponent(asked)}`, { signal, cache: "no-store" })).json();
+    const stamp = Math.max(now, /** @type {{version: number}} */ (latest).version + 1); // as status.Stamp does
+    const response = await ask("take", { method: "POST", body: JSON.stringify({ channel: asked, source, auto: !source, stamp }), signal });
     /** @type {unknown} */
     const body = await response.json();
     const { confirmed, warnings = [] } = /** @type {TakeResult} */ (body);
