@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/pattern"
 )
@@ -130,6 +132,7 @@ func TestManualFailbackWaitsForTheOperator(t *testing.T) {
 			m.run(3 * time.Second)
 			m.encodeNews("in1", "main", 0)
 		},
+		"it stalls for a group": func(_ *mesh, main *encoder) { main.stallFor(2500 * time.Millisecond) },
 		"its ingress is cut off": func(m *mesh, _ *encoder) {
 			m.unlink("edge", "in1")
 			m.run(10 * time.Second)
@@ -141,7 +144,11 @@ func TestManualFailbackWaitsForTheOperator(t *testing.T) {
 			m, main, _, viewer := onAir(t, lineup.Entry{Manual: true})
 			fail(m, main)
 			viewer.mustSee(time.Minute, "main backup")
-			m.joinLate().mustSee(30*time.Second, "backup")
+			elsewhere := "backup"
+			if name == "its ingress is cut off" || name == "it is late with one group" { // only the edge's link failed
+				elsewhere = "main"
+			}
+			m.joinLate().mustSee(30*time.Second, elsewhere)
 			m.take("late", "")
 			viewer.mustSee(20*time.Second, "main backup main")
 		})
@@ -200,4 +207,59 @@ func TestARelayThatHasJustStartedWaitsAMomentForTheTakenSource(t *testing.T) {
 		m.link("new", "in2")
 		viewer.mustSee(6*time.Second, want)
 	}
+}
+
+func TestTheLaterTakeWinsWhenACutHeals(t *testing.T) {
+	m, _, _, viewer := onAir(t, lineup.Entry{})
+	for _, source := range []string{"main", "backup", ""} { // at a relay that is cut off, and whose name sorts last
+		m.take("late", source)
+	}
+	m.run(time.Second)
+	m.take("edge", "backup")
+	m.link("late", "edge")
+	viewer.mustSee(30*time.Second, "main backup")
+}
+
+func TestATakeThatWasHeldUpGivesWayToALaterOne(t *testing.T) {
+	m, _, _, viewer := onAir(t, lineup.Entry{})
+	stale := status.Take{Channel: "news", Source: "main", Holder: "bob", Version: status.Stamp(m.now, status.Take{})}
+	m.run(time.Second)
+	m.take("edge", "backup")
+	if _, err := m.at("edge").Routes.Take(m.now, stale); !errors.Is(err, route.ErrLaterTake) {
+		t.Errorf("a relay that has the later take answers %v", err)
+	}
+	if _, err := m.at("late").Routes.Take(m.now, stale); err != nil {
+		t.Fatal(err)
+	}
+	m.link("late", "edge")
+	viewer.mustSee(30*time.Second, "main backup")
+}
+
+func TestPreferChoosesWhileTheTakenSourceIsDead(t *testing.T) {
+	m, _, _, viewer := onAir(t, lineup.Entry{Prefer: "backup"})
+	third := m.encodeNews("in1", "third", 9)
+	m.run(5 * time.Second)
+	m.take("edge", "third")
+	m.run(10 * time.Second)
+	third.leave(false)
+	viewer.mustSee(30*time.Second, "backup third backup")
+}
+
+func TestOnlyAnOperatorsMoveIsReportedAsATake(t *testing.T) {
+	m, _, _, viewer := onAir(t, lineup.Entry{})
+	m.listNews(lineup.Entry{Prefer: "backup"}, "in1", "in2")
+	m.run(10 * time.Second)
+	m.take("edge", "main")
+	viewer.mustSee(10*time.Second, "main backup main")
+	if got := m.at("edge").switches; len(got) != 2 || got[0].Cause != "failback" || got[1].Cause != "take" {
+		t.Errorf("the switches are %+v", got)
+	}
+}
+
+func TestATakeByARelayOfTheLastVersionCountsOnlyUnderManualFailback(t *testing.T) {
+	m, _, _, viewer := onAir(t, manual)
+	m.at("in1").Routes.Restore(m.now, status.Choices{Takes: []status.Take{{Channel: "news", Source: "backup", Relay: "old", Version: 1}}})
+	viewer.mustSee(20*time.Second, "main backup")
+	m.listNews(lineup.Entry{}, "in1", "in2")
+	viewer.mustSee(20*time.Second, "main backup main")
 }

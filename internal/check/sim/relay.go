@@ -47,12 +47,17 @@ func (r *relay) boot() simnet.Node {
 		r.seats[i].announced = false
 	}
 	r.upstream, r.downstream = map[feedKey][]string{}, map[feedKey][]string{}
+	var saved status.Choices // a relay saves each take before it confirms it
+	if r.node != nil {
+		saved = r.node.Routes.Choices()
+	}
 	r.node = core.New(core.Config{
 		Name: r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Outlet: r.outlet, Directory: r, Lineup: w.lineup,
 		OnSwitch: func(s status.Switch) {
 			w.logf("%s %s: %s at group %d: %s %v to %s %v", r.Name, s.Track, s.Cause, s.Group, s.From.Source, s.From.Hops, s.To.Source, s.To.Hops)
 		},
 	})
+	r.node.Routes.Restore(w.Now(), saved)
 	w.After(0, func() {
 		for _, c := range w.channels {
 			r.watch(c)

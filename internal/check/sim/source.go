@@ -8,6 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/core/ingress"
+	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -26,7 +27,8 @@ type channel struct {
 	catalog int      // the index of the last
 	sources []*source
 	// endings holds what was known of each group that a source finished, by its last frame.
-	endings map[stamp]record.Note
+	endings  map[stamp]record.Note
+	lastWord status.Take // the latest take that any relay has confirmed
 }
 
 func (w *world) addChannels() {

@@ -7,21 +7,42 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-const causeTake = "take"
+const (
+	causeTake = "take"
 
-// take is the source that routing ranks first on an operator's word. The track goes to it at the next
+	// takenSkew is how far a source that an operator has taken may be behind the earliest, with its path. Takes are refused well short of it.
+	takenSkew = 1450 * time.Millisecond
+	// A take has been obeyed once its source has supplied takeGroups in a row. The track goes to it at once up to takeTries times.
+	takeGroups, takeTries = 3, 2
+)
+
+// take is the source that routing ranks first whatever it costs. The track goes to it at the next
 // boundary, with no hold and no trial. If it then fails here, it comes back as any source does.
 type take struct {
-	source string
-	turn   uint64 // see route.Route.Taken
-	routed bool   // it is in force, and the source is in the plan
-	obeyed bool
+	source     string
+	turn       uint64 // see route.Route.Taken
+	routed     bool   // it is in force, and the source is in the plan
+	byOperator bool
+	tries      int
+	supplied   int // groups in a row, up to takeGroups
+	// trailing is the source of the last group, if that was insisted on and trails. It keeps its indulgence until a planned move.
+	trailing string
 }
 
 func (k *take) note(plan []route.Route) {
 	if k.routed = len(plan) > 0 && plan[0].Taken != 0; k.routed && (plan[0].Taken != k.turn || plan[0].Source != k.source) {
-		*k = take{source: plan[0].Source, turn: plan[0].Taken, routed: true}
+		*k = take{source: plan[0].Source, turn: plan[0].Taken, routed: true, byOperator: plan[0].ByOperator, trailing: k.trailing}
 	}
+}
+
+func (k *take) obeyed() bool { return k.supplied == takeGroups }
+
+// reported returns the cause that operators are told. The line-up's preference is no take to them.
+func (k *take) reported(cause string) string {
+	if cause == causeTake && !k.byOperator {
+		return causeFailback
+	}
+	return cause
 }
 
 // taken holds for the path that the source had as a standby too. That can supply a group before its best path has answered.
@@ -29,9 +50,53 @@ func (c *candidate) taken() bool {
 	return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.role != detour
 }
 
+// insisted reports whether c's source is to be used even if it trails another, since only an operator may decide against it.
+func (c *candidate) insisted() bool {
+	s := c.splicer
+	return s.take.trailing != "" && c.route.Source == s.take.trailing ||
+		s.take.routed && c.route.Source == s.take.source && (s.take.byOperator || s.channel.Entry.Manual && !s.channel.Preview)
+}
+
+// indulgence is what is added to each limit on skew for c: how far beyond the allowed skew it usually is, if it is insisted on.
+func (s *Splicer) indulgence(c *candidate) time.Duration {
+	if !c.insisted() {
+		return 0
+	}
+	return max(min(s.edge.Trails(c.Feed)+c.transit+firstTransit, takenSkew)-unknownSkew, 0)
+}
+
+// acceptedTransit is c's transit if it is insisted on, and else 0.
+func (c *candidate) acceptedTransit() time.Duration {
+	if !c.insisted() {
+		return 0
+	}
+	return c.transit
+}
+
+// uplinkDelay is the part of that which no path explains.
+func (c *candidate) uplinkDelay() time.Duration { return max(c.acceptedTransit()-firstTransit, 0) }
+
+// mostTransit bounds what may count as usual for c.
+func (c *candidate) mostTransit() time.Duration {
+	if !c.insisted() {
+		return unknownSkew
+	}
+	return max(takenSkew-c.splicer.edge.Trails(c.Feed), unknownSkew)
+}
+
+// acceptDelays makes the lateness of the taken source usual at once. That is otherwise learnt over many groups, in which it would lose each.
+func (s *Splicer) acceptDelays() {
+	for _, c := range s.candidates {
+		if c.insisted() && c.lateBy > gapAllowance && c.transit+c.lateBy <= c.mostTransit() {
+			c.transit, c.lateBy = c.transit+c.lateBy, 0
+		}
+	}
+}
+
 // toTake returns the route to go on with from the next group, if the track has yet to obey a take and can.
 func (s *Splicer) toTake(now time.Time) *candidate {
-	if s.take.obeyed = s.take.obeyed || s.active.route.Source == s.take.source; s.take.obeyed || !s.take.routed {
+	k := &s.take
+	if !k.routed || k.obeyed() || k.tries == takeTries || s.active.route.Source == k.source {
 		return nil
 	}
 	if s.offered(now, s.active, true) != nil {
@@ -39,11 +104,37 @@ func (s *Splicer) toTake(now time.Time) *candidate {
 	}
 	for _, c := range s.candidates {
 		if c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew {
-			s.take.obeyed = true
+			k.tries++
 			return c
 		}
 	}
 	return nil
+}
+
+// noteSupply follows each delivery.
+func (s *Splicer) noteSupply(c *candidate) {
+	k, trails := &s.take, s.indulgence(c)+c.uplinkDelay() > 0
+	if k.trailing = ""; trails {
+		k.trailing = c.route.Source
+	}
+	switch {
+	case k.obeyed():
+		return
+	case c.route.Source != k.source:
+		k.supplied = 0
+	case k.byOperator:
+		k.supplied++
+	default:
+		k.supplied = takeGroups
+	}
+	s.acceptDelays()
+}
+
+// learnsDelay reports whether the active route is late only by what a track that has just come to a taken source may not know of it.
+func (s *Splicer) learnsDelay(now time.Time, cause string) bool {
+	c := s.active
+	return c.insisted() && !s.take.obeyed() && transient(cause) && now.Sub(c.heard) < c.tolerated()+shortGrace &&
+		now.Sub(s.output.At) < s.edge.Period+playersWait+s.indulgence(c)
 }
 
 // headStart is how long a route that is asked to carry may be silent before that counts. A take asks for a group
@@ -53,11 +144,11 @@ func (s *Splicer) headStart(c *candidate) time.Duration {
 		return 0
 	}
 	if !s.edge.Steady || !s.switchFrom.Report.Steady {
-		return unknownSkew // how far it trails is not known yet
+		return unknownSkew + s.indulgence(c) // how far it trails is not known yet
 	}
 	// Without timestamps, only the ends of their groups show it.
 	byEnds := c.DoneAt.Add(s.edge.Span(c.Done, s.switchFrom.Done)).Sub(s.switchFrom.DoneAt)
-	return min(max(s.edge.Trails(c.Feed), byEnds), unknownSkew-firstTransit) + firstTransit
+	return min(max(s.edge.Trails(c.Feed)+c.uplinkDelay(), byEnds)+firstTransit, unknownSkew+s.indulgence(c))
 }
 
 // toTakeAtRest is toTake between two events, of which the next may be hours away.

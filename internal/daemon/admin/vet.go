@@ -69,7 +69,7 @@ func vetStep(s, other source, now time.Time) error {
 		if ours.Count.Period <= 0 || theirs.Count.Period <= 0 {
 			continue
 		}
-		a, b := ours.Count.After(now.Sub(s.route.Recorded)), theirs.Count.After(now.Sub(other.route.Recorded))
+		a, b := ours.Count.After(now.Sub(s.route.Recorded)-ours.Delay), theirs.Count.After(now.Sub(other.route.Recorded)-theirs.Delay)
 		allowed := max(min(media.DefaultBudget-a.Period-crossing, mostTrail), media.MaxSkew+health.LeastSlack)
 		switch apart := a.Apart(b); {
 		case a.At < b.At && apart > allowed.Seconds():
