@@ -41,7 +41,7 @@ func TestNoFaultOfALinkMovesTheMeshUnderManualFailback(t *testing.T) {
 			m.run(10 * time.Second)
 			m.link("edge", "in2")
 		},
-		"a stall": func(m *mesh) { m.heldUp[[2]string{"in2", "late"}] = m.now.Add(2 * time.Second) },
+		"a stall": func(m *mesh) { m.heldUp[[2]string{"edge", "in2"}] = m.now.Add(2 * time.Second) },
 		"a cut in which the source changes sides": func(m *mesh) {
 			m.unlink("edge", "in2")
 			m.run(2 * time.Second)

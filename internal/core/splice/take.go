@@ -12,8 +12,8 @@ const (
 
 	// takenSkew is how far a source that an operator has taken may be behind the earliest, with its path. Takes are refused well short of it.
 	takenSkew = 1450 * time.Millisecond
-	// A take has been obeyed once its source has supplied takeGroups in a row. The track goes to it at once up to takeTries times.
-	takeGroups, takeTries = 3, 2
+	// takeTries is how often the track goes to it at once, if it supplies nothing.
+	takeTries = 2
 )
 
 // take is the source that routing ranks first whatever it costs. The track goes to it at the next
@@ -24,7 +24,7 @@ type take struct {
 	routed     bool   // it is in force, and the source is in the plan
 	byOperator bool
 	tries      int
-	supplied   int // groups in a row, up to takeGroups
+	obeyed     bool // it has supplied a group, and not only from a cache
 	// trailing is the source of the last group, if that was insisted on and trails. It keeps its indulgence until a planned move.
 	trailing string
 }
@@ -34,8 +34,6 @@ func (k *take) note(plan []route.Route) {
 		*k = take{source: plan[0].Source, turn: plan[0].Taken, routed: true, byOperator: plan[0].ByOperator, trailing: k.trailing}
 	}
 }
-
-func (k *take) obeyed() bool { return k.supplied == takeGroups }
 
 // reported returns the cause that operators are told. The line-up's preference is no take to them.
 func (k *take) reported(cause string) string {
@@ -84,19 +82,17 @@ func (c *candidate) mostTransit() time.Duration {
 	return max(takenSkew-c.splicer.edge.Trails(c.Feed), unknownSkew)
 }
 
-// acceptDelays makes the lateness of the taken source usual at once. That is otherwise learnt over many groups, in which it would lose each.
-func (s *Splicer) acceptDelays() {
-	for _, c := range s.candidates {
-		if c.insisted() && c.lateBy > gapAllowance && c.transit+c.lateBy <= c.mostTransit() {
-			c.transit, c.lateBy = c.transit+c.lateBy, 0
-		}
+// acceptDelay makes the lateness of a source that has just been taken usual at once. That is otherwise learnt over many groups, and it would lose each.
+func (c *candidate) acceptDelay() {
+	if c.lateBy > gapAllowance && !c.splicer.take.obeyed && c.insisted() && c.transit+c.lateBy <= c.mostTransit() {
+		c.transit, c.lateBy = c.transit+c.lateBy, 0
 	}
 }
 
 // toTake returns the route to go on with from the next group, if the track has yet to obey a take and can.
 func (s *Splicer) toTake(now time.Time) *candidate {
 	k := &s.take
-	if !k.routed || k.obeyed() || k.tries == takeTries || s.active.route.Source == k.source {
+	if !k.routed || k.obeyed || k.tries == takeTries || s.active.route.Source == k.source {
 		return nil
 	}
 	if s.offered(now, s.active, true) != nil {
@@ -117,24 +113,14 @@ func (s *Splicer) noteSupply(c *candidate) {
 	if k.trailing = ""; trails {
 		k.trailing = c.route.Source
 	}
-	switch {
-	case k.obeyed():
-		return
-	case c.route.Source != k.source:
-		k.supplied = 0
-	case k.byOperator:
-		k.supplied++
-	default:
-		k.supplied = takeGroups
-	}
-	s.acceptDelays()
+	k.obeyed = k.obeyed || c.route.Source == k.source && c.DoneAt.Sub(c.answeredAt) > gapAllowance
 }
 
 // learnsDelay reports whether the active route is late only by what a track that has just come to a taken source may not know of it.
 func (s *Splicer) learnsDelay(now time.Time, cause string) bool {
 	c := s.active
-	return c.insisted() && !s.take.obeyed() && transient(cause) && now.Sub(c.heard) < c.tolerated()+shortGrace &&
-		now.Sub(s.output.At) < s.edge.Period+playersWait+s.indulgence(c)
+	return c.insisted() && !s.take.obeyed && transient(cause) && now.Sub(c.heard) < c.tolerated()+shortGrace &&
+		now.Sub(latest(s.output.At, s.created)) < s.edge.Period+playersWait+s.indulgence(c)
 }
 
 // headStart is how long a route that is asked to carry may be silent before that counts. A take asks for a group
