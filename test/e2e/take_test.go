@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/clients/synthetic"
+	"github.com/hitless/hitless/internal/daemon/takefile"
 )
 
 // awaitSource waits until the viewer has a group from a source.
@@ -63,6 +64,7 @@ func TestATakeNeedsAnOperatorAndOutlastsEveryRelay(t *testing.T) {
 	viewer.playsOn(6) // the publishers have been told by then
 	for _, r := range o.Relays() {
 		r.Kill()
+		o.check(os.RemoveAll(takefile.Path(o.dir.RelayDir(r.Name), r.Name))) // so that only the publishers have the take
 	}
 	o.StartAll()
 	o.awaitText("edge", "/status", "Source backup was taken by alice")
@@ -71,6 +73,53 @@ func TestATakeNeedsAnOperatorAndOutlastsEveryRelay(t *testing.T) {
 	viewer.awaitSource("backup")
 	o.run(take(alice, "news/one", "--auto")...)
 	viewer.awaitSource("main")
+}
+
+func TestATakeOutlastsEveryProcessAndAnOldOrBadFile(t *testing.T) {
+	o := operate(t, "", "edge,in1 edge,in2")
+	token, main, backup := o.publishPair()
+	o.follow("news/one", o.reach(token, "edge")).awaitSource("main")
+	alice := o.run("token", "--operate", "news", "--subject", "alice")
+	take := func(source string) (out []byte) {
+		meshtest.Eventually(t, func() (err error) { // a source's first whole group may not have come
+			out, err = o.Command("take", "--admin", o.Relay("edge").AdminAddr, "--token", alice, "news/one", source).CombinedOutput()
+			return err
+		})
+		return out
+	}
+	file := func(relay string) string { return takefile.Path(o.dir.RelayDir(relay), relay) }
+	awaitSaved := func(relay, source string) (data []byte) {
+		meshtest.Eventually(t, func() error {
+			if data, _ = os.ReadFile(file(relay)); !strings.Contains(string(data), source) {
+				return fmt.Errorf("%s has saved %q", relay, data)
+			}
+			return nil
+		})
+		return data
+	}
+	take("main")
+	old := awaitSaved("edge", "main")
+	awaitSaved("in1", "main")
+	o.check(os.Remove(file("in1")))
+	o.check(os.Mkdir(file("in1"), 0o700)) // which not even root can replace
+	if out := take("backup"); !strings.Contains(string(out), "saved at in1,") && !strings.Contains(string(out), "perhaps not saved") {
+		t.Errorf("in1 can't save the take, and the command says:\n%s", out)
+	}
+	awaitSaved("in2", "backup")
+
+	main.Abort()
+	backup.Abort()
+	for _, r := range o.Relays() {
+		r.Kill()
+	}
+	o.check(os.WriteFile(file("edge"), old, 0o600))
+	o.StartAll()
+	o.publishPair()
+	for _, r := range []string{"edge", "in1"} {
+		o.awaitText(r, "/status", "Source backup was taken by alice")
+	}
+	o.follow("news/one", o.reach(token, "edge")).awaitSource("backup")
+	awaitSaved("edge", "backup")
 }
 
 func TestOnlyAnOperatorMayWatchOneSource(t *testing.T) {

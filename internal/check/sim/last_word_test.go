@@ -96,3 +96,9 @@ func TestATakenSourceThatTrailsIsUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestABrokenLinkLeavesViewersOnTheTakenSource(t *testing.T) {
+	for at := 21700 * ms; at < 22100*ms; at += 50 * ms {
+		mustHaveSpare(t, diamond{declared: true}.with(fmt.Sprintf(takeSpare, 12000), fmt.Sprint("do: reset, links: [[edge, right]], for: 5s, at: ", at)), 16*time.Second)
+	}
+}

@@ -80,7 +80,7 @@ func (c *candidate) learnDelay(now time.Time) {
 	if c.transit == firstTransit { // which was only a guess
 		c.transit = min(c.transit, max(took+frame, 0))
 	}
-	c.transit = min(max(took, (took+c.transit)/2), took+firstTransit, c.transit+r.Period/50, c.mostTransit())
+	c.transit = min(max(took, (took+c.transit)/2), took+firstTransit, c.transit+r.Period/50, unknownSkew+c.indulgence())
 	c.lateBy = max(took-c.transit-heldUp, 0)
 	if c.usualGap += r.Period / 200; r.Gap > 0 {
 		c.usualGap = min(c.usualGap, r.Gap)
@@ -166,12 +166,12 @@ func (s *Splicer) learnSkews(now time.Time, g *feed.Copy, born time.Time) {
 		var lead time.Duration
 		if c.Finished(g.Seq) {
 			// One late group is no reason to wait longer for the next.
-			lead = min(now.Sub(s.finishedAt(c, g.Seq)), max(c.skew+s.edge.Period/50, s.active.acceptedTransit()))
+			lead = min(now.Sub(s.finishedAt(c, g.Seq)), max(c.skew+s.edge.Period/50, s.active.allowedTrail().transit))
 		}
 		if k := c.Clock; k != nil { // the sources' own skew, which a slow path can't hide
 			lead = max(lead, born.Sub(s.edge.Project(k.Mark, g.Seq)))
 		}
-		lead = min(lead, unknownSkew+s.indulgence(s.active))
+		lead = min(lead, unknownSkew+s.active.indulgence())
 		joined := c.Clock != nil && c.Clock.First.Seq == g.Seq && len(g.Frames) < 2                                     // every source sends its latest frame when it is asked
 		if c.skew == unknownSkew && c.Clock != nil && c.Report.Whole && (s.edge.Steady || c.Done == g.Seq && !joined) { // until the period is sure, other groups tell nothing
 			c.skew = lead

@@ -138,7 +138,8 @@ func (s *Splicer) startsAsSoon(now time.Time, c *candidate) bool {
 
 // startsInStep reports whether c's source is within the allowed skew, and the active one is not.
 func (s *Splicer) startsInStep(_ time.Time, c *candidate) bool {
-	return s.edge.Trails(s.active.Feed) > inStep+s.indulgence(s.active) && c.healthy() && c.Report.Steady && s.edge.Trails(c.Feed) <= inStep
+	return s.edge.Trails(s.active.Feed) > inStep && (!s.active.insisted() || s.edge.Trails(s.active.Feed) > takenSkew) &&
+		c.healthy() && c.Report.Steady && s.edge.Trails(c.Feed) <= inStep
 }
 
 // bestProgressing returns the best-ranked route whose source is getting on,

@@ -9,9 +9,6 @@ import (
 
 const (
 	causeTake = "take"
-
-	// takenSkew is how far a source that an operator has taken may be behind the earliest, with its path. Takes are refused well short of it.
-	takenSkew = 1450 * time.Millisecond
 	// takeTries is how often the track goes to it at once, if it supplies nothing.
 	takeTries = 2
 )
@@ -25,13 +22,13 @@ type take struct {
 	byOperator bool
 	tries      int
 	obeyed     bool // it has supplied a group, and not only from a cache
-	// trailing is the source of the last group, if that was insisted on and trails. It keeps its indulgence until a planned move.
-	trailing string
+	// trail is what its source is allowed. onAir is that of the last group's source, which keeps it until a planned move.
+	trail, onAir trail
 }
 
 func (k *take) note(plan []route.Route) {
 	if k.routed = len(plan) > 0 && plan[0].Taken != 0; k.routed && (plan[0].Taken != k.turn || plan[0].Source != k.source) {
-		*k = take{source: plan[0].Source, turn: plan[0].Taken, routed: true, byOperator: plan[0].ByOperator, trailing: k.trailing}
+		*k = take{source: plan[0].Source, turn: plan[0].Taken, routed: true, byOperator: plan[0].ByOperator, onAir: k.onAir}
 	}
 }
 
@@ -46,47 +43,6 @@ func (k *take) reported(cause string) string {
 // taken holds for the path that the source had as a standby too. That can supply a group before its best path has answered.
 func (c *candidate) taken() bool {
 	return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.role != detour
-}
-
-// insisted reports whether c's source is to be used even if it trails another, since only an operator may decide against it.
-func (c *candidate) insisted() bool {
-	s := c.splicer
-	return s.take.trailing != "" && c.route.Source == s.take.trailing ||
-		s.take.routed && c.route.Source == s.take.source && (s.take.byOperator || s.channel.Entry.Manual && !s.channel.Preview)
-}
-
-// indulgence is what is added to each limit on skew for c: how far beyond the allowed skew it usually is, if it is insisted on.
-func (s *Splicer) indulgence(c *candidate) time.Duration {
-	if !c.insisted() {
-		return 0
-	}
-	return max(min(s.edge.Trails(c.Feed)+c.transit+firstTransit, takenSkew)-unknownSkew, 0)
-}
-
-// acceptedTransit is c's transit if it is insisted on, and else 0.
-func (c *candidate) acceptedTransit() time.Duration {
-	if !c.insisted() {
-		return 0
-	}
-	return c.transit
-}
-
-// uplinkDelay is the part of that which no path explains.
-func (c *candidate) uplinkDelay() time.Duration { return max(c.acceptedTransit()-firstTransit, 0) }
-
-// mostTransit bounds what may count as usual for c.
-func (c *candidate) mostTransit() time.Duration {
-	if !c.insisted() {
-		return unknownSkew
-	}
-	return max(takenSkew-c.splicer.edge.Trails(c.Feed), unknownSkew)
-}
-
-// acceptDelay makes the lateness of a source that has just been taken usual at once. That is otherwise learnt over many groups, and it would lose each.
-func (c *candidate) acceptDelay() {
-	if c.lateBy > gapAllowance && !c.splicer.take.obeyed && c.insisted() && c.transit+c.lateBy <= c.mostTransit() {
-		c.transit, c.lateBy = c.transit+c.lateBy, 0
-	}
 }
 
 // toTake returns the route to go on with from the next group, if the track has yet to obey a take and can.
@@ -109,18 +65,9 @@ func (s *Splicer) toTake(now time.Time) *candidate {
 
 // noteSupply follows each delivery.
 func (s *Splicer) noteSupply(c *candidate) {
-	k, trails := &s.take, s.indulgence(c)+c.uplinkDelay() > 0
-	if k.trailing = ""; trails {
-		k.trailing = c.route.Source
-	}
+	k := &s.take
+	k.onAir = c.allowedTrail()
 	k.obeyed = k.obeyed || c.route.Source == k.source && c.DoneAt.Sub(c.answeredAt) > gapAllowance
-}
-
-// learnsDelay reports whether the active route is late only by what a track that has just come to a taken source may not know of it.
-func (s *Splicer) learnsDelay(now time.Time, cause string) bool {
-	c := s.active
-	return c.insisted() && !s.take.obeyed && transient(cause) && now.Sub(c.heard) < c.tolerated()+shortGrace &&
-		now.Sub(latest(s.output.At, s.created)) < s.edge.Period+playersWait+s.indulgence(c)
 }
 
 // headStart is how long a route that is asked to carry may be silent before that counts. A take asks for a group
@@ -130,11 +77,11 @@ func (s *Splicer) headStart(c *candidate) time.Duration {
 		return 0
 	}
 	if !s.edge.Steady || !s.switchFrom.Report.Steady {
-		return unknownSkew + s.indulgence(c) // how far it trails is not known yet
+		return unknownSkew + c.indulgence() // how far it trails is not known yet
 	}
 	// Without timestamps, only the ends of their groups show it.
 	byEnds := c.DoneAt.Add(s.edge.Span(c.Done, s.switchFrom.Done)).Sub(s.switchFrom.DoneAt)
-	return min(max(s.edge.Trails(c.Feed)+c.uplinkDelay(), byEnds)+firstTransit, unknownSkew+s.indulgence(c))
+	return min(max(s.edge.Trails(c.Feed)+c.uplinkDelay(), byEnds)+firstTransit, unknownSkew+c.indulgence())
 }
 
 // toTakeAtRest is toTake between two events, of which the next may be hours away.

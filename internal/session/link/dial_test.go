@@ -59,3 +59,15 @@ func TestPeerThatIsSlowToLinkStillCountsAsAnswering(t *testing.T) {
 		}
 	})
 }
+
+func TestPeerThatNeverFinishesAHandshakeStopsCountingAsAnswering(t *testing.T) {
+	simulate(t, func(t *testing.T, n *network) {
+		b := n.start("b", "b:1")
+		b.locked(func() { b.handshake = time.Minute })
+		a := n.start("a", "a:1", Peer{Addr: "b:1"})
+		time.Sleep(7 * time.Second)
+		if got := a.Unanswered(); got != 7*time.Second {
+			t.Errorf("unanswered for %v beside a hung peer, want 7s", got)
+		}
+	})
+}
