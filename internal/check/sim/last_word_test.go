@@ -83,8 +83,10 @@ func TestATakenSourceThatTrailsIsUsed(t *testing.T) {
 						for _, join := range []time.Duration{time.Second, at - 300*ms, at + 3300*ms} {
 							d.viewers = fmt.Sprintf("{at: [edge], join: %v}", join)
 							from := at + 2*group + 100*ms
-							if join > at {
+							if join > at && by <= time.Second {
 								from = join
+							} else if join > at { // past the limit for a take, its copy may be too old to start on
+								from = join + 2*group
 							}
 							mustHaveSpare(t, d.with(append(faults, take)...), from)
 						}

@@ -318,11 +318,11 @@ func TestARecordSaysHowLateGroupsUsuallyAre(t *testing.T) {
 	b := newBench(t)
 	b.describe(twoKinds)
 	b.play(5, 0, "video", "audio")
-	for _, step := range []struct{ groups, late, want time.Duration }{{1, 1500, 0}, {3, 1500, 1500}, {1, 0, 0}} {
-		b.play(int(step.groups), step.late*time.Millisecond, "video", "audio")
+	for _, step := range []struct{ groups, late, want int }{{1, 1500, 0}, {3, 1500, 1500}, {1, 0, 0}} {
+		b.play(step.groups, time.Duration(step.late)*time.Millisecond, "video", "audio")
 		b.wait(reviewEvery)
 		record, _ := health.Decode(b.records[len(b.records)-1])
-		if got := record.Tracks[0].Delay; got.Round(100*time.Millisecond) != step.want*time.Millisecond {
+		if got := record.Tracks[0].Delay; got.Round(100*time.Millisecond) != time.Duration(step.want)*time.Millisecond {
 			t.Errorf("after %d groups that were %d ms late, the delay is %v", step.groups, step.late, got)
 		}
 	}
