@@ -78,8 +78,11 @@ func (s *Splicer) allowTrail() {
 }
 
 // learnsTrail reports whether the active route is late only by what a new track can't yet know of a taken source.
-func (s *Splicer) learnsTrail(now time.Time, cause string) bool {
+func (s *Splicer) learnsTrail(now time.Time, cause string, earliest time.Time) bool {
 	c := s.active
+	if s.output.Started && s.nearlyStale(now, earliest) || !s.fresh(now.Add(sendMargin), earliest) {
+		return false
+	}
 	return (!s.take.trail.known || !s.output.Started) && !s.take.obeyed && transient(cause) && now.Sub(c.heard) < c.tolerated()+shortGrace &&
 		now.Sub(latest(s.output.At, s.created)) < s.edge.Period+playersWait+c.indulgence()
 }
