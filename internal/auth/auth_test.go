@@ -115,7 +115,7 @@ func TestReloadReachesExistingConfigsAndSurvivesBadFiles(t *testing.T) {
 	if _, err := s.Authorize("/", fresh); !errors.Is(err, errUnknownKey) {
 		t.Fatalf("a token of a key not yet loaded: %v", err)
 	}
-	check(t, m.Share("a"))
+	must(m.Share("a"))
 	o.PublicCert, o.PublicKey = filepath.Join(web.RelayDir("www"), CertFile), filepath.Join(web.RelayDir("www"), KeyFile)
 	check(t, s.Reload(o))
 

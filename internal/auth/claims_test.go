@@ -141,7 +141,7 @@ func TestAReloadRevokesATokenOrItsKey(t *testing.T) {
 
 	o.Revoked = []string{"van", unnamed}
 	check(t, m.AddTokenKey())
-	check(t, m.Share("a"))
+	must(m.Share("a"))
 	check(t, s.Reload(o))
 	expect(named, errRevoked)
 	expect(unnamed, errRevoked)

@@ -9,11 +9,12 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/textfile"
 )
 
 // The files in a relay's credentials directory.
@@ -126,6 +127,10 @@ func (s *Store) Reload(o Options) error {
 		if c.public, err = loadPair(o.PublicCert, o.PublicKey); err != nil {
 			return err
 		}
+		// A relay that has no better certificate runs with this one, since its peers don't see it.
+		if err, old := inDate(c.public.Leaf), s.current.Load(); err != nil && old != nil && inDate(old.public.Leaf) == nil {
+			return fmt.Errorf("%s: %w", o.PublicCert, err)
+		}
 	}
 	if c.authorities, err = loadAuthorities(filepath.Join(o.Dir, CAFile)); err != nil {
 		return err
@@ -207,6 +212,22 @@ func (s *Store) Expiry() (mesh, public time.Time) {
 	return c.mesh.Leaf.NotAfter, c.public.Leaf.NotAfter
 }
 
+// CheckPublicDates returns an error if sources and viewers would refuse the relay's certificate for its dates.
+func (s *Store) CheckPublicDates() error { return inDate(s.current.Load().public.Leaf) }
+
+func inDate(cert *x509.Certificate) error {
+	err := x509.CertificateInvalidError{Cert: cert, Reason: x509.Expired}
+	switch now := time.Now(); {
+	case now.After(cert.NotAfter):
+		err.Detail = "it expired at " + cert.NotAfter.Format(time.RFC3339)
+	case now.Before(cert.NotBefore):
+		err.Detail = "it starts at " + cert.NotBefore.Format(time.RFC3339)
+	default:
+		return nil
+	}
+	return err
+}
+
 func (s *Store) verifyPeer(cs tls.ConnectionState) error {
 	if PeerName(cs) == "" {
 		return errors.New("the peer's certificate names no relay")
@@ -240,7 +261,7 @@ func loadPair(certPath, keyPath string) (*tls.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := os.ReadFile(keyPath)
+	key, err := textfile.Read(keyPath)
 	if err != nil {
 		return nil, err
 	}
@@ -254,7 +275,7 @@ func loadPair(certPath, keyPath string) (*tls.Certificate, error) {
 // readPEM refuses a file that stops within a block. The standard library would skip
 // that one, and so lose an authority or a chain's link in silence.
 func readPEM(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if last := bytes.LastIndex(data, []byte("\n-----BEGIN")); err == nil && last >= 0 {
 		if block, _ := pem.Decode(data[last:]); block == nil {
 			return nil, fmt.Errorf("%s was cut short, or its last PEM block is damaged", path)

@@ -4,13 +4,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/go-jose/go-jose/v4"
 	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/hitless/hitless/internal/format/textfile"
 )
 
 // MaxToken is the most bytes in a token.
@@ -59,6 +60,8 @@ type tokenKey struct {
 	prefixes bool
 	// material is the same for two entries that verify the same signatures, and read their claims alike.
 	material string
+	public   string // the part of material that no edit changes
+	text     []byte // as it was written
 }
 
 func (k *tokenKey) UnmarshalJSON(data []byte) error {
@@ -75,6 +78,7 @@ func (k *tokenKey) UnmarshalJSON(data []byte) error {
 	if err != nil {
 		return err
 	}
+	k.public, k.text = string(material), slices.Clone(data)
 	var extra struct {
 		Scope    *json.RawMessage
 		Prefixes bool
@@ -106,19 +110,25 @@ func (k *tokenKey) verifier() jose.JSONWebKey {
 
 // loadKeys reads a file that holds one key or a key set.
 func loadKeys(path string) ([]tokenKey, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
-	var set struct{ Keys []tokenKey }
-	if err = json.Unmarshal(data, &set); err == nil && set.Keys == nil {
-		set.Keys = make([]tokenKey, 1)
-		err = json.Unmarshal(data, &set.Keys[0])
-	}
+	keys, err := parseKeys(data)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return set.Keys, nil
+	return keys, nil
+}
+
+func parseKeys(data []byte) ([]tokenKey, error) {
+	var set struct{ Keys []tokenKey }
+	err := json.Unmarshal(data, &set)
+	if err == nil && set.Keys == nil {
+		set.Keys = make([]tokenKey, 1)
+		err = json.Unmarshal(data, &set.Keys[0])
+	}
+	return set.Keys, err
 }
 
 // Sign issues a token with the first key in a file.

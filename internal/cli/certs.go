@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"net"
 	"os"
@@ -21,9 +22,12 @@ func newCerts() *cobra.Command {
 		Short: "Issue or renew relays' certificates, or add a token key",
 		Long: `Bring relays/NAME up to date for each relay in the mesh file.
 
-Relays without a certificate for their address get one, and those named are
-renewed. A certificate keeps its hosts unless --host gives others. Copy the
-directories to the relays, which reload them without dropping anyone.`,
+Relays without a valid certificate for their address get one, and those named are
+renewed. A certificate keeps its key, and its hosts unless --host gives others.
+Changes to ca.crt and token-keys.json are carried over to each relay's copies,
+which keep what you added to them.
+
+Copy the directories to the relays, which reload them without dropping anyone.`,
 		Example: `  hitless certs                  # after adding a relay to mesh.yaml
   hitless certs --all            # renew every certificate
   hitless certs --new-token-key  # sign with a new key; earlier tokens stay valid`,
@@ -60,38 +64,53 @@ directories to the relays, which reload them without dropping anyone.`,
 			}
 			fmt.Fprintf(out, "New token key. Copy %s to every relay before you hand out a token.\n", auth.TokenKeysFile)
 		}
+		// One relay's trouble must not keep a retired key in the others' files.
+		var failures error
 		for _, r := range mesh.Relays {
-			did, had := "kept", dir.RelayHosts(r.Name)
-			asked := *all || slices.Contains(renew, r.Name)
-			if host := addressHost(r); asked || had == nil || host != "" && !slices.Contains(had, host) {
-				if asked && len(*hosts) > 0 {
-					had = *hosts
-				}
-				did, err = "issued", issueRelay(mesh, r, had)
-			} else {
-				err = dir.Share(r.Name)
-			}
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(out, "%-6s %s\n", did, dir.RelayDir(r.Name))
+			failures = errors.Join(failures, updateRelay(out, mesh, r, *all || slices.Contains(renew, r.Name), *hosts))
 		}
-		return nil
+		return failures
 	}
 	return cmd
+}
+
+// updateRelay leaves a relay with credentials that it can start with. A renewal is for hosts, if there are any.
+func updateRelay(out io.Writer, mesh *config.Mesh, r *config.Relay, renew bool, hosts []string) error {
+	dir := mesh.Dir()
+	notes, err := dir.Share(r.Name)
+	for _, note := range notes {
+		fmt.Fprintln(out, note)
+	}
+	if err != nil {
+		return err
+	}
+	if !renew || len(hosts) == 0 {
+		hosts = dir.RelayHosts(r.Name)
+	}
+	did := "kept"
+	if host := addressHost(r); renew || dir.CheckRelay(r.Name) != nil || host != "" && !slices.Contains(hosts, host) {
+		if err := issueRelay(mesh, r, hosts); err != nil {
+			return err
+		}
+		did = "issued"
+	}
+	fmt.Fprintf(out, "%-6s %s\n", did, dir.RelayDir(r.Name))
+	return nil
 }
 
 // ensureAuthority starts one for a mesh file that was written without init. It
 // never starts a second beside credentials that another has issued.
 func ensureAuthority(cmd *cobra.Command, dir auth.Mesh) error {
-	if !missing(dir.Path(auth.CAKeyFile)) {
+	if !missing(dir.Path(auth.CAKeyFile)) && !dir.Unfinished() {
 		return nil
 	}
-	if !missing(dir.Path(auth.CAFile)) || !missing(dir.RelayDir("")) {
-		return fmt.Errorf("%s is missing; run this where the mesh was created", dir.Path(auth.CAKeyFile))
+	if err := dir.Init(); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s is missing; run this where the mesh was created, or see the runbook if the key is lost", dir.Path(auth.CAKeyFile))
+	} else if err != nil {
+		return err
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), "Creating a new certificate authority and token key.")
-	return dir.Init()
+	fmt.Fprintln(cmd.OutOrStdout(), "Created a new certificate authority and token key.")
+	return nil
 }
 
 func issueRelay(mesh *config.Mesh, r *config.Relay, hosts []string) error {

@@ -57,6 +57,8 @@ The exit code is 1 for a mistake.`,
 			// A relay runs with such a certificate, since its peers don't see it.
 			if _, expiry := store.Expiry(); time.Now().After(expiry) {
 				return fmt.Errorf("%s expired at %s, so sources and viewers will refuse it", settings.PublicCert, expiry.Format(time.RFC3339))
+			} else if err := store.CheckPublicDates(); err != nil {
+				return fmt.Errorf("%s: %w", settings.PublicCert, err)
 			}
 		}
 		sizes := count(len(mesh.Relays), "relay") + ", " + count(len(mesh.Links), "link")

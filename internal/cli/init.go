@@ -37,21 +37,17 @@ relays/NAME with each relay's credentials. HOST is where others reach the relay.
 		if err != nil {
 			return usageError{err}
 		}
-		if _, err := os.Stat(*path); !errors.Is(err, fs.ErrNotExist) {
+		dir := mesh.Dir()
+		if have, err := os.ReadFile(*path); !errors.Is(err, fs.ErrNotExist) && (!dir.Unfinished() || string(have) != text) {
 			return fmt.Errorf("%s already exists; to add a relay, list it there and run 'hitless certs'", *path)
 		}
-		if err := mesh.Dir().Init(); err != nil {
-			return err
-		}
-		if err := os.WriteFile(*path, []byte(text), 0o644); err != nil {
-			return err
-		}
+		steps := []func() error{func() error { return auth.WriteFile(*path, []byte(text), 0o644) }}
 		for _, r := range mesh.Relays {
-			if err := issueRelay(mesh, r, nil); err != nil {
-				return err
-			}
+			steps = append(steps, func() error { return issueRelay(mesh, r, nil) })
 		}
-		dir := mesh.Dir()
+		if err := dir.Init(steps...); err != nil {
+			return err
+		}
 		fmt.Fprintf(cmd.OutOrStdout(), `Created %[1]s, and credentials for: %[2]s
 Its egress limits each relay to %[8]s. Correct that if their ports differ.
 

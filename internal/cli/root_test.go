@@ -107,7 +107,9 @@ func TestCheckFindsExpiredCertificates(t *testing.T) {
 		invoke(t, "init a=a.example b=b.example")
 		time.Sleep(auth.RelayLifetime + time.Hour)
 		expect("check --name a", 1, "expired")
+		expired := desk{t}.read("relays/b/relay.crt")
 		expect("certs a", 0, "issued")
+		desk{t}.write("relays/b/relay.crt", expired)
 		expect("check --name a", 0, "2 relays")
 		if err := os.WriteFile("mesh.yaml", []byte("relays: {a: {public-cert: relays/b/relay.crt, public-key: relays/b/relay.key}}"), 0o600); err != nil {
 			t.Fatal(err)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -29,11 +30,13 @@ and fail if there is none.`,
 			return adminError(err)
 		}
 		r.Switches = r.Switches[:min(int(*limit), len(r.Switches))]
-		if *asJSON {
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(r)
-		}
 		if len(args) > 0 && r.Matching == 0 { // an empty list would read as no risk
-			return fmt.Errorf("no channel at %s matches %q", inert(r.Name), args[0])
+			err = fmt.Errorf("no channel at %s matches %q", inert(r.Name), args[0])
+		}
+		if *asJSON {
+			return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(r), err)
+		} else if err != nil {
+			return err
 		}
 		return printStatus(cmd.OutOrStdout(), r)
 	}

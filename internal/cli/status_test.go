@@ -23,7 +23,7 @@ func TestStatusOfANameThatMatchesNothingDoesNotReadAsNoRisk(t *testing.T) {
 		fmt.Fprintf(w, `{"name": "a", "matching": %d}`, strings.Count(r.FormValue("match"), "news"))
 	}))
 	defer relay.Close()
-	for args, fails := range map[string]bool{"": false, "news": false, "--json nwes": false, "nwes": true} {
+	for args, fails := range map[string]bool{"": false, "news": false, "--json nwes": true, "nwes": true} {
 		code, out := invoke(t, "status --admin "+relay.Listener.Addr().String()+" "+args)
 		if (code == 1) != fails || fails && (strings.Contains(out, "at risk") || !strings.Contains(out, `matches "nwes"`)) {
 			t.Errorf("status %s: exit %d:\n%s", args, code, out)

@@ -41,6 +41,7 @@ type daemon struct {
 	started, settings config.Settings // at the start, and in force
 	mesh              *config.Mesh    // the file in force, if there is one
 	watched           []string        // the files of the latest attempt to load
+	validFrom         time.Time       // of a certificate that the last reload refused as early
 
 	drainTimeout atomic.Int64
 

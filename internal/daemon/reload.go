@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"maps"
 	"os"
@@ -33,7 +34,7 @@ func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 			// The watcher has not seen what was loaded, and would take its undoing for no change.
 			watcher, first = config.Watcher{}, true
 		case <-poll.C:
-			if watcher.Changed(d.watched) {
+			if watcher.Changed(d.watched) || !d.validFrom.IsZero() && time.Now().After(d.validFrom) {
 				d.reload(first, false)
 				first = false
 			} else if watcher.Restless() {
@@ -45,6 +46,7 @@ func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 
 // reload applies all of the new settings or none. An operator who asks for it vouches that the file is whole.
 func (d *daemon) reload(first, asked bool) {
+	began := time.Now()
 	s, mesh, err := d.input.Resolve()
 	if err == nil && mesh != nil && !asked {
 		if err = mesh.CheckWhole(d.mesh, s.Name); err != nil && !s.Dev {
@@ -58,6 +60,10 @@ func (d *daemon) reload(first, asked bool) {
 		}
 	}
 	d.update(func(p *admin.Process) { p.ReloadError = err })
+	d.validFrom = time.Time{}
+	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Cert.NotBefore.After(began) {
+		d.validFrom = invalid.Cert.NotBefore
+	}
 	if err != nil {
 		d.log.Error("reload failed; keeping the earlier settings", "error", err)
 		return

@@ -8,4 +8,6 @@ A whole file in UTF-16 that has `channels` is refused for lacking the three dots
 
 **Cause.** The YAML library decodes UTF-16, but `promised` and `endMarker` (internal/daemon/config) are matched against the raw bytes.
 
-**Open.** `TestHalfOfASealedFileInUTF16IsRefused` in `internal/daemon/config` is expected to fail.
+**Fix.** `Parse` decodes the text first, with `textfile.Decode`. Certificates and key sets are read in the same way, since a byte order mark made them unreadable.
+
+**Test.** `TestHalfOfASealedFileInUTF16IsRefused` in `internal/daemon/config`.

@@ -8,4 +8,7 @@ Without the renewal nothing is skipped, and no wait reaches 3 s. Stock clients, 
 
 **Cause.** `Store.RestartSecret` derives the key for stateless resets from `relay.key`, and `relay.Start` reads it once. A renewal makes a new key. So the running relay goes on issuing reset tokens that its next life cannot make, for however long it runs, and clients wait out their limit of silence.
 
-**Open.** `TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal` in `test/e2e` is expected to fail.
+**Fix.** A renewal keeps the key. Deriving the secret again at a reload would not have been enough, since clients that are connected already hold tokens of the old one.
+A key that is replaced on purpose, or by another issuer, still has this effect until the relay has been restarted.
+
+**Test.** `TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal` in `test/e2e`.

@@ -14,7 +14,6 @@ import (
 
 func TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `playback resumed \S+ after the relay was back`)
 	o := operateAlone(t, "", "a,b")
 	token := o.run("token", "--publish", "news", "--watch", "news")
 	o.publish("news", "main", 0, o.reach(token, "b"))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/check/drill/plan"
+	"github.com/hitless/hitless/internal/format/textfile"
 )
 
 const (
@@ -35,9 +36,13 @@ func (c Credentials) Make(p *plan.Plan, hosts []string) error {
 	if err := os.MkdirAll(string(c), 0o700); err != nil {
 		return err
 	}
-	if err := mesh.Init(); err != nil {
+	if err := mesh.Vacant(publishToken, watchToken, operateToken); err != nil {
 		return err
 	}
+	return mesh.Init(func() error { return issue(mesh, p, hosts) })
+}
+
+func issue(mesh auth.Mesh, p *plan.Plan, hosts []string) error {
 	for i, relay := range p.Relays {
 		host, _, _ := net.SplitHostPort(hosts[i])
 		if err := mesh.IssueRelay(relay.Name, []string{host}); err != nil {
@@ -50,7 +55,7 @@ func (c Credentials) Make(p *plan.Plan, hosts []string) error {
 		if err != nil {
 			return err
 		}
-		if err := os.WriteFile(mesh.Path(file), []byte(token+"\n"), 0o600); err != nil {
+		if err := auth.WriteFile(mesh.Path(file), []byte(token+"\n"), 0o600); err != nil {
 			return err
 		}
 	}
@@ -72,7 +77,7 @@ func (c Credentials) client(tokenFile string, hosts []string) (*tls.Config, stri
 	if err != nil {
 		return nil, "", err
 	}
-	token, err := os.ReadFile(auth.Mesh(c).Path(tokenFile))
+	token, err := textfile.Read(auth.Mesh(c).Path(tokenFile))
 	return &tls.Config{RootCAs: roots}, strings.TrimSpace(string(token)), err
 }
 
@@ -83,7 +88,7 @@ var placeholder = regexp.MustCompile(`\{(name|i(\+\d{1,9})?)\}`)
 // {name}, {i} and {i+N} stand for the relay's name and index.
 func ParseHosts(p *plan.Plan, text string) ([]string, error) {
 	if path, ok := strings.CutPrefix(text, "@"); ok {
-		list, err := os.ReadFile(path)
+		list, err := textfile.Read(path)
 		if err != nil {
 			return nil, err
 		}

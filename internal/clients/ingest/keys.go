@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"regexp"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -34,22 +37,52 @@ const keyPrefix, keyLength = "hlk0", 24
 
 var isKey = regexp.MustCompile(`^` + keyPrefix + `[A-Za-z0-9]*$`).MatchString
 
-// AddKey appends k to a key file under a new key, and returns that.
+// AddKey appends k to a key file under a new key, and returns that. It does not replace the
+// file, which would change its owner, and hide the key from a container that mounts the file alone.
 func AddKey(path string, k Key) (string, error) {
-	if _, err := readKeys(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX); err != nil {
+		return "", fmt.Errorf("lock %s: %w", path, err)
+	}
+	text, err := io.ReadAll(file)
+	if err != nil {
 		return "", err
 	}
 	k.Key = (keyPrefix + rand.Text())[:keyLength]
-	text, err := yaml.Marshal([]Key{k})
+	more, err := continuation(path, text, k)
 	if err != nil {
 		return "", err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return "", err
+	if _, err := file.Write(more); err != nil {
+		return "", errors.Join(err, file.Truncate(int64(len(text))))
 	}
-	_, err = file.Write(append([]byte("\n"), text...))
-	return k.Key, errors.Join(err, file.Close())
+	return k.Key, file.Sync()
+}
+
+// continuation returns what to append to a key file's text, so that it holds k and all that it did.
+func continuation(path string, text []byte, k Key) ([]byte, error) {
+	want, err := parseKeys(path, text)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := yaml.Marshal([]Key{k})
+	if err != nil {
+		return nil, err
+	}
+	k.Channel = media.CleanPath(k.Channel)
+	want[k.Key] = k
+	// A list that is indented, in brackets or ended by dots can go on only in a new document.
+	for _, joint := range []string{"\n", "\n---\n"} {
+		more := append([]byte(joint), entry...)
+		if got, _ := parseKeys(path, slices.Concat(text, more)); reflect.DeepEqual(got, want) {
+			return more, nil
+		}
+	}
+	return nil, fmt.Errorf("%s could not be read with a key added; save it as a plain YAML list in UTF-8", path)
 }
 
 var quoted = regexp.MustCompile("`[^`]*`")
@@ -59,6 +92,10 @@ func readKeys(path string) (map[string]Key, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseKeys(path, text)
+}
+
+func parseKeys(path string, text []byte) (_ map[string]Key, err error) {
 	var list []Key
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)

@@ -18,7 +18,7 @@ var endMarker = regexp.MustCompile(`[\r\n]\.\.\.(\s+(#[^\r\n]*)?)*$`)
 // promise is a comment, so that a relay of any release loads a file that has it.
 const promise = "# hitless: this file ends with a line of three dots"
 
-var promised = regexp.MustCompile(`(?m)^\x{feff}?` + promise + `\s*$`)
+var promised = regexp.MustCompile(`(?m)^` + promise + `\s*$`)
 
 // Sealed returns the text of a mesh file in a form of which no first part loads.
 func Sealed(text string) string { return promise + "\n" + text + "...\n" }

@@ -11,6 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/format/textfile"
 	"github.com/hitless/hitless/internal/format/yamlfile"
 )
 
@@ -32,6 +33,7 @@ type field struct {
 
 // Parse is Load for a file that has already been read.
 func Parse(path string, data []byte) (*Mesh, error) {
+	data = textfile.Decode(data)
 	if err := checkEnd(path, data); err != nil {
 		return nil, err
 	}

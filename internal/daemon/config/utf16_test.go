@@ -5,12 +5,9 @@ import (
 	"strings"
 	"testing"
 	"unicode/utf16"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestHalfOfASealedFileInUTF16IsRefused(t *testing.T) {
-	knownbug.Always(t, `half of the file loads, with the relays \[a\]`)
 	half, _, _ := strings.Cut(Sealed(relaysPart+linksPart), "  b:")
 	var data []byte
 	for _, unit := range utf16.Encode([]rune("\ufeff" + half)) {

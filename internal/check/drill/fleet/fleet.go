@@ -73,7 +73,8 @@ func Start(ctx context.Context, c Config) (*Fleet, error) {
 
 func (f *Fleet) start() error {
 	if text := f.Plan.MeshFile(); text != nil {
-		path := filepath.Join(f.Dir, "mesh.yaml")
+		// The directory may be the operator's, or be shared with other shards.
+		path := filepath.Join(f.Dir, fmt.Sprintf("drill-%.16s-%d.yaml", f.Plan.Digest, f.Shard.Index))
 		if err := os.WriteFile(path, text, 0o644); err != nil {
 			return err
 		}

@@ -3,13 +3,17 @@
 package record
 
 import (
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/google/renameio/v2"
 )
 
 // Suffix ends the name of every record's file.
@@ -256,12 +260,12 @@ func (c *Counts) add(o Counts) {
 
 // Write saves the record as compressed JSON.
 func (r *Record) Write(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
+	var data bytes.Buffer
+	zip := gzip.NewWriter(&data)
+	if err := errors.Join(json.NewEncoder(zip).Encode(r), zip.Close()); err != nil {
 		return err
 	}
-	zip := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(zip).Encode(r), zip.Close(), file.Close())
+	return renameio.WriteFile(path, data.Bytes(), 0o644, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // Read loads a record that Write saved.
