@@ -93,6 +93,11 @@ func (in *ingest) Info(track string, info media.Info) {
 	in.do(func(*core.Shard, time.Time) { in.source.Info(track, info) })
 }
 
+func (in *ingest) HoldsEvents(track string) (events bool) {
+	in.do(func(*core.Shard, time.Time) { events = in.source.HoldsEvents(track) })
+	return events
+}
+
 func (in *ingest) Begin(track string, seq media.Seq) {
 	in.do(func(_ *core.Shard, now time.Time) { in.source.Begin(now, track, seq) })
 }

@@ -90,6 +90,12 @@ type Ingest interface {
 	Leave(clean bool)
 }
 
+// Sorter is an Ingest that needs the groups of some tracks begun in the order in which they were sent.
+type Sorter interface {
+	// HoldsEvents reports whether a track is one of events, whose numbers don't show that an earlier one is missing.
+	HoldsEvents(track string) bool
+}
+
 // Edge supplies spliced tracks.
 type Edge interface {
 	// Watch starts feeding sink, beginning with the groups that can still meet

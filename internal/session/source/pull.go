@@ -259,7 +259,7 @@ func (p *pull) awaitTrailing(end lite.Bound) {
 }
 
 // receive passes a group to the core, and returns the code to stop its stream with.
-func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lite.Code {
+func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader, turn turn) lite.Code {
 	seq := header.Seq
 	p.wait.end()
 	p.setInVain(time.Time{})
@@ -274,6 +274,12 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 			return lite.CodeCancel
 		}
 	}
+	came := time.Now()
+	isEvent := p.holdsEvents()
+	if !isEvent {
+		turn.leave()
+	}
+	waited := isEvent && turn.await(p.ctx, stream, p, seq)
 	began := false
 	var stamps stampReader
 	p.life.tell(func(ingest port.Ingest) {
@@ -291,13 +297,19 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 				// No birth lies ahead, and one that is older than any budget is only that.
 				epoch := p.life.session.Epoch
 				ingest.Born(p.track, seq, epoch.Add(min(b.Now, time.Since(epoch))-min(b.Age, time.Hour)), b.Cover)
+			} else if waited {
+				ingest.Born(p.track, seq, came, 0)
 			}
 		}
 	})
 	if !began {
 		return lite.CodeLimit
 	}
-	err := p.readFrames(stream, seq, stamps)
+	err := p.readFrames(stream, seq, stamps, func() {
+		if isEvent {
+			turn.begin(p, seq)
+		}
+	})
 	p.life.tell(func(ingest port.Ingest) {
 		if p.open[seq] != stream {
 			return
@@ -320,6 +332,15 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader) lit
 	return lite.CodeCancel
 }
 
+// holdsEvents reports whether the core takes the track for one of events.
+func (p *pull) holdsEvents() (events bool) {
+	p.life.tell(func(ingest port.Ingest) {
+		sorter, ok := ingest.(port.Sorter)
+		events = ok && sorter.HoldsEvents(p.track)
+	})
+	return events
+}
+
 // makeRoom gives up the lowest open group if there are too many. It needs life.gate.
 func (p *pull) makeRoom(ingest port.Ingest) {
 	if len(p.open) < maxOpenGroups {
@@ -331,8 +352,8 @@ func (p *pull) makeRoom(ingest port.Ingest) {
 	ingest.Abort(p.track, lowest)
 }
 
-// readFrames returns nil only if the stream finished between two frames.
-func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq, stamps stampReader) error {
+// readFrames returns nil only if the stream finished between two frames. It calls begun after the first.
+func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq, stamps stampReader, begun func()) error {
 	s := p.life.session
 	r := lite.NewReader(stream, s.Version)
 	var total int
@@ -369,6 +390,9 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq, stamps sta
 				ingest.Frame(p.track, seq, frame)
 			}
 		})
+		if count == 1 {
+			begun()
+		}
 	}
 }
 

@@ -66,6 +66,7 @@ type Session struct {
 	library atomic.Bool
 
 	question question
+	order    streamOrder
 
 	published atomic.Int32 // the length of channels
 
@@ -204,14 +205,18 @@ func (s *Session) attach(path string) error {
 	}
 }
 
+// Setup takes note of the stream that the publisher's first group follows.
+func (s *Session) Setup(stream transport.RecvStream) { s.order.enter(stream).leave() }
+
 // Group takes in a group stream whose header has been read.
 func (s *Session) Group(stream transport.RecvStream, header lite.GroupHeader) {
 	s.mu.Lock()
 	p := s.pulls[header.Subscription]
 	s.mu.Unlock()
-	code := lite.CodeCancel
+	code, turn := lite.CodeCancel, s.order.enter(stream)
+	defer turn.leave()
 	if p != nil {
-		code = p.receive(stream, header)
+		code = p.receive(stream, header, turn)
 	}
 	stream.Stop(transport.Code(code))
 }

@@ -177,6 +177,12 @@ type RecvStream interface {
 	Stop(code Code)
 }
 
+// Ordered is a RecvStream that a relay has accepted.
+type Ordered interface {
+	// Ordinal is how many streams of its kind the peer had opened before it.
+	Ordinal() uint64
+}
+
 // Stream is a bidirectional stream. Its sides end independently.
 type Stream interface {
 	SendStream

@@ -282,3 +282,6 @@ func (d *deadline) wait(c *sync.Cond) {
 	c.Wait()
 	d.timer.Stop()
 }
+
+// Ordinal implements mux.Ordered.
+func (st *stream) Ordinal() uint64 { return st.id >> 2 }

@@ -146,6 +146,9 @@ func (*Stream) Postpone() {}
 // FinishRank is 0: only a dialer can ask for ranks.
 func (*Stream) FinishRank() uint64 { return 0 }
 
+// Ordinal implements mux.Ordered.
+func (s *Stream) Ordinal() uint64 { return uint64(s.ID()) >> 2 }
+
 // Stop implements mux.RecvStream.
 func (s *Stream) Stop(code mux.Code) {
 	s.change(func() { s.state.Stop(s.conn.codes.ToWire(code)) })
