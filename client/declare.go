@@ -46,6 +46,9 @@ func (t *Track) keepTime(g *outgoing) {
 		g.born = g.written
 	}
 	if t.cfg.Period == 0 {
+		if len(g.frames) == 1 {
+			t.dateEvent(g)
+		}
 		return
 	}
 	stamp := media.TimeOf(g.timestamp, t.cfg.Timescale)
@@ -60,6 +63,7 @@ func (t *Track) keepTime(g *outgoing) {
 	g.reach = min(max(g.reach, stamp-g.first), t.cfg.Period)
 	t.timetable.Frame(g.written, media.Seq(g.seq), g.reach)
 	g.due = t.timetable.Born(media.Seq(g.seq))
+	t.p.lateness.note(t, g.written, g.written.Sub(g.due)-g.reach)
 }
 
 // takesTiming reports whether the relay takes declarations. It says so in its first notice, which another server never sends.
@@ -94,7 +98,7 @@ func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
 	case !takes || len(g.frames) == 0:
 	case t.declaration().Period > 0:
 		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq))), Cover: t.timetable.Cover()}
-	case !t.cfg.State && g.finished && g.written.Before(t.asked): // the relay has no earlier group to date it by
+	case !t.cfg.State && g.finished && g.written.Before(t.asked), g.event && now.Sub(g.born) > onArrival: // the relay has no earlier group to date it by
 		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(g.born)}
 	}
 	return lite.Birth{}

@@ -28,6 +28,8 @@ type PublisherConfig struct {
 
 // Publisher is one source of a channel. No write waits for the network.
 type Publisher struct {
+	lateness lateness
+
 	cfg     PublisherConfig
 	running context.Context // its cause is why the publisher stopped
 	stop    context.CancelCauseFunc

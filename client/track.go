@@ -78,8 +78,9 @@ type outgoing struct {
 	first, reach time.Duration // the first frame's timestamp, and how far the highest lies beyond it
 	begun        time.Time
 	due          time.Time // when it began by the track's timetable, if that has a period
-	born         time.Time // when its first frame was written
+	born         time.Time // when its first frame was written, or was due if it is an event
 	written      time.Time // its last frame
+	event        bool      // see dateEvent
 	finished     bool
 	aborted      bool
 }
@@ -131,7 +132,7 @@ func (t *Track) expire(now time.Time) {
 		if t.open != nil {
 			finished -= t.open.size
 		}
-		wanted := g.summary().Fresh(now) || slices.ContainsFunc(t.cursors, func(c *cursor) bool { return c.seq <= g.seq })
+		wanted := g.summary().Fresh(now) || g.isFreshEvent() || slices.ContainsFunc(t.cursors, func(c *cursor) bool { return c.seq <= g.seq })
 		if wanted && now.Sub(g.written) <= keepFor && finished <= keepBytes {
 			return
 		}

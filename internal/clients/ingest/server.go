@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/clients/grouping"
 	"github.com/hitless/hitless/internal/clients/transmux"
 )
 
@@ -72,6 +73,7 @@ type Server struct {
 	srt        []srt.Listener
 	rtmp       net.Listener
 	workers    sync.WaitGroup
+	cues       grouping.CueMemory
 
 	mu    sync.Mutex
 	feeds map[sourceName]*feed
@@ -281,6 +283,7 @@ func (s *Server) publish(ctx context.Context, f *feed, o order, p *client.Publis
 	}
 	cfg := s.cfg.Media
 	cfg.Publisher, cfg.Program, cfg.Log = p, o.program, s.log.With("channel", o.channel, "source", o.source)
+	cfg.Cues = s.cues.Of(fmt.Sprintf("%q %q", o.channel, o.source))
 	cfg.Log.Info("a sender is on the air", "remote", remote.String(), "relay", p.Relay())
 	running, stop := context.WithCancel(ctx)
 	defer stop()
@@ -293,6 +296,7 @@ func (s *Server) publish(ctx context.Context, f *feed, o order, p *client.Publis
 		closing, cancel := context.WithTimeout(ctx, finishTime)
 		defer cancel()
 		if err = p.Close(closing); err == nil {
+			cfg.Cues.Forget()
 			cfg.Log.Info("a sender has finished", "remote", remote.String())
 			return
 		}

@@ -59,7 +59,8 @@ const (
 
 	// The rest are about one request, and set Sub and Conn. Those that are notices set Promise and Period too.
 
-	// Alive is a sign of life: Seq (the relay's newest whole group), At (when it was written), Age (how long it had had Seq), Full.
+	// Alive is a sign of life: Seq (the relay's newest whole group), At (when it was written), Age (how long it had had Seq), Full,
+	// Held (it has yet to hear from a source that runs).
 	Alive EventKind = "alive"
 	// Opened dates a group whose end is still to come: Seq, Held (the relay has it whole, and keeps the end for its slot).
 	Opened EventKind = "opened"
@@ -74,7 +75,9 @@ const (
 	Bytes EventKind = "bytes"
 	// Reset says that the relay gave up a group that it had begun.
 	Reset EventKind = "reset"
-	// Group is a whole group: Seq, At (its birth), State, Same (as the last, on a state track).
+	// Changed says when the state that follows reached the mesh: Age before At.
+	Changed EventKind = "changed"
+	// Group is a whole group: Seq, At (its birth), State or Cue, Same (as the last state, or as some cue), Rival (a state from another source than the last).
 	Group EventKind = "group"
 	// Closing says that the relay is ending the request, and promises no more.
 	Closing EventKind = "closing"
@@ -111,6 +114,8 @@ type Event struct {
 	Spare   bool        `json:"spare,omitempty"`
 	Full    bool        `json:"full,omitempty"` // the relay's neighbours have no room for the viewer
 	State   bool        `json:"state,omitempty"`
+	Cue     bool        `json:"cue,omitempty"`
+	Rival   bool        `json:"rival,omitempty"`
 	Same    bool        `json:"same,omitempty"`
 }
 

@@ -61,7 +61,8 @@ type request struct {
 	vouched   Time   // when it last vouched for one
 	written   Time   // and when it wrote that; Never if that was for an earlier group
 	expects   Time   // when to ask whether it lives, unless bytes come first
-	recheck   Time   // if it lasts until then, an old state that it brought means that the channel is back
+	recheck   Time   // if it lasts until then, an old state that it brought means that the channel is back, or is in force
+	changed   Time   // when the latest state that it brought reached the mesh; Never if the relay doesn't say
 
 	bytes int  // of the groups under way
 	began Time // when there were first any
@@ -71,7 +72,7 @@ type request struct {
 }
 
 func noRequest() request {
-	return request{promise: Never, written: Never, had: Never, expects: Never, recheck: Never, fed: longAgo}
+	return request{promise: Never, written: Never, had: Never, expects: Never, recheck: Never, changed: Never, fed: longAgo}
 }
 
 // doubt returns why another relay should be tried, or "".
@@ -107,6 +108,8 @@ func (l *leg) handle(e Event) {
 	case Behind:
 		l.behind = true
 		s.p.shedding(l)
+	case Changed:
+		l.changed = e.At - e.Age
 	case Bytes:
 		l.progress(e)
 	case Reset:
@@ -183,7 +186,9 @@ func (l *leg) notice(e Event) {
 		}
 	case Alive:
 		l.excuse(e, promised)
-		l.proven = l.proven || s.sparse && l.verdict == ""
+		// A relay that is only holding the request says nothing against one that has given up.
+		outweighed := e.Held && s.anyLeg(func(other *leg) bool { return other.verdict == Unavailable })
+		l.proven = l.proven || s.sparse && l.verdict == "" && !outweighed
 		if !l.proven && l.fed == longAgo && e.Seq >= max(s.next, 1) {
 			l.expects = min(l.expects, now+lineGap) // it has a group to send
 		}

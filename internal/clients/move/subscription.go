@@ -16,6 +16,8 @@ const (
 	renumberedBeyond Time = 30_000
 	// Two relays' dates for one group differ by less than misdated.
 	misdated Time = 4000
+	// Two sources send one event, or one change of state, within skewed of each other.
+	skewed Time = 1000
 )
 
 // subscription is one track, as one unbroken sequence across relays.
@@ -28,6 +30,9 @@ type subscription struct {
 	spread        Time // this viewer's share of each delay, in thousandths, so that viewers don't move in step
 
 	next         uint64 // the lowest number that may be delivered
+	first        uint64 // that the application asked for
+	changed      Time   // when the last state delivered reached the mesh, if changedBy is set
+	changedBy    *leg   // that brought it
 	lastBorn     Time   // of the last group delivered
 	lastRelay    string // that brought a group
 	period       Time
@@ -50,7 +55,7 @@ type subscription struct {
 
 func newSubscription(p *Policy, e Event) *subscription {
 	return &subscription{
-		p: p, id: e.Sub, channel: e.Channel, budget: e.Budget, early: e.Early, sparse: e.Sparse, next: e.Seq,
+		p: p, id: e.Sub, channel: e.Channel, budget: e.Budget, early: e.Early, sparse: e.Sparse, next: e.Seq, first: e.Seq,
 		spread: 500 + p.random.below(1000), lastBorn: longAgo,
 		deadline: p.now + unavailableAfter, due: longAgo, search: noSearch(),
 	}
@@ -64,6 +69,9 @@ func (s *subscription) restful() bool { return s.state || s.sparse }
 // start returns the group to ask a relay for, or 0 for its newest. After a
 // signal the channel may be back with lower numbers, which must not go unseen.
 func (s *subscription) start() uint64 {
+	if s.sparse && !s.state && s.lastBorn != longAgo {
+		return max(s.first, 1) // another relay's source may number events lower, so all that are fresh are compared
+	}
 	if s.state || s.signalled != "" && s.lastBorn != longAgo {
 		return 0
 	}
@@ -86,15 +94,24 @@ func (s *subscription) arrived(l *leg, e Event) {
 		// A relay serves the last state even as it says that the channel is off the air.
 		l.recheck = min(l.recheck, s.p.now+retryInterval)
 		return
+	case e.State && !e.Same && s.goesBack(l, e.Rival):
+		l.recheck, born = min(l.recheck, s.changed+misdated), s.p.now
 	case e.State:
 		// Each relay numbers a state track on its own, so the number is raised to follow the last.
 		if !s.state || !e.Same || s.signalled != "" {
 			s.deliver(max(e.Seq, s.next))
+			s.changed, s.changedBy = l.changed, l
 		}
 		s.state, born = true, s.p.now
 	case age > s.budget:
 		l.conn.ask() // the estimate of its clock may be at fault
 		return
+	case e.Cue:
+		// So does each number cues, if its sources have not seen the same ones.
+		if !e.Same {
+			s.lastBorn = born
+			s.deliver(max(e.Seq, s.next))
+		}
 	case e.Seq >= s.next:
 		if !s.periodTold && s.lastBorn != longAgo && e.Seq == s.next && s.signalled == "" {
 			s.period = max(born-s.lastBorn, 0)
@@ -106,7 +123,10 @@ func (s *subscription) arrived(l *leg, e Event) {
 		}
 		s.ages, s.lastBorn = append(s.ages[max(len(s.ages)-2, 0):], age), born
 		s.deliver(e.Seq)
-	case s.signalled == "":
+	case s.sparse && s.isNewEvent(e) && !s.anyLeg(func(other *leg) bool { return other != l && other.proven && !other.doubted() }):
+		s.signal(Renumbered)
+		return
+	case s.signalled == "" || s.sparse:
 		// Another leg was quicker, but this one works too.
 	case s.lastBorn != longAgo && s.next-e.Seq > uint64(max(s.worthWaiting(e.Seq, born)/max(s.periodOr(age), 1), 1)):
 		s.signal(Renumbered)
@@ -115,6 +135,20 @@ func (s *subscription) arrived(l *leg, e Event) {
 		return // a source that merely lags will soon reach the next group
 	}
 	s.flowing(l, born)
+}
+
+// isNewEvent reports whether a group whose number has been passed was made after the last one delivered.
+func (s *subscription) isNewEvent(e Event) bool {
+	since := e.At - s.lastBorn
+	return s.lastBorn != longAgo && (since > misdated || since > skewed && e.Seq+1 < s.next)
+}
+
+// goesBack reports whether a leg's state may be from before the last one, which its relay has yet to get.
+func (s *subscription) goesBack(l *leg, rival bool) bool {
+	if s.changedBy == nil || s.changedBy == l || s.changed == Never || s.p.now >= s.changed+misdated {
+		return false
+	}
+	return l.changed < s.changed || rival && l.changed < s.changed+skewed
 }
 
 // worthWaiting returns how far behind the numbers of a group born then may be, and still be waited for.

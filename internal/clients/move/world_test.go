@@ -34,6 +34,8 @@ type world struct {
 	noUDP   bool // a dial on a borrowed transport is never answered
 	serial  bool // a connection carries one group at a time, and the other tracks' notices wait behind it
 
+	saysNoSource bool // a relay that has given up says so in its signs of life
+
 	trip move.Time // is added to each dial twice, and to each question and request once
 
 	busy                bool     // there has been an event in this step
@@ -259,7 +261,7 @@ func (w *world) speak(c *conn, q *request) bool {
 	}
 	if r.cutOff || r.stalled || r.verdict != "" {
 		if w.now >= q.promise+r.lag {
-			say(move.Event{Kind: move.Alive, At: w.now}, w.now+200)
+			say(move.Event{Kind: move.Alive, At: w.now, Held: w.saysNoSource}, w.now+200)
 		}
 		return false
 	}

@@ -34,7 +34,7 @@ type output interface {
 	Describe(name string, t *fmp4.Track) error
 	Withdraw(id uint32)
 	ExpectCues() error
-	Cue(at int64, cue scte35.Cue, section []byte)
+	Cue(at, picture int64, cue scte35.Cue, section []byte)
 	ListSubtitles(names []string)
 	Subtitle(fmp4.Subtitle)
 	Write([]fmp4.Sample) error

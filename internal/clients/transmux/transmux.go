@@ -27,8 +27,10 @@ type Config struct {
 	Afresh bool
 	// Program is the number of MPEG-TS's programme. If it is 0, the feed must have just one.
 	Program int
-	Counts  *Counts
-	Log     *slog.Logger
+	// Cues keeps the sender's cues for its next connection. It is optional.
+	Cues   grouping.SenderCues
+	Counts *Counts
+	Log    *slog.Logger
 }
 
 // Counts are a feed's running totals, which any goroutine may read.
@@ -50,7 +52,7 @@ func Publish(ctx context.Context, cfg Config, read func(*Feed) error) (err error
 	}
 	source, err := grouping.NewSource(ctx, grouping.Config{
 		Publisher: cfg.Publisher, Catalog: cfg.Catalog, Group: cfg.Group, FrameRate: cfg.FrameRate,
-		Afresh: cfg.Afresh, Counts: &cfg.Counts.Counts, Log: cfg.Log,
+		Afresh: cfg.Afresh, Cues: cfg.Cues, Counts: &cfg.Counts.Counts, Log: cfg.Log,
 	})
 	if err != nil {
 		return err

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A source is misaligned if its numbers are this far from those delivered so
-	// far, or, before the first delivery, from the best working source's.
-	farFromHistory = 75 * time.Second
+	// FarFromHistory is how far from those delivered so far a source's numbers are misaligned.
+	// Before the first delivery, it takes farAtStart from the best working source's.
+	FarFromHistory = 75 * time.Second
 	farAtStart     = 5 * time.Minute
 	// NearGroups is a distance that is never far, however long groups are.
 	NearGroups = 30
@@ -22,14 +22,17 @@ const (
 // align forgets old counts, and decides whose numbers count.
 func (e *Edge) align(now time.Time) {
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *Clock) bool { return e.expired(now, k) || e.reinstate(now, k) })
+	if e.Events() {
+		return // their channel's media decides
+	}
 	e.noteAgreement()
-	if e.position.Started {
-		e.compareCounts(e.position.Last, e.position.Count, farFromHistory)
+	if e.position.Started && e.position.Count != nil {
+		e.compareCounts(e.position.Last, e.position.Count, FarFromHistory)
 		e.outvote(now, e.position.Count)
 	} else if best := e.track.FirstCount(now); best != nil {
 		far := farAtStart
 		if slices.ContainsFunc(e.Feeds, (*Feed).Stray) {
-			far = farFromHistory // others have one
+			far = FarFromHistory // others have one
 		}
 		e.compareCounts(best.Clock.Mark, best.Clock, far)
 		e.outvote(now, best.Clock)
@@ -125,7 +128,7 @@ func (k *Clock) outruns(other *Clock) bool {
 
 // offset is how far k's numbers are ahead of those that m stands for.
 func (e *Edge) offset(k *Clock, m Mark) time.Duration {
-	if near := NearGroups * e.Stride.Step(); k.Seq+near > m.Seq && m.Seq+near > k.Seq || e.events() {
+	if near := NearGroups * e.Stride.Step(); k.Seq+near > m.Seq && m.Seq+near > k.Seq {
 		return 0
 	}
 	d := float64(int64(k.Seq-m.Seq))*float64(e.LikelyPeriod())/float64(e.Stride.Step()) - float64(k.Born.Sub(m.Born))

@@ -65,7 +65,7 @@ func New(track Track, position *Position) *Edge {
 
 // Kind returns what the track carries. Its ingress's word that it is one of events goes before its name and the catalog.
 func (e *Edge) Kind() Kind {
-	if e.events() {
+	if e.Events() {
 		return Other
 	}
 	return e.track.Kind()
@@ -94,6 +94,9 @@ func (e *Edge) Compare(now time.Time) {
 // Date returns when a copy's group began at the earliest source that is known, and
 // how much earlier it may have begun at another.
 func (e *Edge) Date(c *Feed, g *feed.Copy) (born time.Time, doubt time.Duration) {
+	if e.Events() {
+		return e.eventBorn(c, g), 0
+	}
 	own := e.ownBirth(c, g)
 	// The lag of a source that has no cover may include its long frame.
 	born = e.Born(c.Clock, g.Seq, own.Add(min(c.Birth(g).Sub(own)-c.Report.Lag, 0)-e.eventLag(c)))

@@ -5,15 +5,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // An ingress dates events by their arrival, less the lateness of their source's media. A source that
 // comes back late at another ingress is seen to be late only by an edge, which adds that.
 
-// events reports whether the track's groups come when there is something to say. Their numbers then tell no time.
-func (e *Edge) events() bool {
-	return slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Basis == media.Events })
+// Events reports whether the track's groups come when there is something to say. Their numbers then tell no time.
+func (e *Edge) Events() bool { return e.events }
+
+// Sort takes the feeds' latest word for that. A new connection's ingress may not know yet, so only a steady pace undoes it.
+func (e *Edge) Sort() {
+	e.events = slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Basis == media.Events }) ||
+		e.events && !slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Steady })
 }
 
 // Lateness is what a channel's media tracks have shown of its sources, beyond what their ingresses know. The zero value is ready.
@@ -38,6 +43,15 @@ func (e *Edge) shareLateness(now time.Time) {
 			}
 		}
 	}
+}
+
+// eventBorn returns when an event began. The active source's report may show that another's copy is late.
+func (e *Edge) eventBorn(c *Feed, g *feed.Copy) time.Time {
+	born := c.Birth(g).Add(-c.Report.Lag - e.eventLag(c))
+	if lead := e.active; lead != nil && lead.Live() && lead.Source.Name != c.Source.Name && lead.Report.Head >= g.Seq && lead.Report.Born.Before(born) {
+		return lead.Report.Born
+	}
+	return born
 }
 
 // eventLag returns how much later than their dates c's events are.

@@ -22,6 +22,7 @@ type Feed struct {
 	// The splicer sets these.
 	Want      wire.Want
 	CouldSend time.Time // since when: it was asked to carry then, or this relay woke
+	Astray    bool      // on a track of events or state, its source's media is misaligned
 
 	Report wire.Report   // as last observed
 	Clock  *Clock        // of Report.Life
@@ -44,7 +45,9 @@ func (c *Feed) Live() bool { return c.Report.State == wire.Live }
 func (c *Feed) Waiting() bool { return c.Report.State == wire.Waiting }
 
 // Aligned reports whether its source's numbers are the track's, as far as is known.
-func (c *Feed) Aligned() bool { return c.Clock == nil || !c.Clock.misaligned }
+func (c *Feed) Aligned() bool {
+	return !c.Astray && (c.Clock == nil || !c.Clock.misaligned || c.edge.Events())
+}
 
 // Stray reports whether its ingress has been told that its numbers are not the channel's.
 func (c *Feed) Stray() bool { return c.Live() && c.Report.Stray }

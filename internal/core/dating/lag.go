@@ -37,7 +37,7 @@ func (e *Edge) Lag(now time.Time, k *Clock, told time.Duration) time.Duration {
 		}
 	}
 	switch {
-	case lag == 0 || lag > farFromHistory:
+	case lag == 0 || lag > FarFromHistory:
 		return 0
 	case lag < LagStep/2:
 		return wire.NoLag

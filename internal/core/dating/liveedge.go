@@ -60,8 +60,9 @@ type Edge struct {
 	step      time.Duration // between the frames of the last group delivered
 	Unstamped bool          // period is by arrival times, so its source may only be running slow
 	supplier  wire.Life     // of the last group delivered
-	single    bool          // that group was one frame of video or sound
-	playing   bool          // viewers have not just joined, or come back
+	events    bool
+	single    bool // that group was one frame of video or sound
+	playing   bool // viewers have not just joined, or come back
 	// agreed is the leeway of each restarted count that has been in step with another source's.
 	agreed map[SourceID]time.Duration
 

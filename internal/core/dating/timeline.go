@@ -32,9 +32,6 @@ func (e *Edge) Repeats(c *Feed, g *feed.Copy) bool {
 
 // FollowsOn reports whether nothing is missing between the last group and a copy, though numbers may be.
 func (e *Edge) FollowsOn(c *Feed, g *feed.Copy) bool {
-	if e.events() && g.Seq > e.position.Next+NearGroups {
-		return true // its numbers leap, as cues' do
-	}
 	if !e.changesPublisher(g) {
 		return false
 	}

@@ -33,7 +33,8 @@ const (
 	restarted
 )
 
-func (o *order) admit(now time.Time, seq media.Seq, period time.Duration) verdict {
+// admit takes a group. If the numbers may leap, one that is far below the highest may still be the one before it.
+func (o *order) admit(now time.Time, seq media.Seq, period time.Duration, leaps bool) verdict {
 	switch {
 	case len(o.recent) == 0 || seq > o.head:
 		o.head, o.lowSince = seq, time.Time{}
@@ -45,7 +46,8 @@ func (o *order) admit(now time.Time, seq media.Seq, period time.Duration) verdic
 	default:
 		o.low = seq
 	}
-	if slices.Contains(o.recent, seq) || o.head-seq >= recentGroups {
+	forgotten := o.head-seq >= recentGroups && (!leaps || len(o.recent) == recentGroups && seq < slices.Min(o.recent))
+	if forgotten || slices.Contains(o.recent, seq) {
 		return repeated
 	}
 	if len(o.recent) == recentGroups {

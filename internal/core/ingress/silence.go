@@ -29,6 +29,9 @@ type silence struct {
 
 	flowed  time.Time // its last frame of a track that never rests
 	flowing bool
+
+	beat   wire.Beat
+	beatAt time.Time
 }
 
 // rests is wire.Report.Rests. A name that nothing lists must first show that it is a track.
@@ -43,8 +46,9 @@ func (t *Table) listen(now time.Time) {
 		if s.stopped(now) || s.unresponsive(now) {
 			s.until = now.Add(catchUp)
 		}
+		s.sortUnheard(now)
 		silent := now.Before(s.until)
-		if flowing := !silent && now.Sub(s.flowed) < flowsFor; silent != s.silent || flowing != s.flowing {
+		if flowing := !silent && now.Sub(s.flowed) < flowsFor; s.keepBeat(now) || silent != s.silent || flowing != s.flowing {
 			s.silent, s.flowing, changed = silent, flowing, append(changed, s)
 		}
 	}
@@ -53,10 +57,27 @@ func (t *Table) listen(now time.Time) {
 	})
 	for _, s := range changed {
 		for _, k := range t.tracksOf(s.key) {
-			if k.feed.HoldsState() && k.report.Silent != s.silent || k.report.Rests != k.rests() {
+			if k.feed.HoldsState() && k.report.Silent != s.silent || k.report.Rests != k.rests() || k.report.Beat != k.beat() {
 				k.send(now)
 			}
 		}
+	}
+}
+
+// sortUnheard looks again at the tracks that have had no group, since a catalog or a declaration may have shown them to be of events.
+func (s *Source) sortUnheard(now time.Time) {
+	var sorted []*track
+	for _, k := range s.table.tracks[s.key] {
+		if k.pulling && k.report.Life == 0 && k.answered && !k.feed.HoldsState() && (!k.mayRest || !k.stated) {
+			if k.choose(); k.mayRest && k.stated {
+				sorted = append(sorted, k)
+			}
+		}
+	}
+	slices.SortFunc(sorted, func(a, b *track) int { return cmp.Compare(a.name, b.name) })
+	for _, k := range sorted {
+		k.reportTiming()
+		k.send(now)
 	}
 }
 

@@ -56,8 +56,9 @@ func (s *Source) Info(track string, info media.Info) {
 		h.info = info
 		s.hold(h, 0, func() { s.Info(track, info) })
 	} else if k := s.track(track); k != nil && info.Timescale > 0 {
+		k.answered = true
 		// Edges hear of a period before any group, so that they know a track that starts silent for one that never rests.
-		if k.describe(info); k.report.Basis == media.Declared {
+		if k.describe(info); k.report.Basis == media.Declared || k.holdsEvents() {
 			k.unsent = true
 			k.later()
 		}

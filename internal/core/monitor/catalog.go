@@ -59,7 +59,7 @@ func (t *Table) read(now time.Time, s *source) bool {
 	}
 	if c != nil {
 		s.formats, s.spoken, s.videos = c.Formats(), relabel(now, c, s.spoken), c.Video.Names()
-		s.cmaf = inCMAF(c)
+		s.cmaf, s.hasCues = inCMAF(c), len(c.Cues.Renditions) > 0
 		if err := s.check(c); err != nil {
 			t.cfg.Refuse(s.channel, s.name, err)
 		}

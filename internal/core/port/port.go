@@ -155,6 +155,9 @@ type Concluder interface {
 	Over(bool)
 }
 
+// Rester is a Sink that is told whether a track of events has a source that would bring the next.
+type Rester interface{ Rests(bool) }
+
 // Condition is what a track's viewers should expect. A track starts as Flowing.
 type Condition uint8
 

@@ -11,6 +11,7 @@ type Content struct {
 	Library   bool        // the source is ours, which warns of numbers that browsers cannot hold
 	// Catalogued says that its catalog lists some pictures or sound, and Listed that this track is among them.
 	Catalogued, Listed bool
+	Cues               bool // the catalog lists this track as its cues
 }
 
 // Voucher is a Puller that knows what its source says of its tracks. That may change, as catalogs do.

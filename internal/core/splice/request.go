@@ -12,7 +12,9 @@ import (
 // request tells a candidate's feed what is wanted of it.
 func (s *Splicer) request(now time.Time, c *candidate) {
 	want := wire.Want{Carry: true, Spare: c != s.active && (c.Want.Spare || !c.Want.Carry)}
-	if !s.isState {
+	if s.edge.Events() {
+		want.Keep = s.budget
+	} else if !s.isState {
 		want = s.mediaWant(now, c)
 	}
 	if s.channel.Preview {

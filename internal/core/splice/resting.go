@@ -21,7 +21,7 @@ func (s *Splicer) allowRest(now time.Time) {
 		}
 		return // a period says that the track never rests
 	}
-	if slices.ContainsFunc(s.candidates, s.statedToRest) {
+	if s.eventsRest(now) || !s.edge.Events() && slices.ContainsFunc(s.candidates, s.statedToRest) {
 		k.since = now
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/route"
-	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -82,12 +81,4 @@ func (s *Splicer) headStart(c *candidate) time.Duration {
 	// Without timestamps, only the ends of their groups show it.
 	byEnds := c.DoneAt.Add(s.edge.Span(c.Done, s.switchFrom.Done)).Sub(s.switchFrom.DoneAt)
 	return min(max(s.edge.Trails(c.Feed)+c.uplinkDelay(), byEnds)+firstTransit, unknownSkew+c.indulgence())
-}
-
-// toTakeAtRest is toTake between two events, of which the next may be hours away.
-func (s *Splicer) toTakeAtRest(now time.Time) *candidate {
-	if s.active.Report.Basis != media.Events || s.output.open != nil {
-		return nil
-	}
-	return s.toTake(now)
 }

@@ -54,15 +54,6 @@ func (s *suppliers) forget(track string) {
 	s.changes++
 }
 
-func (s *suppliers) has(source dating.SourceID) bool {
-	for _, supplier := range s.of {
-		if supplier == source {
-			return true
-		}
-	}
-	return false
-}
-
 // merger remembers the last merge, since parsing under the engine's lock must be rare.
 type merger struct {
 	inputs  []*feed.Copy

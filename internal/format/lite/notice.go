@@ -29,7 +29,7 @@ const (
 	// With Frames, it says that a group which was sent ahead is whole, and that its end is held. Text is then its source, and Only may be set.
 	NoticeOpen
 	// NoticeAlive says that the relay lives although no group has come: Next, and of its
-	// newest whole group Seq, and as Age how long it has had it.
+	// newest whole group Seq, and as Age how long it has had it. Text may be NoSource.
 	NoticeAlive
 	// NoticeMove asks the viewer to try another relay while this one goes on
 	// serving it: Code. With no Path it is about the whole session.
@@ -70,7 +70,12 @@ const (
 	NoticeTake
 	// NoticeBridge tells a viewer who has stated its buffer which tracks it may have from the standby: Text, a name a line.
 	NoticeBridge
+	// NoticeChanged precedes a state track's NoticeGroup: Seq, and as Age how long ago that state reached its ingress.
+	NoticeChanged
 )
+
+// NoSource is the Text of a NoticeAlive from a relay that has yet to hear from a source that runs, or has given up.
+const NoSource = "no source"
 
 // The flags of NoticePartner.
 const (

@@ -128,6 +128,8 @@ type Report struct {
 	Ended Length
 	// Feed is when Head begins on the clock of the source's feed.
 	Feed FeedTime
+	// Beat is that of the source's media. Only on tracks of events and state.
+	Beat Beat
 }
 
 // Length is how much a source sent of one group. The zero value is none.

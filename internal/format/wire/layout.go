@@ -273,8 +273,8 @@ func (w *Want) code(c *coder) {
 func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
-	restarted := m.Leeway != 0
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray)
+	restarted, beats := m.Leeway != 0, m.Beat != Beat{}
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats)
 	number64(c, &m.Life)
 	octet(c, &m.Priority)
 	number64(c, &m.Timescale)
@@ -285,6 +285,9 @@ func (m *Progress) code(c *coder) kind {
 	c.duration(&m.Gap, time.Millisecond)
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
+	}
+	if beats {
+		m.Beat.code(c)
 	}
 	lengths := m.Ended != Length{} || m.Feed.Stated
 	backlog := lengths || m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Rests || m.Cover != 0 || m.Stride != 0

@@ -38,7 +38,11 @@ func (t *Turn) awaitsNewest() (until time.Time) {
 
 // joinAt returns the groups from a joiner's first on. That is the newest, but one who was waiting
 // for a track that keeps no time, such as captions, must not miss the start of a burst.
+// Every fresh cue is wanted, since the joiner gets its pictures.
 func (t *Turn) joinAt(groups []*media.Group) []*media.Group {
+	if t.View.Cues {
+		return groups
+	}
 	i := len(groups) - 1
 	for !t.View.Steady && i > 0 && groups[i-1].Size <= fanout.SmallGroup && !groups[i-1].Born.Before(t.wanted) {
 		i--

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quic-go/quic-go/quicvarint"
 
@@ -26,6 +27,7 @@ const (
 type listings struct {
 	mu     sync.Mutex
 	tracks map[string]listing
+	cues   atomic.Bool // the latest lists them
 }
 
 type listing struct {
@@ -47,6 +49,7 @@ func (c *listings) take(frame media.Frame, version lite.Version) {
 	if err != nil {
 		return
 	}
+	c.cues.Store(len(parsed.Cues.Renditions) > 0)
 	latest := map[string]listing{}
 	for kind, section := range map[lineup.Kind]catalog.Section{lineup.Video: parsed.Video, lineup.Audio: parsed.Audio} {
 		for name, r := range section.Renditions {
@@ -101,6 +104,7 @@ func (l *life) Content(track string) port.Content {
 	listed, catalogued := l.listings.of(track)
 	said := l.session.Declared.of(track)
 	c := port.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests, Untimed: said.timestamps == noTime, Library: l.session.library.Load()}
+	c.Cues = track == catalog.CueTrack && l.listings.cues.Load()
 	if said.events {
 		c.Kind = lineup.Events
 	}

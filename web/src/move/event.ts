@@ -34,7 +34,7 @@ export interface Event {
   kind:
     | ("tick" | "connect" | "watch" | "unwatch" | "dropped" | "quit")
     | ("up" | "down" | "heard" | "clock" | "draining" | "referral" | "alarm")
-    | (NoticeKind | "behind" | "bytes" | "reset" | "group" | "closing" | "over");
+    | (NoticeKind | "behind" | "changed" | "bytes" | "reset" | "group" | "closing" | "over");
   sub?: number;
   conn?: number;
   channel?: string;
@@ -60,6 +60,8 @@ export interface Event {
   spare?: boolean;
   full?: boolean;
   state?: boolean;
+  cue?: boolean;
+  rival?: boolean;
   same?: boolean;
 }
 

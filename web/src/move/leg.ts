@@ -46,6 +46,8 @@ class Request {
   expects: Time = never;
   /** If it lasts until then, an old state that it brought means that the channel is back. */
   recheck: Time = never;
+  /** When the latest state that it brought reached the mesh. */
+  changed: Time = never;
 
   /** Of the groups under way; when there were first any; and when the last came. */
   bytes = 0;
@@ -124,6 +126,8 @@ export class Leg {
     } else if (event.kind === "behind") {
       this.behind = true;
       shedding(sub.p, this);
+    } else if (event.kind === "changed") {
+      request.changed = (event.at ?? 0) - (event.age ?? 0);
     } else if (event.kind === "reset") {
       [request.owes, this.#excused] = [false, Math.max(this.#excused, now + sub.period)];
     } else if (event.kind === "group") {
@@ -214,7 +218,8 @@ export class Leg {
     if (event.kind === "vouched" && conn.crowd >= leastCrowd && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + silenceGrace / 2);
     if (event.kind !== "alive") return;
     this.#excuse(event, promised);
-    this.proven ||= sub.sparse && !this.verdict;
+    const outweighed = event.held && sub.legs.some((other) => other.verdict === "unavailable");
+    this.proven ||= sub.sparse && !this.verdict && !outweighed;
     if (!this.proven && request.fed === longAgo && seq >= Math.max(sub.next, 1)) request.expects = Math.min(request.expects, now + lineGap);
   }
 

@@ -15,6 +15,7 @@ const secondOpinion = 2000;
 const moveLead = 900;
 const renumberedBeyond = 30_000;
 const misdated = 4000;
+const skewed = 1000;
 
 /** One track, as one unbroken sequence across relays. */
 export class Subscription {
@@ -52,6 +53,10 @@ export class Subscription {
 
   /** This viewer's share of each delay, in thousandths. */
   readonly #spread: number;
+  /** The number that the application asked for. */
+  readonly #first: number;
+  /** When the last state delivered reached the mesh, and the leg that brought it. */
+  #changed: { at: Time; by: Leg } | undefined;
   #ages: Time[] = [];
   #over = false;
   /** The listed relays that have had their turn since one last brought a group. */
@@ -59,7 +64,7 @@ export class Subscription {
 
   constructor(p: Policy, { sub = 0, channel = "", budget = 0, seq = 0, early = false, sparse = false }: Event) {
     [this.p, this.id, this.channel, this.budget, this.next, this.early, this.sparse] = [p, sub, channel, budget, seq, early, sparse];
-    [this.#spread, this.deadline] = [500 + p.random.below(1000), p.now + unavailableAfter];
+    [this.#first, this.#spread, this.deadline] = [seq, 500 + p.random.below(1000), p.now + unavailableAfter];
   }
 
   /** Whether it is normal for no group to come. */
@@ -69,6 +74,7 @@ export class Subscription {
 
   /** The group to ask a relay for, or 0 for its newest. */
   get start(): number {
+    if (this.sparse && !this.state && this.lastBorn !== longAgo) return Math.max(this.#first, 1);
     return this.state || (this.signalled && this.lastBorn !== longAgo) ? 0 : this.next;
   }
 
@@ -91,22 +97,38 @@ export class Subscription {
   }
 
   /** Takes a whole group from one leg. */
-  arrived(leg: Leg, { seq = 0, at: born = 0, state, same }: Event): void {
+  arrived(leg: Leg, { seq = 0, at: born = 0, state, cue, rival = false, same }: Event): void {
     const age = this.p.now - born;
     if (state && same && this.search.offAir) {
       leg.request.recheck = Math.min(leg.request.recheck, this.p.now + retryInterval);
       return;
     }
-    if (state) {
-      if (!this.state || !same || this.signalled) this.#deliver(Math.max(seq, this.next));
+    if (state && !same && this.#changed && this.#goesBack(leg, rival)) {
+      [leg.request.recheck, born] = [Math.min(leg.request.recheck, this.#changed.at + misdated), this.p.now];
+    } else if (state) {
+      if (!this.state || !same || this.signalled) {
+        this.#deliver(Math.max(seq, this.next));
+        this.#changed = { at: leg.request.changed, by: leg };
+      }
       [this.state, born] = [true, this.p.now];
     } else if (age > this.budget) {
       leg.conn.ask();
       return;
+    } else if (cue) {
+      if (!same) {
+        this.lastBorn = born;
+        this.#deliver(Math.max(seq, this.next));
+      }
     } else if (seq >= this.next) {
       if (!this.periodTold && this.lastBorn !== longAgo && seq === this.next && !this.signalled) this.period = Math.max(born - this.lastBorn, 0);
       [this.#ages, this.lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
       this.#deliver(seq);
+    } else if (this.sparse) {
+      const served = this.legs.some((other) => other !== leg && other.proven && !other.doubt);
+      if (this.lastBorn !== longAgo && born - this.lastBorn > (seq + 1 === this.next ? misdated : skewed) && !served) {
+        this.#signal("renumbered");
+        return;
+      }
     } else if (this.signalled) {
       // A number that no count begun since the last group could have reached may be a lagging source's, which its relay dates as new.
       const since = born - this.lastBorn;
@@ -115,6 +137,13 @@ export class Subscription {
       return;
     }
     this.#flowing(leg, born);
+  }
+
+  /** Whether a leg's state may be from before the last one, which its relay has yet to get. */
+  #goesBack(leg: Leg, rival: boolean): boolean {
+    const last = this.#changed;
+    if (!last || last.by === leg || last.at === never || this.p.now >= last.at + misdated) return false;
+    return leg.request.changed < last.at + (rival ? skewed : 0);
   }
 
   /** Drops a leg whose connection or request failed. */

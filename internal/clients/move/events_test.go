@@ -1,0 +1,88 @@
+package move_test
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/clients/move"
+)
+
+// sparse is the subscription of these tests, whose deliveries are the world's others.
+const sparse = 3
+
+// resting returns a world whose viewer watches a track that has nothing to say, at the first of two relays.
+func resting(t *testing.T) *world {
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.each("ab", func(r *relay) { r.stalled = true })
+	w.tell(move.Event{Kind: move.Watch, Sub: sparse, Channel: "tv", Budget: 4000, Sparse: true})
+	w.until(1000)
+	return w
+}
+
+// bring has the latest connection bring events.
+func (w *world) bring(events ...move.Event) {
+	for _, e := range events {
+		e.Sub, e.Conn = sparse, w.conns[len(w.conns)-1].id
+		w.tell(e)
+	}
+}
+
+func (w *world) loseFirstRelay() {
+	w.relay("a").refuses = move.Gone
+	w.until(w.now - joinsAt + 500)
+}
+
+func TestCuesComeOnceThoughTheNextRelayNumbersThemDifferently(t *testing.T) {
+	w := resting(t)
+	born := w.now
+	w.bring(move.Event{Kind: move.Group, Seq: 900, At: born, Cue: true})
+	w.loseFirstRelay()
+	if start := w.conns[0].requests[0].next; start > 900 {
+		t.Errorf("the viewer asked from %d", start)
+	}
+	w.bring(move.Event{Kind: move.Group, Seq: 900, At: born, Cue: true}, move.Event{Kind: move.Group, Seq: 901, At: born, Cue: true, Same: true},
+		move.Event{Kind: move.Group, Seq: 990, At: w.now, Cue: true, Same: true})
+	w.expect("cues", w.others, "900@a 901@b")
+	w.share("cues")
+}
+
+func TestAMoverIsToldAtOnceOfEventsThatCountLower(t *testing.T) {
+	w := resting(t)
+	born := w.now
+	w.bring(move.Event{Kind: move.Group, Seq: 102, At: born})
+	w.loseFirstRelay()
+	w.bring(move.Event{Kind: move.Group, Seq: 2, At: born + 400})
+	w.until(4000)
+	w.expect("signals", w.story, "")
+	w.bring(move.Event{Kind: move.Group, Seq: 3, At: w.now})
+	w.expect("signals", w.story, "renumbered")
+	w.share("events-count-lower")
+}
+
+func TestStateDoesNotGoBackAtAMove(t *testing.T) {
+	w := resting(t)
+	changed := w.now
+	state := func(seq uint64, at move.Time) {
+		w.bring(move.Event{Kind: move.Changed, At: w.now, Age: w.now - at}, move.Event{Kind: move.Group, Seq: seq, At: w.now, State: true})
+	}
+	state(14, changed)
+	w.loseFirstRelay()
+	state(12, changed-400)
+	w.expect("states", w.others, "14@a")
+	// The later ones never reach that relay, so what it has is in force.
+	asked := w.requests
+	if w.until(6000); w.requests != asked+1 {
+		t.Errorf("the viewer asked again %d times", w.requests-asked)
+	}
+	state(12, changed-400)
+	w.expect("states", w.others, "14@a 15@b")
+	w.share("state-at-a-move")
+}
+
+func TestASparseTrackIsUnavailableWhenEachRelayGivesUp(t *testing.T) {
+	w := resting(t)
+	w.each("ab", func(r *relay) { r.verdict = move.Unavailable })
+	w.saysNoSource = true
+	w.until(11_000)
+	w.expect("signals", w.story, "unavailable")
+	w.share("sparse-outage")
+}

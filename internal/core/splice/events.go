@@ -1,0 +1,263 @@
+package splice
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// Events are small and can't wait for a hedge, so every route carries them. Each route brings its source's in the
+// order in which they were sent. The lead's are delivered at once, and another source's once the lead has had time to send them.
+//
+// An event is known by its number. A cue is known by what it says, since its number depends on
+// the other cues that its source has seen. That number is raised if it has been used.
+
+// events is what a track of events has delivered.
+type events struct {
+	ledger ledger
+	newest time.Time // the latest birth among them
+	since  time.Time // those born before this belong to an earlier count
+}
+
+func (s *Splicer) holdsCues() bool { return s.track == catalog.CueTrack }
+
+// stepEvents serves a track whose groups come when there is something to say.
+func (s *Splicer) stepEvents(now time.Time) {
+	if s.active == nil {
+		return
+	}
+	s.follow(now)
+	s.goToLead(now)
+	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
+		return
+	}
+	s.edge.Compare(now)
+	if g := s.startsAfresh(now); g != nil {
+		s.renumber(now, s.active, s.whyRenumbered(g.Seq))
+	}
+	for next := s.nextEvent(now); next.group != nil; next = s.nextEvent(now) {
+		s.deliverEvent(now, next.route, next.group)
+	}
+	s.streamEvent(now)
+	if s.keepWitness(now); s.lacksPath(now) {
+		s.failover.helpless = cmp.Or(s.failover.helpless, now)
+		s.tryDetours(now)
+	} else {
+		s.failover.helpless, s.failover.search = time.Time{}, search{}
+	}
+}
+
+// goToLead makes the lead's best route the active one, or else the best that runs.
+func (s *Splicer) goToLead(now time.Time) {
+	old, to := s.active, cmp.Or(s.firstRunning(s.following.lead), s.firstRunning(""), s.active)
+	if to == old {
+		return
+	}
+	cause := causeFailback
+	switch {
+	case !old.Usable():
+		cause = causeOfLoss(old)
+	case !s.runs(old):
+		cause = causeSilent
+	case to.Source.Name == old.Source.Name:
+		cause = causeReroute
+	case to.route.Taken != 0:
+		cause = causeTake
+	case slices.Index(s.candidates, to) > slices.Index(s.candidates, old):
+		cause = causeLate
+	}
+	s.endSegment(old, cause)
+	s.active, old.needed = to, now
+	s.replanned(now)
+}
+
+// leads reports whether c comes from the source whose events go first.
+func (s *Splicer) leads(c *candidate) bool { return c.Source.Name == s.active.Source.Name }
+
+// waiting returns c's first event that viewers may yet be given, whole or not, or nil.
+func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
+	if !c.Aligned() {
+		return nil
+	}
+	copies := c.Hold.Copies()
+	if !s.holdsCues() {
+		copies = c.Hold.Since(s.output.Floor())
+	}
+	c.spent = slices.DeleteFunc(c.spent, func(g *feed.Copy) bool { return c.Hold.Copy(g.Seq) != g })
+	for _, g := range copies {
+		if g.Dead || slices.Contains(c.spent, g) || !g.Whole && (g.Life != c.Report.Life || !c.Live()) {
+			continue
+		}
+		switch born := s.bornOf(c, g); {
+		case !s.fresh(now, born) || born.Before(s.events.since):
+		case g.Whole && s.isRepeat(c, g):
+			c.spent = append(c.spent, g)
+		default:
+			return g
+		}
+	}
+	return nil
+}
+
+// isRepeat reports whether viewers have had an event, though its number doesn't say so. Sources that count
+// in their own ways each send it at about the same time, under a number that the other doesn't have.
+func (s *Splicer) isRepeat(c *candidate, g *feed.Copy) bool {
+	if s.holdsCues() {
+		return s.events.ledger.hasCue(s.entryOf(c, g))
+	}
+	if s.leads(c) || g.Seq == s.output.Floor() {
+		return false
+	}
+	born := s.bornOf(c, g)
+	for _, old := range s.events.ledger {
+		if old.source != c.Source.Name && old.seq >= c.paired && born.Sub(old.born).Abs() <= unknownSkew && c.Hold.Copy(old.seq) == nil {
+			c.paired = old.seq + 1
+			return true
+		}
+	}
+	return false
+}
+
+// nextEvent returns the copy to deliver now, if there is one.
+func (s *Splicer) nextEvent(now time.Time) choice {
+	var own, other choice
+	for _, c := range s.candidates {
+		first := &other
+		if s.leads(c) {
+			first = &own
+		}
+		g := s.waiting(now, c)
+		if g != nil && (first.group == nil || g.Seq < first.group.Seq || g.Seq == first.group.Seq && g.Whole && (!first.group.Whole || c == s.active)) {
+			*first = choice{route: c, group: g}
+		}
+	}
+	switch {
+	case other.group != nil && other.group.Whole && s.leadLacks(now, own.group, other):
+		return other
+	case own.group != nil && own.group.Whole && !s.awaitsPartner(now, own):
+		return own
+	}
+	return choice{}
+}
+
+// leadLacks reports whether another source's event is to be delivered before own, which is the lead's next or nil.
+func (s *Splicer) leadLacks(now time.Time, own *feed.Copy, other choice) bool {
+	c, g := other.route, other.group
+	if own != nil && own.Whole {
+		// Only a source that counts as the lead does can show that the lead has left one out.
+		return g.Seq < own.Seq && (s.holdsCues() || g.Seq == s.output.Floor() && s.output.Started || c.Hold.Copy(own.Seq) != nil)
+	}
+	from := g.Grew
+	if own != nil {
+		from = latest(from, own.Grew)
+	}
+	return !s.runs(s.active) || s.passed(now, from.Add(trailsBy(s.active, c)))
+}
+
+// awaitsPartner reports whether the lead has left out a number, which another source has yet to reach.
+func (s *Splicer) awaitsPartner(now time.Time, own choice) bool {
+	g := own.group
+	return !s.holdsCues() && s.events.ledger.countsByOne() && g.Seq > s.output.Floor() && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return !s.leads(c) && s.runs(c) && len(c.Hold.Since(g.Seq)) == 0 && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
+	})
+}
+
+// trailsBy returns how long after another's c's copy of an event may come.
+func trailsBy(c, other *candidate) time.Duration {
+	lead, known := other.Report.Beat.Leads(c.Report.Beat)
+	if !known {
+		return unknownSkew
+	}
+	return min(max(lead, 0), media.MaxSkew) + firstTransit
+}
+
+func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
+	e := s.entryOf(c, g)
+	s.events.ledger.add(e)
+	s.events.newest = latest(s.events.newest, e.born)
+	if s.holdsCues() {
+		c.spent = append(c.spent, g)
+	}
+	if floor := s.output.Floor(); g.Seq < floor {
+		raised := *g
+		raised.Seq, g = floor, &raised
+	}
+	s.deliver(now, c, g)
+}
+
+// streamEvent shows the sink the lead's unfinished event.
+func (s *Splicer) streamEvent(now time.Time) {
+	c := s.active
+	if c.Live() {
+		s.describe(c)
+	}
+	if g := s.waiting(now, c); g != nil && !g.Whole && !s.holdsCues() && s.condition.now <= port.CutOff {
+		s.output.show(s.sink, c, g, s.bornOf(c, g))
+	} else {
+		s.output.cut(s.sink)
+	}
+}
+
+// startsAfresh returns an event of the lead's that is new, and whose number can't follow those delivered, or nil.
+func (s *Splicer) startsAfresh(now time.Time) *feed.Copy {
+	c, l := s.active, s.events.ledger
+	// A source that stands in for the lead has its turn only once that is lost.
+	if len(l) == 0 || !c.Aligned() || c.Source.Name != s.following.lead &&
+		slices.ContainsFunc(s.candidates, func(lead *candidate) bool { return lead.Source.Name == s.following.lead && lead.Live() }) {
+		return nil
+	}
+	for _, g := range c.Hold.Copies() {
+		if !g.Whole || g.Life != c.Report.Life || g.Seq >= s.output.Floor() || g.Life == l[len(l)-1].life {
+			continue
+		}
+		if born := s.bornOf(c, g); !born.After(s.events.newest.Add(unknownSkew)) || !s.fresh(now, born) {
+			continue
+		}
+		// A cue's number is raised, unless the channel's times have gone back.
+		if e := s.entryOf(c, g); !l.hasEvent(c, e) && (!e.isCue || l[len(l)-1].stamp-e.stamp > media.MaxBudget && !l.hasCue(e)) {
+			return g
+		}
+	}
+	return nil
+}
+
+// followRenumbering starts a track of events again with its channel, unless the connection that supplied it goes on.
+func (s *Splicer) followRenumbering(now time.Time) {
+	l := s.events.ledger
+	if len(l) > 0 && s.active != nil && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.runs(c) && c.Report.Life == l[len(l)-1].life }) {
+		s.renumber(now, s.active, "the channel's group numbers have started again")
+	}
+}
+
+// lacksPath reports whether no route runs, though some source may.
+func (s *Splicer) lacksPath(now time.Time) bool {
+	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.runs(c) && !s.withholds(now, c) }) && s.passed(now, s.created.Add(answerWithin))
+}
+
+// withholds reports whether a fresh event that c has reported is overdue.
+func (s *Splicer) withholds(now time.Time, c *candidate) bool {
+	r := &c.Report
+	return c.Live() && c.Hold.Copy(r.Head) == nil && s.fresh(now, r.Born) && s.passed(now, latest(r.Born, c.CouldSend).Add(answerWithin))
+}
+
+// tellOfRest keeps the sink up to date with eventsRest.
+func (s *Splicer) tellOfRest(now time.Time) {
+	if sink, ok := s.sink.(port.Rester); ok && s.eventsRest(now) != s.toldOfRest {
+		s.toldOfRest = !s.toldOfRest
+		sink.Rests(s.toldOfRest)
+	}
+}
+
+// eventsRest reports whether a source would bring an event in time. One whose events keep coming too late, or not at all, would not.
+func (s *Splicer) eventsRest(now time.Time) bool {
+	return s.edge.Events() && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		missed := c.Live() && c.Clock != nil && now.Sub(c.DoneAt) < unavailableAfter-workingSlack && c.Report.Born.After(s.created) &&
+			c.DoneAt.After(s.output.At.Add(media.DefaultBudget)) && !slices.Contains(c.spent, c.Hold.Copy(c.Report.Head))
+		return c.Report.Rests && s.runs(c) && !missed
+	})
+}

@@ -1,0 +1,79 @@
+package splice
+
+import (
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/scte35"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+const (
+	// maxEntries is how many delivered events are remembered.
+	maxEntries = 256
+	// maxCompared bounds the bytes by which events are told apart. No section of SCTE-35 has more.
+	maxCompared = 4096
+)
+
+// entry is what is remembered of an event.
+type entry struct {
+	source string
+	life   wire.Life
+	seq    media.Seq     // as its source numbered it
+	stamp  time.Duration // of its first frame
+	born   time.Time
+	sum    [sha256.Size]byte // of that frame's payload
+
+	// These are for a section of SCTE-35 on the track of cues.
+	isCue    bool
+	identity scte35.Identity
+}
+
+// ledger is the latest events that were delivered, in order.
+type ledger []entry
+
+func (l *ledger) add(e entry) { *l = append((*l)[max(len(*l)+1-maxEntries, 0):], e) }
+
+// entryOf describes a whole copy.
+func (s *Splicer) entryOf(c *candidate, g *feed.Copy) entry {
+	e := entry{source: c.Source.Name, life: g.Life, seq: g.Seq, born: s.bornOf(c, g)}
+	if len(g.Frames) == 0 {
+		return e
+	}
+	stamp, payload, _ := g.Frames[0].Split()
+	payload = payload[:min(len(payload), maxCompared)]
+	e.stamp, e.sum = media.TimeOf(stamp, max(c.Report.Timescale, 1)), sha256.Sum256(payload)
+	if s.holdsCues() {
+		e.identity, e.isCue = scte35.Identify(payload)
+	}
+	return e
+}
+
+// hasCue reports whether a cue has been delivered, under whatever number. One connection sends each cue once.
+func (l ledger) hasCue(e entry) bool {
+	return slices.ContainsFunc(l, func(old entry) bool {
+		if old.life == e.life && old.source == e.source || !e.isCue {
+			return old.seq == e.seq
+		}
+		// Two receivers may add different amounts to the feed's times, for a moment.
+		return old.identity.Same(e.identity, old.stamp-e.stamp) || old.sum == e.sum && old.born.Sub(e.born).Abs() <= unknownSkew
+	})
+}
+
+// hasEvent reports whether an event of c's has been delivered under the same number. Either it has the same
+// content, or a partner that was running beside c's source sent it.
+func (l ledger) hasEvent(c *candidate, e entry) bool {
+	return slices.ContainsFunc(l, func(old entry) bool {
+		partner := old.source != e.source && c.created.Before(old.born.Add(media.DefaultBudget)) && e.born.Sub(old.born) < countLasts
+		return old.seq == e.seq && (partner || old.sum == e.sum && old.stamp == e.stamp)
+	})
+}
+
+// countsByOne reports whether the last two events had consecutive numbers, so that a gap shows a loss.
+func (l ledger) countsByOne() bool {
+	n := len(l)
+	return n > 1 && l[n-1].seq == l[n-2].seq+1
+}

@@ -1,0 +1,37 @@
+import type { Frame } from "./event.ts";
+
+// This is scte35.Identity in Go. Two relays may give one cue different numbers, so it is known by what it says.
+
+export const cueTrack = "scte35";
+const [repeatWindow, sameSplice, maxCues] = [10_000, 100, 256];
+
+interface Cue {
+  says: string;
+  timed: boolean;
+  /** Of its splice, in milliseconds. */
+  at: number;
+}
+
+/** Returns undefined for a frame that is no section of SCTE-35, or an encrypted one. */
+export function cueOf(frame: Frame | undefined): Cue | undefined {
+  const [commandAt, crcSize, timeSize, spliceInsert, timeSignal, top, immediate] = [13, 4, 5, 5, 6, 0x80, 0x10];
+  if (!frame || frame.payload.length <= commandAt + crcSize || frame.payload[0] !== 0xfc || (frame.payload[4] ?? 0) & top) return undefined;
+  const [says, at] = [frame.payload.subarray(commandAt, -crcSize), frame.timestamp.asMillis()];
+  const [command, time = 0, , , , cancel = 0, flags] = says;
+  if (command === timeSignal && says.length > timeSize && time & top) return { says: [command, ...says.subarray(1 + timeSize)].join(), timed: true, at };
+  if (command !== spliceInsert || flags === undefined || cancel & top) return { says: says.join(), timed: false, at };
+  return { says: [...says.subarray(0, 5), flags & top].join(), timed: !(flags & immediate), at };
+}
+
+/** The latest cues that a watch has had. */
+export class Cues {
+  #had: Cue[] = [];
+
+  has({ says, timed, at }: Cue): boolean {
+    return this.#had.some((old) => old.says === says && old.timed === timed && (timed ? Math.abs(at - old.at) <= sameSplice : Math.abs(at - old.at) < repeatWindow));
+  }
+
+  add(cue: Cue): void {
+    this.#had = [...this.#had.slice(1 - maxCues), cue];
+  }
+}
