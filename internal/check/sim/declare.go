@@ -14,7 +14,12 @@ import (
 func (s *source) usesLibrary() bool { return !s.Guessed && !s.URL }
 
 // Content implements port.Voucher.
-func (p puller) Content(string) port.Content { return port.Content{MediaTime: p.source.Stamped} }
+func (p puller) Content(track string) port.Content {
+	if p.source.holdsEvents(track) {
+		return port.Content{Kind: lineup.Events, Library: true}
+	}
+	return port.Content{MediaTime: p.source.Stamped}
+}
 
 // Unclocked implements port.Voucher. These relays guess.
 func (puller) Unclocked(string, lineup.Timing) {}

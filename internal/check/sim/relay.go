@@ -52,7 +52,8 @@ func (r *relay) boot() simnet.Node {
 		saved = r.node.Routes.Choices()
 	}
 	r.node = core.New(core.Config{
-		Name: r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Outlet: r.outlet, Directory: r, Lineup: w.lineup,
+		StateTracks: []string{catalogName, scoreTrack},
+		Name:        r.Name, Incarnation: w.Rand.Uint64(), Send: r.send, Outlet: r.outlet, Directory: r, Lineup: w.lineup,
 		OnSwitch: func(s status.Switch) {
 			w.logf("%s %s: %s at group %d: %s %v to %s %v", r.Name, s.Track, s.Cause, s.Group, s.From.Source, s.From.Hops, s.To.Source, s.To.Hops)
 		},

@@ -94,6 +94,7 @@ type source struct {
 	life     int // counts connections
 	hostLife int
 	tracks   []sourceTrack
+	events   eventSource
 	paired   bool // a relay has told its library of a partner
 }
 
@@ -153,6 +154,7 @@ func (s *source) tick() {
 		s.connect()
 	}
 	s.hearOfPartner()
+	defer s.makeEvents()
 	if (s.due+1)%s.Batch == 0 {
 		for t := range s.catalog {
 			s.handOver(t)
@@ -184,7 +186,7 @@ func (s *source) send(call func(conn *ingress.Source, now time.Time)) {
 }
 
 func (s *source) forgetConnection() {
-	s.conn = nil
+	s.conn, s.events.pulled = nil, nil
 	for t := range s.tracks {
 		s.tracks[t].pulled, s.tracks[t].open = false, false
 	}
@@ -375,18 +377,22 @@ type puller struct {
 	paired bool // as it said when it connected
 }
 
-func (p puller) later(track string, do func(t int)) {
+func (p puller) later(track string, do func(t int), doEvents func(track string)) {
 	p.source.After(time.Millisecond, func() {
-		if p.source.life == p.life && p.source.conn != nil {
+		switch {
+		case p.source.life != p.life || p.source.conn == nil:
+		case p.source.holdsEvents(track):
+			doEvents(track)
+		default:
 			do(slices.Index(p.source.names, track))
 		}
 	})
 }
 
-func (p puller) Pull(track string) { p.later(track, p.source.subscribed) }
+func (p puller) Pull(track string) { p.later(track, p.source.subscribed, p.source.pullEvents) }
 
 func (p puller) Release(track string) {
-	p.later(track, func(t int) { p.source.tracks[t].pulled, p.source.tracks[t].open = false, false })
+	p.later(track, func(t int) { p.source.tracks[t].pulled, p.source.tracks[t].open = false, false }, p.source.releaseEvents)
 }
 
 // Awaited implements port.Awaiter.

@@ -19,6 +19,7 @@ type seat struct {
 	wanted    int
 	first     *plan.Viewer
 	viewers   []*viewer // one for each track, while the relay runs
+	events    []*eventViewer
 	announced bool
 }
 
@@ -73,12 +74,18 @@ func (r *relay) watch(c *channel) {
 			s.viewers = append(s.viewers, v)
 			w.result.Simulation.Subscriptions = append(w.result.Simulation.Subscriptions, v.seen)
 		}
+		if w.plan.Events {
+			r.watchEvents(c, s)
+		}
 	})
 }
 
 func (r *relay) unwatch(s *seat) {
 	r.Do(func() {
 		for _, v := range s.viewers {
+			v.watch.Close(r.world.Now())
+		}
+		for _, v := range s.events {
 			v.watch.Close(r.world.Now())
 		}
 		s.vacate()
@@ -90,7 +97,7 @@ func (s *seat) vacate() {
 	for _, v := range s.viewers {
 		v.seen.To = min(v.seen.To, v.Elapsed())
 	}
-	s.viewers = nil
+	s.viewers, s.events = nil, nil
 }
 
 // viewer is the sink of one track at one relay. It checks the order of the calls, and records the rest.

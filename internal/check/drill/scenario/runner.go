@@ -30,6 +30,7 @@ func (s *Scenario) checkDrill() *checker {
 	refuse := func(key string, used bool) {
 		c.require(!used, key, "only the simulator can do this; see docs/simulator.md")
 	}
+	refuse("events", s.Events)
 	c.eachLine(func(key string, l Line) { refuse(key+"free", l.Free) })
 	each(c, "channels", s.Channels, func(set *Channels) {
 		each(c, "sources", set.Sources, func(s *Source) {

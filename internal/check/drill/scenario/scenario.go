@@ -24,6 +24,8 @@ type Scenario struct {
 	OverCapacity bool `yaml:"over_capacity,omitempty"`
 	// Flat fails the drill if a relay's memory or goroutines grow.
 	Flat bool `yaml:"flat,omitempty"`
+	// Events gives every channel cues, captions and a state track, which are judged by their payloads. Only the simulator has it.
+	Events bool `yaml:"events,omitempty"`
 	// Metrics are the prefixes of the relays' metrics to report.
 	Metrics  []string   `yaml:"metrics,omitempty"`
 	Mesh     Mesh       `yaml:"mesh,omitempty"`
