@@ -53,7 +53,7 @@ func (t *Track) keepTime(g *outgoing) {
 	}
 	stamp := media.TimeOf(g.timestamp, t.cfg.Timescale)
 	if len(g.frames) == 1 {
-		g.first = stamp
+		g.first, t.endedLate = stamp, t.late
 		begun := g.written
 		if !t.timed {
 			begun, t.timed = t.soonest.due(stamp, begun), true
@@ -98,7 +98,7 @@ func (u *uplink) birth(t *Track, g *outgoing) lite.Birth {
 	case !takes || len(g.frames) == 0:
 	case t.declaration().Period > 0:
 		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(t.timetable.Born(media.Seq(g.seq))), Cover: t.timetable.Cover()}
-	case !t.cfg.State && g.finished && g.written.Before(t.asked), g.event && now.Sub(g.born) > onArrival: // the relay has no earlier group to date it by
+	case !t.cfg.State && g.finished && g.written.Before(t.asked), g.dated, g.event && now.Sub(g.born) > onArrival: // the relay has no earlier group to date it by
 		return lite.Birth{Now: now.Sub(zero), Age: now.Sub(g.born)}
 	}
 	return lite.Birth{}

@@ -29,8 +29,8 @@ type lateness struct {
 }
 
 func (l *lateness) note(t *Track, now time.Time, by time.Duration) {
-	if by <= t.cfg.Period { // it may be written a group at a time
-		by = 0
+	if t.late = by; by <= t.cfg.Period {
+		by = min(by, t.endedLate) // it may be written a group at a time
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -39,16 +39,17 @@ func (l *lateness) note(t *Track, now time.Time, by time.Duration) {
 	}
 }
 
-func (l *lateness) read() (by time.Duration, known bool) {
+// read reports whether there is such a track, and whether that flows.
+func (l *lateness) read(now time.Time) (by time.Duration, known, current bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.by, l.track != nil
+	return max(l.by, 0), l.track != nil, l.track != nil && now.Sub(l.at) <= l.track.cfg.Period
 }
 
 // dateEvent takes the first frame of a group on a track with no period. Relays take that for an event, beside media with one.
 func (t *Track) dateEvent(g *outgoing) {
-	if late, known := t.p.lateness.read(); known && !t.cfg.State && !strings.HasPrefix(t.cfg.Name, "video") && !strings.HasPrefix(t.cfg.Name, "audio") {
-		g.event, g.born = true, g.born.Add(-late)
+	if late, known, current := t.p.lateness.read(g.born); known && !t.cfg.State && !strings.HasPrefix(t.cfg.Name, "video") && !strings.HasPrefix(t.cfg.Name, "audio") {
+		g.event, g.dated, g.born = true, current, g.born.Add(-late)
 	}
 }
 

@@ -63,9 +63,10 @@ type Track struct {
 	warned  bool      // see warnIfUnreadable
 	changed broadcast
 
-	timetable timetable.Timetable
-	timed     bool      // that has had a frame
-	soonest   madeFrame // for its timestamp, of those given to Made
+	timetable       timetable.Timetable
+	timed           bool          // that has had a frame
+	late, endedLate time.Duration // its latest frame, and the last of the group before
+	soonest         madeFrame     // for its timestamp, of those given to Made
 }
 
 // outgoing is a group being published. It belongs to its Track's lock, but
@@ -81,6 +82,7 @@ type outgoing struct {
 	born         time.Time // when its first frame was written, or was due if it is an event
 	written      time.Time // its last frame
 	event        bool      // see dateEvent
+	dated        bool      // by media that was flowing
 	finished     bool
 	aborted      bool
 }

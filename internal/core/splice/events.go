@@ -9,6 +9,7 @@ import (
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // Events are small and can't wait for a hedge, so every route carries them. Each route brings its source's in the
@@ -20,8 +21,9 @@ import (
 // events is what a track of events has delivered.
 type events struct {
 	ledger ledger
-	newest time.Time // the latest birth among them
-	since  time.Time // those born before this belong to an earlier count
+	newest time.Time   // the latest birth among them
+	kin    []wire.Life // the connections that have been seen to use these numbers
+	since  time.Time   // those born before this belong to an earlier count
 }
 
 func (s *Splicer) holdsCues() bool { return s.track == catalog.CueTrack }
@@ -43,6 +45,7 @@ func (s *Splicer) stepEvents(now time.Time) {
 	for next := s.nextEvent(now); next.group != nil; next = s.nextEvent(now) {
 		s.deliverEvent(now, next.route, next.group)
 	}
+	s.noteKin()
 	s.streamEvent(now)
 	if s.keepWitness(now); s.lacksPath(now) {
 		s.failover.helpless = cmp.Or(s.failover.helpless, now)
@@ -178,7 +181,9 @@ func trailsBy(c, other *candidate) time.Duration {
 
 func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
 	e := s.entryOf(c, g)
-	s.events.ledger.add(e)
+	if s.events.ledger.add(e); !slices.Contains(s.events.kin, g.Life) {
+		s.events.kin = []wire.Life{g.Life}
+	}
 	s.events.newest = latest(s.events.newest, e.born)
 	if s.holdsCues() {
 		c.spent = append(c.spent, g)
@@ -188,6 +193,20 @@ func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
 		raised.Seq, g = floor, &raised
 	}
 	s.deliver(now, c, g)
+}
+
+// noteKin finds the sources that sent the last event too, under its number.
+func (s *Splicer) noteKin() {
+	e := &s.events
+	if len(e.ledger) == 0 {
+		return
+	}
+	last := &e.ledger[len(e.ledger)-1]
+	for _, c := range s.candidates {
+		if r := &c.Report; c.Live() && r.Head == last.seq && r.Born.Sub(last.born).Abs() <= unknownSkew && !slices.Contains(e.kin, r.Life) {
+			e.kin = append(e.kin[max(len(e.kin)-maxRemembered, 0):], r.Life)
+		}
+	}
 }
 
 // streamEvent shows the sink the lead's unfinished event.
@@ -212,7 +231,7 @@ func (s *Splicer) startsAfresh(now time.Time) *feed.Copy {
 		return nil
 	}
 	for _, g := range c.Hold.Copies() {
-		if !g.Whole || g.Life != c.Report.Life || g.Seq >= s.output.Floor() || g.Life == l[len(l)-1].life {
+		if !g.Whole || g.Life != c.Report.Life || g.Seq >= s.output.Floor() || slices.Contains(s.events.kin, g.Life) {
 			continue
 		}
 		if born := s.bornOf(c, g); !born.After(s.events.newest.Add(unknownSkew)) || !s.fresh(now, born) {

@@ -67,7 +67,8 @@ func (l ledger) hasCue(e entry) bool {
 // content, or a partner that was running beside c's source sent it.
 func (l ledger) hasEvent(c *candidate, e entry) bool {
 	return slices.ContainsFunc(l, func(old entry) bool {
-		partner := old.source != e.source && c.created.Before(old.born.Add(media.DefaultBudget)) && e.born.Sub(old.born) < countLasts
+		beside := c.created.Before(old.born.Add(media.DefaultBudget)) || old.stamp == e.stamp && e.stamp != 0
+		partner := old.source != e.source && beside && e.born.Sub(old.born) < countLasts
 		return old.seq == e.seq && (partner || old.sum == e.sum && old.stamp == e.stamp)
 	})
 }
