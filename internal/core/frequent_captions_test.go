@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 func TestFrequentCaptionsLeaveASourceThatHasStalled(t *testing.T) {
-	knownbug.Always(t, `the captions came from "main", and the picture from "main backup"`)
 	m := pair(t)
 	m.giveEntry(withCues)
 	air := func(relay, name string, cost uint32, sent func(time.Duration) time.Duration) {

@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 func TestAStandbysLatePictureCostsNoneOfTheMainSourcesCaptions(t *testing.T) {
-	knownbug.Always(t, `only \d of the main source's 60 captions came`)
 	m := pair(t)
 	m.giveEntry(withCues)
 	air := func(relay, name string, cost uint32, pictureLag, captionLag time.Duration) {

@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 func TestCaptionsThatOnlyTheStandbyHasDoNotMoveThePictureToAndFro(t *testing.T) {
-	knownbug.Always(t, `the picture came from "main backup main backup main`)
 	m := pair(t)
 	m.giveEntry(withCues)
 	// Somebody speaks for 15 s in every 30.
