@@ -4,6 +4,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -45,9 +46,9 @@ func (s *Source) keepBeat(now time.Time) bool {
 	return true
 }
 
-// beat is wire.Report.Beat.
+// beat is wire.Report.Beat. A catalog needs none: it lists every source's tracks, and its viewers watch the media.
 func (k *track) beat() wire.Beat {
-	if k.source == nil || k.dater != (events{k}) {
+	if k.source == nil || k.dater != (events{k}) || k.name == catalog.Track {
 		return wire.Beat{}
 	}
 	return k.source.beat
