@@ -19,9 +19,10 @@ type eventViewer struct {
 	watch    *core.Watch
 	budget   time.Duration
 
-	had  map[string]bool
-	last *event
-	next media.Seq
+	had   map[string]bool
+	last  *event
+	next  media.Seq
+	ended bool // since the last, so the next is another programme's
 }
 
 func (r *relay) watchEvents(c *channel, s *seat) {
@@ -45,6 +46,7 @@ func (*eventViewer) Lapsed(bool)               {}
 
 func (v *eventViewer) Signal(c port.Condition, detail string) {
 	p := v.pictures
+	v.ended = v.ended || c == port.Ended
 	if p.logf("%s %s: condition %d: %s", p.relay.Name, v.track, c, detail); c != port.Renumbered {
 		return
 	}
@@ -68,7 +70,7 @@ func (v *eventViewer) Deliver(g *media.Group) {
 	switch age := p.Elapsed() - e.due; {
 	case v.track == scoreTrack:
 		// A source that has fallen behind has an older score in force.
-		if v.last != nil && e.moment < v.last.moment && from.tracks[0].failedAt < e.due {
+		if v.last != nil && !v.ended && e.moment < v.last.moment && from.tracks[0].failedAt < e.due {
 			p.breach("state goes back", "%s: from %d to %s's %d", p.relay.Name, v.last.moment, g.Source, e.moment)
 		}
 	case v.had[e.what]:
@@ -76,7 +78,7 @@ func (v *eventViewer) Deliver(g *media.Group) {
 	case age > v.budget:
 		p.breach("event stale", "%s: %s is %v old", p.relay.Name, e.what, age)
 	}
-	v.had[e.what], v.last, v.next = true, e, g.Seq+1
+	v.had[e.what], v.last, v.next, v.ended = true, e, g.Seq+1, false
 }
 
 // check demands the events of every group of pictures that came on time, as that group's source sent them, and a state as new as the last.
