@@ -25,9 +25,46 @@ func checkSamples(t *testing.T, r *recording) {
 
 const tiny = " -f lavfi -i color=s=32x32:r=2 -f lavfi -i anullsrc=r=48000:cl=mono:d=0.2 -t 3 "
 
+// everyKindOfFeed returns short feeds that have every codec between them. The last has cues and teletext too.
+func everyKindOfFeed(t testing.TB) (feeds [][]byte) {
+	for _, args := range []string{
+		x264 + "-g 2 -c:a aac", x264 + "-g 2 -c:a libopus -metadata:s:a language=ger", x264 + "-g 2 -c:a aac -mpegts_flags latm",
+		x264 + "-g 2 -c:a ac3 -b:a 32k -mpegts_m2ts_mode 1", x264 + "-g 2 -map 0 -map 0 -map 1 -map 1 -c:a eac3 -b:a 32k",
+		"-c:v libx265 -x265-params log-level=error:keyint=2:info=0:pools=none -c:a mp2 -b:a 32k",
+	} {
+		feeds = append(feeds, encode(t, tiny+args+" -f mpegts -"))
+	}
+	const head = "\x00\x00\x00\x00\x00\x00\xff\xff\xff\xff"
+	list := tables(usualMap + entry(6, 30, "\x56\x05eng\x10\x88") + entry(0x86, 31, "") + entry(6, 32, "") + entry(0x15, 33, ""))
+	extras := []unit{
+		{pid: 30, Stamp: at(2 * second), data: []byte(erasure + boxedWord)}, {pid: 33, data: []byte("ID3")},
+		sealed(31, 0xfc, head+"\x05\x00\x00\x00\x07\x7f\xdf\x00\x01\x00\x00\x00\x00"),
+		sealed(32, 0xfc, head+"\x06\xfe\x00\x04\x00\x00\x00\x11\x02\x0fCUEI\x00\x00\x00\x01\x7f\xbf\x00\x00\x34\x00\x00"),
+	}
+	units := unpack(t, feeds[0])
+	return append(feeds, pack(list, units[:3], extras, list, units[3:], extras))
+}
+
+func TestNoBitOfAPacketsHeadBringsAFeedDown(t *testing.T) {
+	feeds := everyKindOfFeed(t)
+	feed := feeds[len(feeds)-1]
+	if r := receive(t, feed); len(r.cues) != 4 || len(r.subtitles) == 0 {
+		t.Fatalf("the feed has cues %v and subtitles %v", r.cues, r.subtitles)
+	}
+	for p := range slices.Chunk(feed, packetSize) {
+		for bit := range 6 * 8 {
+			p[bit/8] ^= 1 << (bit % 8)
+			r, err := record(0, fromBytes(feed))
+			if checkSamples(t, r); err != nil {
+				t.Errorf("bit %d of a packet of PID %d: %v", bit, pidOf(p), err)
+			}
+			p[bit/8] ^= 1 << (bit % 8)
+		}
+	}
+}
+
 func FuzzFeed(f *testing.F) {
-	for _, args := range []string{x264 + "-g 2 -c:a aac", x264 + "-g 2 -c:a libopus -metadata:s:a language=ger"} {
-		feed := encode(f, tiny+args+" -f mpegts -")
+	for _, feed := range everyKindOfFeed(f) {
 		f.Add(feed, uint16(datagram))
 		f.Add(slices.Concat(inRTP(feed, datagram)...), uint16(12+datagram))
 	}
@@ -56,6 +93,7 @@ func FuzzStream(f *testing.F) {
 		}
 		f.Add(list, bytes.Join(packets, []byte(mark)), uint32(second/2), uint64(0))
 	}
+	f.Add(entry(6, videoPID, "\x56\x05eng\x10\x88")+entry(0x1b, audioPID, ""), []byte(erasure+boxedWord+mark+erasure), uint32(second), uint64(0))
 	f.Fuzz(func(t *testing.T, list string, data []byte, step uint32, undated uint64) {
 		var units []unit
 		for i, packet := range bytes.Split(data, []byte(mark)) {

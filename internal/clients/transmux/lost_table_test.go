@@ -3,12 +3,9 @@ package transmux
 import (
 	"slices"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestALostTableDoesNotHideTheLossOfAPicturesEnd(t *testing.T) {
-	knownbug.Always(t, "group 104 is wrong, with 25 samples")
 	all, list := unpack(t, encode(t, picture+x264+"-bf 0"+asTS)), tables(entry(0x1b, videoPID, ""))
 	parts := [][]unit{slices.Repeat(list, 3), all[:55], list, all[55:58], list, all[58:]}
 	feed, table, end := pack(parts...), len(pack(parts[:2]...))/packetSize, len(pack(parts[:4]...))/packetSize

@@ -3,13 +3,10 @@ package transmux
 import (
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // A grouping.Source ends a subtitle 15 s after it last heard of it.
 func TestASubtitleThatIsSentAgainIsRenewed(t *testing.T) {
-	knownbug.Always(t, "the subtitle was last passed on for 1m43s")
 	all := unpack(t, encode(t, picture+x264+"-bf 0 -t 20 -output_ts_offset 100.6 -f mpegts -"))
 	var repeats []unit
 	for s := int64(103); s < 122; s++ {

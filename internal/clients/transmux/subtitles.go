@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/elementary"
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -16,6 +17,8 @@ const (
 	maxPages = 16
 	// subtitleReach is how far from the picture's a subtitle's own time is believed. Many inserters' are wrong, or absent.
 	subtitleReach = 5 * elementary.Rate
+	// renewEvery spaces the renewals of a subtitle that the feed keeps sending. The output ends one that is not renewed.
+	renewEvery = 5 * elementary.Rate
 )
 
 // pages is a stream of teletext, as an mpegts.Sink.
@@ -24,11 +27,13 @@ type pages struct {
 	stream mpegts.Stream
 	list   []*page
 	at     int64 // the time of the packet in hand
+	warned time.Time
 }
 
 type page struct {
 	teletext.Page
 	name, text string
+	passed     int64 // when that text was last passed on
 }
 
 // readPages takes a changed map, adds the streams of teletext that have subtitles to read, and lists those.
@@ -68,9 +73,9 @@ func (p *pages) Start(stamp elementary.Stamp) {
 
 func (p *pages) Data(b []byte) {
 	for _, page := range p.list {
-		page.Data(b)
-		if text := page.Text(); text != page.text && p.ts.clocked {
-			page.text = text
+		renewed := page.Data(b) && max(p.at-page.passed, page.passed-p.at) >= renewEvery
+		if text := page.Text(); (text != page.text || renewed) && p.ts.clocked {
+			page.text, page.passed = text, p.at
 			p.ts.feed.out.Subtitle(fmp4.Subtitle{Name: page.name, At: media.TimeOf(p.at, elementary.Rate), Text: text})
 		}
 	}

@@ -1,6 +1,9 @@
 package mpegts
 
-import "errors"
+import (
+	"encoding/binary"
+	"errors"
+)
 
 const (
 	// maxStray is how many bytes may be left out before proof packets have come. Noise has a few by chance.
@@ -20,10 +23,26 @@ type framer struct {
 	gap    int  // and this much lies before the next
 
 	taken, stray int // packets and bytes, until there is proof
+
+	skipped skipped // since the latest packet that was yielded
+
+	number         uint16 // in the latest RTP header,
+	numbered       bool   // if there has been one
+	within, widest int    // packets since that header, and the most that one has had
 }
 
-// push takes the next bytes, and yields each packet as soon as its last byte is in, unless it has to search for one.
-func (f *framer) push(b []byte, yield func(*packet) error) error {
+// skipped is what lay between two packets.
+type skipped struct {
+	after int // the first one's PID
+	row   int // packets that had followed one another up to it, or proof if more
+	bytes int // that were no packets
+	lost  int // packets that are flagged as damaged, so that not even their PID is sure, or whose RTP numbers are missing
+}
+
+func (s skipped) packets() int { return s.lost + (s.bytes+packetSize-1)/packetSize }
+
+// push takes the next bytes, and yields each undamaged packet as soon as its last byte is in, unless it has to search for one.
+func (f *framer) push(b []byte, yield func(*packet, skipped) error) error {
 	if len(f.rest) > 0 {
 		f.rest = append(f.rest, b...)
 		b = f.rest
@@ -31,8 +50,7 @@ func (f *framer) push(b []byte, yield func(*packet) error) error {
 	for f.stray < maxStray {
 		p, n := f.next(b)
 		if b = b[n:]; p != nil {
-			f.inStep, f.taken = true, min(f.taken+1, proof)
-			if err := yield(p); err != nil {
+			if err := f.found(p, b, yield); err != nil {
 				return err
 			}
 		} else if n == 0 {
@@ -43,8 +61,38 @@ func (f *framer) push(b []byte, yield func(*packet) error) error {
 	return ErrNotTS
 }
 
+// found takes a packet, and the bytes after it that have come.
+func (f *framer) found(p *packet, rest []byte, yield func(*packet, skipped) error) error {
+	f.inStep, f.taken, f.within = true, min(f.taken+1, proof), f.within+1
+	// A packet that no other follows has the end of another, from after a lost datagram. The programme table's checksum will tell.
+	if torn := f.skipped.row == proof && !f.mayFollow(rest) && p.pid() != tablePID; torn || p.damaged() {
+		f.skipped.lost, f.skipped.after = f.skipped.lost+1, paddingPID
+		return nil
+	}
+	before := f.skipped
+	if f.skipped = (skipped{after: p.pid(), row: 1}); before.bytes == 0 {
+		f.skipped.row = min(before.row+1, proof)
+	}
+	return yield(p, before)
+}
+
+// mayFollow reports whether b can be what comes after a packet.
+func (f *framer) mayFollow(b []byte) bool {
+	return len(b) <= f.gap || b[f.gap] == syncByte || f.gap == 0 && (joinedHeader(b) > 0 || f.numbered && len(b) < packetSize)
+}
+
+// count takes the RTP header of a datagram that has been joined to the one before.
+func (f *framer) count(header []byte) {
+	number := binary.BigEndian.Uint16(header[2:])
+	if f.widest = max(f.widest, f.within); f.numbered {
+		f.skipped.lost += max(int(int16(number-f.number))-1, 0) * f.widest
+	}
+	f.number, f.numbered, f.within = number, true, 0
+}
+
 // lose says that bytes are missing here, so that no packet is made of two.
 func (f *framer) lose() {
+	f.skipped.after = paddingPID // the latest packet was whole
 	f.inStep, f.rest = f.inStep && len(f.rest) == 0 && f.gap != paritySize, f.rest[:0]
 }
 
@@ -67,6 +115,9 @@ func (f *framer) next(b []byte) (*packet, int) {
 		case len(b) < at+packetSize:
 			return nil, 0
 		case b[at] == syncByte:
+			if at > f.gap {
+				f.count(b[f.gap:])
+			}
 			return (*packet)(b[at:]), at + packetSize
 		}
 		f.inStep = false
@@ -86,7 +137,7 @@ func (f *framer) next(b []byte) (*packet, int) {
 	if f.findGap(b) {
 		return (*packet)(b), packetSize
 	}
-	if f.taken < proof {
+	if f.skipped.bytes++; f.taken < proof {
 		f.stray++
 	}
 	return nil, 1

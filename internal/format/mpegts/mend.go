@@ -53,7 +53,12 @@ type mender struct {
 	began  time.Time // when the first PES packet came
 }
 
-func (m *mender) packet(p *packet) error {
+func (m *mender) packet(p *packet, before skipped) error {
+	if before.packets() > 0 {
+		for pid, s := range m.streams {
+			s.skip(before, pid)
+		}
+	}
 	pid := p.pid()
 	if wanted, err := m.follow(p); !wanted {
 		return err
@@ -62,11 +67,11 @@ func (m *mender) packet(p *packet) error {
 		m.seen[pid] = new(repeats)
 		m.reportLate(pid)
 	}
-	if r := m.seen[pid]; r != nil && p.hasPayload() && !p.damaged() && r.has(p) {
+	if r := m.seen[pid]; r != nil && p.hasPayload() && (m.others[pid] != nil && p.copies(&m.others[pid].last) || r.has(p)) {
 		return nil
 	}
 	if m.streams[pid] == nil && p.opensPicture() {
-		m.streams[pid] = &stream{in: p.counter() - 1, out: p.counter() - 1}
+		m.streams[pid] = &stream{out: p.counter() - 1}
 	}
 	if s := m.streams[pid]; s != nil {
 		s.pass(m.w, p, m.n)
@@ -75,10 +80,11 @@ func (m *mender) packet(p *packet) error {
 	if p.write(m.w); m.others[pid] == nil {
 		m.others[pid] = new(count)
 	}
-	if before := m.others[pid].at; pid != paddingPID && m.others[pid].jumps(p, m.n) {
+	previous := m.others[pid].at
+	if jumped := pid != paddingPID && m.others[pid].jumps(p, m.n); jumped || pid == tablePID {
 		for _, s := range m.streams {
-			s.tableJumped = s.tableJumped || pid == tablePID
-			s.doubted = s.doubted || s.pausedAt > before && !p.discontinuity()
+			s.other(p, jumped)
+			s.doubted = s.doubted || jumped && s.pausedAt > previous && !p.discontinuity()
 		}
 	}
 	return nil
@@ -131,14 +137,12 @@ func (m *mender) reportLate(pid int) {
 
 // stream is a PID that has carried H.264 or H.265.
 type stream struct {
-	in, out  byte   // the latest counter that was read, and that was written
-	last     packet // with a payload
-	pictures bool   // it still carries them
-	loose    bool   // it has had stuffing within a picture, so stuffing shows no end
-	broken   bool   // the start of the picture that is coming has been lost
+	continuity
+	out      byte // the latest counter that was written
+	pictures bool // it still carries them
+	broken   bool // the start of the picture that is coming has been lost
 
-	time, step  uint32 // of the latest picture, and since the one before
-	tableJumped bool   // since its last packet
+	time, step uint32 // of the latest picture, and since the one before
 
 	// Its counter hides a loss of a multiple of 16 packets. That looks like a pause, unless another PID lost some too.
 	pausedAt int  // the place in the feed of the latest picture that came after a pause, with no jump
@@ -146,26 +150,21 @@ type stream struct {
 }
 
 // wholeBefore reports whether the picture in hand is whole, though the counter jumps at p. It is if it
-// ends in stuffing, or at a splice: there the tables' counter jumps too, in less time than lies between two tables.
+// ends in stuffing, or at a splice whose first picture is on time.
 func (s *stream) wholeBefore(p *packet) bool {
 	at, timed := p.decodeTime()
-	return s.pictures && (s.last.stuffed() && !s.loose || s.tableJumped && timed && at-s.time <= s.step+s.step/2)
+	return s.pictures && (s.ended() || s.splicedAt(p) && timed && at-s.time <= s.step+s.step/2)
 }
 
 // pass takes the packet at place n in the feed.
 func (s *stream) pass(w *bufio.Writer, p *packet, n int) {
-	switch {
-	case p.damaged(), *p == s.last && p.hasPayload(): // a packet may be sent twice
-		return
-	case !p.hasPayload():
-		if p.discontinuity() {
-			s.in = p.counter()
+	if !s.brings(p) {
+		if !p.hasPayload() {
+			p.counted(s.out).write(w)
 		}
-		p.counted(s.out).write(w)
 		return
 	}
-	jumped := !p.follows(s.in) && !p.discontinuity()
-	s.loose = s.loose || !jumped && !p.starts() && s.last.stuffed()
+	jumped := s.lostBefore(p)
 	if jumped && !s.broken {
 		s.broken = s.pictures
 		if !s.wholeBefore(p) {
@@ -184,11 +183,11 @@ func (s *stream) pass(w *bufio.Writer, p *packet, n int) {
 		if s.doubted = false; !jumped && !s.broken && !p.discontinuity() && s.step > 0 && at-s.time > s.step+s.step/2 {
 			s.pausedAt = n
 		}
-		if s.time, s.step = at, at-s.time; jumped || s.broken || s.last == (packet{}) {
+		if s.time, s.step = at, at-s.time; jumped || s.broken || !s.counted {
 			s.step = 0 // it may span lost pictures
 		}
 	}
-	if s.in, s.last, s.tableJumped = p.counter(), *p, false; p.starts() {
+	if s.advance(p, jumped); p.starts() {
 		s.broken, s.pictures = false, p.opensPicture()
 	}
 	if !s.broken {

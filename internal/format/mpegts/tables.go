@@ -23,10 +23,15 @@ const (
 type sections struct {
 	data   []byte
 	inside bool
+	last   packet
 }
 
 // push takes the PID's next packet. A section that it yields is whole, and is valid only meanwhile.
 func (s *sections) push(p *packet, yield func(section []byte)) {
+	if !p.starts() && p.copies(&s.last) {
+		return
+	}
+	s.last = *p
 	_, payload := p.parts()
 	if p.startsPES() && len(payload) >= pesFixed { // ffmpeg wraps them so
 		s.data, s.inside, payload = s.data[:0], true, payload[min(pesFixed+int(payload[pesFixed-1]), len(payload)):]

@@ -38,18 +38,19 @@ func (p *Page) Start() { p.rest, p.begun = p.rest[:0], false }
 // Lose says that data is missing, which may have had another page's header.
 func (p *Page) Lose() { p.coming = false }
 
-// Data takes the packet's next bytes.
-func (p *Page) Data(b []byte) {
+// Data takes the packet's next bytes, and reports whether they had a row of the page.
+func (p *Page) Data(b []byte) (written bool) {
 	if !p.begun && len(b) > 0 {
 		b, p.begun = b[1:], true
 	}
 	p.rest = append(p.rest, b...)
 	for b = p.rest; len(b) >= 2 && len(b) >= 2+int(b[1]); b = b[2+int(b[1]):] {
 		if (b[0] == plainUnit || b[0] == subtitled) && 2+int(b[1]) == unitSize {
-			p.line([2 + lineSize]byte(b[4:]))
+			written = p.line([2 + lineSize]byte(b[4:])) || written
 		}
 	}
 	p.rest = append(p.rest[:0], b...)
+	return written
 }
 
 // Text returns what the page shows, a row to a line.
@@ -57,7 +58,7 @@ func (p *Page) Text() string {
 	return strings.Join(slices.DeleteFunc(slices.Clone(p.rows[:]), func(row string) bool { return row == "" }), "\n")
 }
 
-func (p *Page) line(b [2 + lineSize]byte) {
+func (p *Page) line(b [2 + lineSize]byte) (written bool) {
 	for i := range b {
 		b[i] = bits.Reverse8(b[i])
 	}
@@ -69,17 +70,19 @@ func (p *Page) line(b [2 + lineSize]byte) {
 		const erase, serial, alphabetAt = 1 << 15, 1 << 28, 29
 		header, ok := nibbles(b[2:10])
 		if !own && header&serial == 0 { // the magazines take turns
-			return
+			return false
 		}
 		if p.coming = ok && own && int(header&0xff) == p.Number&0xff; !p.coming {
-			return
+			return false
 		}
 		if p.alphabet = int(bits.Reverse8(byte(header>>alphabetAt)) >> 5); header&erase != 0 {
 			clear(p.rows[:])
 		}
 	case own && p.coming && row <= lastRow:
 		p.rows[row] = p.spell(b[2:])
+		return true
 	}
+	return false
 }
 
 // hamming has the byte that protects each value of four bits.
