@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,7 @@ type Player struct {
 	subs     map[string]*client.Subscription
 	ended    map[string]bool
 	held     []arrival // groups that came before the output was chosen
+	hasKind  [2]bool   // a catalog has listed video, and audio
 	output   output    // nil until then
 }
 
@@ -200,7 +202,7 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	}
 	if p.output != nil {
 		p.output.catalog(list)
-		return nil
+		return p.addLateTracks(ctx, list)
 	}
 	tracks := p.Tracks
 	for _, section := range []catalog.Section{list.Video, list.Audio} {
@@ -211,6 +213,7 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	if len(tracks) == 0 {
 		return nil // a later catalog may list some
 	}
+	p.hasKind = [...]bool{len(list.Video.Renditions) > 0, len(list.Audio.Renditions) > 0}
 	cmaf, missing := !p.Lines, ""
 	for _, track := range tracks {
 		if r, listed := list.Rendition(track); listed {
@@ -220,7 +223,10 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 		}
 	}
 	if !cmaf {
-		return p.start(ctx, lines{p.Out}, tracks)
+		return p.start(ctx, lines{p.Out}, append(slices.Clone(tracks), catalog.Track))
+	}
+	if slices.Contains(tracks, catalog.CueTrack) {
+		return fmt.Errorf("an MP4 cannot carry the track %q; add --lines, or leave it out", catalog.CueTrack)
 	}
 	if missing != "" { // an MP4 cannot gain it later
 		p.Log.Warn("the catalog lacks a track; waiting for it", "track", missing)
@@ -231,6 +237,23 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 		return err
 	}
 	return p.start(ctx, out, append(slices.Clone(tracks), catalog.Track))
+}
+
+// addLateTracks follows a picture or a sound that the first catalog lacked, or says why it can't.
+func (p *Player) addLateTracks(ctx context.Context, list *catalog.Catalog) error {
+	for kind, section := range []catalog.Section{list.Video, list.Audio} {
+		names := section.Names()
+		if len(p.Tracks) > 0 || p.hasKind[kind] || len(names) == 0 {
+			continue
+		}
+		p.hasKind[kind] = true
+		if _, printed := p.output.(lines); !printed {
+			p.Log.Warn("the channel has gained a track, which an MP4 that has begun cannot; start again to get it, or name it with --track to wait for it", "track", names[0])
+		} else if err := p.follow(ctx, append(slices.Collect(maps.Keys(p.subs)), names[0])); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *Player) start(ctx context.Context, out output, tracks []string) error {
