@@ -151,11 +151,12 @@ test("the packed player takes a token, waits for a click to make sound, and says
     ["channel", "tv/ac3", "This browser can't play the channel's sound (ac-3)."],
     ["channel", "films/one", "The token does not allow this channel"],
     ["relays", "edge1:4443,edge2:4443", "relays must be URLs"],
+    ["relays", "", "relays names no relay"],
     ["latency", "none", 'latency must be "low"'],
   ] as const) {
     await page.locator("hitless-player").evaluate((player, [name, value]) => player.setAttribute(name, value), [name, value] as const);
     await page.getByRole("status").filter({ hasText: message }).waitFor();
   }
   const codes = (await seen()).events.filter(({ type }) => type === "error").map(({ detail }) => (detail as { code: string }).code);
-  assert.deepEqual(codes, ["unsupported", "unauthorized", "invalid", "invalid"]);
+  assert.deepEqual(codes, ["unsupported", "unauthorized", "invalid", "invalid", "invalid"]);
 });

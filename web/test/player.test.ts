@@ -232,6 +232,21 @@ for (const [mode, early] of modes) {
     });
   }
 
+  for (const dead of [["video2"], ["video2", "video1"], ["video2", "video"]]) {
+    for (const after of [0, 20_000]) {
+      test(`${mode} find a rendition that plays if ${dead.join(" and ")} die after ${after} ms`, async () => {
+        const theatre = withLadder().open(early);
+        await theatre.run(after);
+        for (const track of dead) theatre.silent.add(track);
+        await theatre.run(12_000);
+        assert.equal(theatre.status?.state, "playing");
+        await theatre.run(60_000);
+        assertUnbroken(theatre, theatre.now - 50_000);
+        finish(theatre);
+      });
+    }
+  }
+
   test(`${mode} keep their rendition through a failover`, async () => {
     for (let phase = 100; phase < 2000; phase += 300) {
       const theatre = Object.assign(withLadder(), { line: 24e6, lag: { a: 0, b: early ? 100 : 500 } }).open(early);

@@ -184,7 +184,7 @@ export class Theatre {
   #next(sub: Subscription): Mark | undefined {
     const { track, relay, options } = sub;
     const source = options.standbyOf === undefined ? this.source : (["a", "b"].find((name) => name !== options.standbyOf && !this.silent.has(name)) ?? this.source);
-    if (!(track in this.video || track in this.audio) || this.silent.has(relay) || this.silent.has(source)) return undefined;
+    if (!(track in this.video || track in this.audio) || [relay, source, track].some((name) => this.silent.has(name))) return undefined;
     const stale = this.camera() - sub.sequence * period > budget;
     if (stale || source !== sub.source) {
       if (sub.frames.length > 0) options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: 0, withdrawn: true });

@@ -36,13 +36,13 @@ export class HitlessPlayer extends PlayerElement {
     this.restart();
   }
 
-  protected override network({ early, buffer }: Pace): Network | undefined {
+  protected override network({ early, buffer }: Pace): Network {
     const relays = this.relays.match(/\S+/g)?.map((relay, i) => {
       // A message must not show the token.
       if (!/^(http|ws)s?:\/\/[^,]+$/i.test(relay) || !URL.canParse(relay)) throw new TypeError(`relays must be URLs such as https://HOST:PORT/, with spaces between them, and number ${i + 1} is not`);
       return new URL(relay);
     });
-    if (!relays) return undefined;
+    if (!relays) throw new TypeError("relays names no relay");
     const options = { relays, inOrder: this.hasAttribute("in-order"), listedOnly: this.hasAttribute("listed-only"), connect: this.#connect, buffer: early ? buffer : undefined };
     return {
       several: new Set(relays.map(({ host }) => host)).size > 1,

@@ -7,6 +7,8 @@ const room = 1.3;
 const [firstWait, longestWait] = [8000, 64_000];
 /** A failover is over within this, so a longer wait for a group is put down to the line. */
 const resumeWithin = 3000;
+/** How long one rendition may be waited for, while none plays. */
+const longestSearch = 12_000;
 
 /** Notices that frames come ever later, as they do on a line that is too narrow. After a failover they are late once, or by a steady amount. */
 class Trend {
@@ -42,6 +44,7 @@ class Trend {
 /**
  * Chooses the rendition of the picture. A relay sends a live track no faster than it is made, so its arrival can
  * show that a line is too narrow but never that it is wider. To climb, a higher rendition is tried beside the one that plays.
+ * While that one brings nothing at all, the others are tried in turn, since a rendition can die alone.
  */
 export class Ladder {
   /** The tracks to play, and to try. */
@@ -61,6 +64,12 @@ export class Ladder {
   #heard = 0;
   #joining = true;
   #period = 2000;
+  /** When the playing track was asked for, or last brought a frame. */
+  #stirred = 0;
+  /** How many renditions have been tried since then. */
+  #searches = 0;
+  /** The lowest rung that is not known to be dead. */
+  #floor = 0;
 
   constructor(pace: Pace) {
     this.#pace = pace;
@@ -74,13 +83,15 @@ export class Ladder {
     // Encoders list their best first, which settles a tie.
     this.#rungs = renditions.toReversed().sort((a, b) => weight(a) - weight(b)).map(({ name }) => name);
     if (before.length === this.#rungs.length && before.every((name, i) => name === this.#rungs[i])) return;
-    [this.trial, this.#ceiling] = [undefined, Infinity];
+    [this.trial, this.#ceiling, this.#floor] = [undefined, Infinity, 0];
     if (this.#rung(this.playing) < 0) this.#play(now, 0);
   }
 
   /** Takes the arrival of a frame, with its timestamp. */
   frame(now: number, track: string, at: number): void {
+    if (track === this.trial && this.#searches > 0) this.#trialEnds = now + this.#period + resumeWithin;
     if (track !== this.playing) return;
+    this.#stir(now);
     const limit = Math.min(this.#pace.buffer / 2, 300);
     if (!this.#trends.some((trend) => trend.frame(now, now - at, limit))) return;
     if (this.trial === undefined) this.#descend(now);
@@ -90,8 +101,10 @@ export class Ladder {
   /** Takes the arrival of a whole group, with its length. */
   group(now: number, track: string, length: number): void {
     const passed = track === this.trial;
+    if (passed && this.#searches > 0) this.#floor = this.#rung(track);
     if (passed) this.#play(now, this.#rung(track));
     if (track !== this.playing) return;
+    this.#stir(now);
     // A trial begins as a group ends, when the buffer is fullest. A first group comes at any time, so it must have come quickly.
     const timely = !passed && (!this.#joining || this.#pace.early || now - this.#heard < length / 8);
     [this.#heard, this.#joining, this.#period] = [now, false, length];
@@ -106,8 +119,26 @@ export class Ladder {
   }
 
   tick(now: number): void {
-    if (this.trial !== undefined && now >= this.#trialEnds) this.#fail(now);
+    if (this.trial !== undefined && now >= this.#trialEnds) {
+      if (this.#searches === 0) this.#fail(now);
+      this.trial = undefined;
+    }
     if (now - this.#heard > this.#period + resumeWithin) this.#descend(now);
+    const silent = now - this.#stirred > resumeWithin + (this.#joining ? 0 : this.#period);
+    if (silent && this.trial === undefined && this.#rung(this.playing) === 0) this.#search(now);
+  }
+
+  /** Each round takes twice as long as the last, so that a channel's outage costs the relay little. */
+  #search(now: number): void {
+    const others = this.#rungs.length - 1;
+    if (others === 0) return;
+    this.#trialEnds = now + Math.min(resumeWithin * 2 ** Math.floor(this.#searches / others), longestSearch);
+    this.trial = this.#rungs[1 + (this.#searches++ % others)];
+  }
+
+  #stir(now: number): void {
+    if (this.#searches > 0) this.trial = undefined;
+    [this.#stirred, this.#searches] = [now, 0];
   }
 
   #rung(track: string | undefined): number {
@@ -123,12 +154,13 @@ export class Ladder {
   #descend(now: number): void {
     const from = this.#rung(this.playing);
     if (from <= 0) return;
-    this.#ceiling = from;
-    this.#play(now, 0);
+    [this.#ceiling, this.#floor] = [from, from > this.#floor ? this.#floor : 0];
+    this.#play(now, this.#floor);
   }
 
   #play(now: number, rung: number): void {
     [this.playing, this.trial, this.#heard, this.#joining, this.#trends] = [this.#rungs[rung], undefined, now, true, trends()];
+    this.#stir(now);
   }
 }
 

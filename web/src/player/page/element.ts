@@ -155,7 +155,7 @@ export abstract class PlayerElement extends HTMLElement {
   }
 
   /** Returns undefined while the element has not been told where to connect. It throws if what it has been told is wrong. */
-  protected abstract network(pace: Pace): Network | undefined;
+  protected abstract network(pace: Pace): Network;
 
   /** Starts afresh, once the page has made all its changes. */
   protected restart(): void {
@@ -183,9 +183,7 @@ export abstract class PlayerElement extends HTMLElement {
     }
     try {
       const pace = this.#pace();
-      const network = this.network(pace);
-      if (!network) return undefined;
-      this.#run(new Player(this.channel, pace, network, this.#devices(), this.#counts, {
+      this.#run(new Player(this.channel, pace, this.network(pace), this.#devices(), this.#counts, {
         status: (status) => this.#update({ ...status, source: status.source ?? this.source, rendition: status.rendition ?? this.#view.rendition }),
         group: (track, group) => this.#emit("group", { ...group, track }),
       }));
