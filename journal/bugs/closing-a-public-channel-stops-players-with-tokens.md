@@ -8,3 +8,5 @@ Within 2 s every playlist is answered with 401, and ffmpeg exits. `hitless watch
 **Cause.** `Handler.permit` (internal/session/hls) drops the token for a public channel, so that caches can share the answer. The index's links then have none, and a player never loads the index again.
 
 **Open.** `TestAPlayerWithATokenGoesOnWhenItsChannelStopsBeingPublic` in `internal/session/hls` is expected to fail.
+
+**Tried.** Keeping a good token in the index's links mends it, but makes that index private, where hls.md and `TestTokens` say that a public channel's is public.

@@ -3,9 +3,11 @@ import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:http";
+import http, { createServer } from "node:http";
+import https from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { startBrowser } from "./harness/browser.ts";
 import { decode } from "./harness/decode.ts";
@@ -27,19 +29,52 @@ function startNginx(t: TestContext, dir: string, cdn: string, [first, backup]: [
   t.after(() => rmSync(dir, { recursive: true, force: true, maxRetries: 3 }));
 }
 
-test("nginx checks each viewer's token, and fetches each segment once", { skip }, async (t) => {
+/** Starts a secured relay with a channel, and nginx in front of it. */
+async function startCache(t: TestContext, ...relayFlags: string[]) {
   const dir = mkdtempSync(join(tmpdir(), "hitless-cdn-"));
   const [relay, admin, dead, cdn] = [await freeAddress(), await freeAddress(), await freeAddress(), await freeAddress()];
   const run = (...args: string[]): string => execFileSync(hitless, args, { cwd: dir, encoding: "utf8", stdio: "pipe" }).trim();
   const token = (prefix = "news"): string => run("token", "--watch", prefix);
   run("init", `a=${relay}`);
-  start(t, "relay", hitless, ["relay", "--config", join(dir, "mesh.yaml"), "--name", "a", "--listen", relay, "--admin", admin]);
-  const publish = ["publish", "--relay", `tls://${relay}`, "--ca", join(dir, "ca.crt"), "--token", run("token", "--publish", channel), channel];
-  startEncoder(t, "a", "red", 1000).stdout.pipe(start(t, "publish", hitless, publish).stdin);
+  start(t, "relay", hitless, ["relay", "--config", join(dir, "mesh.yaml"), "--name", "a", "--listen", relay, "--admin", admin, ...relayFlags]);
+  const publish = (source: string, cost: number): void => {
+    const flags = ["--relay", `tls://${relay}`, "--ca", join(dir, "ca.crt"), "--token", run("token", "--publish", channel), "--source", source, "--cost", String(cost)];
+    startEncoder(t, source, cost > 0 ? "blue" : "red", 1000).stdout.pipe(start(t, `publish-${source}`, hitless, ["publish", ...flags, channel]).stdin);
+  };
+  publish("a", 0);
 
   // The first relay is dead, so the backup serves.
   startNginx(t, dir, cdn, [dead, relay]);
+  return { dir, relay, cdn, run, token, publish };
+}
 
+test("nginx answers each kind of request as the relay does, whatever it has just cached", { skip }, async (t) => {
+  const { dir, relay, cdn, run, token, publish } = await startCache(t, "--cookie-origins", "https://page.example");
+  publish("b", 100);
+  const [viewer, operator] = [token(), run("token", "--operate", "news")];
+  const ask = (url: string, headers: Record<string, string>): Promise<string> => new Promise((resolve) => {
+    (url.startsWith("https") ? https : http).get(url, { headers, ca: readFileSync(join(dir, "ca.crt")) }, (answer) => {
+      void buffer(answer).then((body) => resolve([answer.statusCode, answer.headers["access-control-allow-origin"], answer.statusCode === 200 && body.toString("latin1")].join("\n")));
+    }).on("error", () => resolve(""));
+  });
+  const direct = (jwt: string, file: string, headers = {}): Promise<string> => ask(`https://${relay}/hls/${channel}/${file}`, { ...headers, Authorization: `Bearer ${jwt}` });
+  const cached = (jwt: string, file: string, headers = {}): Promise<string> => ask(`http://${cdn}/${jwt}/hls/${channel}/${file}`, headers);
+  await until("both sources to play", async () => (await cached(viewer, "index.m3u8")).startsWith("200") && (await direct(operator, "index.m3u8?source=b")).startsWith("200"));
+  const segment = (await direct(operator, "video.list.m3u8?source=b")).trim().split("\n").at(-1) ?? "";
+  const withoutRates = (answer: string): string => answer.replaceAll(/BANDWIDTH=\d+/g, "");
+  for (const [jwt, file, headers] of [
+    [operator, segment, {}], [operator, "index.m3u8?source=b", {}], [viewer, "index.m3u8?source=b", {}], [viewer, "video.init.mp4", {}],
+    [viewer, "index.m3u8", { "User-Agent": "Lavf/59" }], [viewer, "index.m3u8", { Origin: "https://page.example" }],
+  ] as const) {
+    await cached(viewer, file.split("?")[0] ?? "");
+    assert.equal(withoutRates(await cached(jwt, file, headers)), withoutRates(await direct(jwt, file, headers)), `${file} ${JSON.stringify(headers)}`);
+    assert.equal(withoutRates(await cached(viewer, "index.m3u8")), withoutRates(await direct(viewer, "index.m3u8")));
+  }
+  assert.equal(await cached("none", "index.m3u8"), "401\n*\nfalse");
+});
+
+test("nginx checks each viewer's token, and fetches each segment once", { skip }, async (t) => {
+  const { dir, cdn, token } = await startCache(t);
   const url = (jwt: string, file = "index.m3u8"): string => `http://${cdn}/${jwt}/hls/${channel}/${file}`;
   const status = (jwt: string, file?: string): Promise<number> => fetch(url(jwt, file)).then(async (r) => (await r.arrayBuffer(), r.status), () => 0);
   const revoked = token();
@@ -58,6 +93,8 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
   for (const file of [segment, "video.list.m3u8", "index.m3u8"]) {
     for (const jwt of ["none", token("sport")]) assert.equal(await status(jwt, file), 401, file);
   }
+
+  await fetch(`http://${cdn}/${revoked}`); // a link that was cut short
 
   await playOn(8);
   await until("the revoked token to be refused", async () => (await status(revoked)) === 401);

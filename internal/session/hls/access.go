@@ -50,7 +50,7 @@ func (h *Handler) permit(r *http.Request, query url.Values, channel string) (per
 func (h *Handler) allowOrigin(answer http.Header, r *http.Request) {
 	origin := anything
 	if len(h.CookieOrigins) > 0 {
-		answer.Add("Vary", "Origin")
+		vary(answer, "Origin")
 		if asking := r.Header.Get("Origin"); slices.Contains(h.CookieOrigins, asking) {
 			origin = []string{asking}
 			answer.Set("Access-Control-Allow-Credentials", "true")

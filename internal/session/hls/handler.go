@@ -131,7 +131,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	n.channel = media.Preview(n.channel, p.source)
-	p.ffmpeg = n.kind == indexFile && isFFmpeg(r)
+	if n.kind == indexFile {
+		p.ffmpeg = isFFmpeg(r)
+		vary(w.Header(), "User-Agent")
+	}
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
 	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached && p.source == "" {
 		if !h.admit() {
@@ -162,6 +165,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// vary keeps to one field, since nginx before 1.23 reads only the last.
+func vary(h http.Header, name string) {
+	h.Set("Vary", strings.Join(append(h.Values("Vary"), name), ", "))
+}
+
 func isFFmpeg(r *http.Request) bool {
 	return strings.HasPrefix(r.UserAgent(), "Lavf/") || strings.Contains(r.UserAgent(), "mpv")
 }
@@ -178,7 +186,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 		}
 	}
 	if f.gzipped != nil {
-		w.Header().Add("Vary", "Accept-Encoding")
+		vary(w.Header(), "Accept-Encoding")
 		if acceptsGzip(r) {
 			w.Header()["Content-Encoding"] = gzipCoding
 			f.parts = [][]byte{f.gzipped()}

@@ -71,11 +71,11 @@ video.104.m4s
 
 func TestPlaylistsAreCompressedForThoseWhoAsk(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
-		for _, file := range []string{indexFile, "video.list.m3u8"} {
+		for file, vary := range map[string]string{indexFile: "User-Agent, Accept-Encoding", "video.list.m3u8": "Accept-Encoding"} {
 			w := r.get(file, "Accept-Encoding", "br, gzip;q=0.5")
-			expect(t, w, http.StatusOK, "Content-Encoding", "gzip", "Vary", "Accept-Encoding")
+			expect(t, w, http.StatusOK, "Content-Encoding", "gzip", "Vary", vary)
 			plain := r.get(file, "Accept-Encoding", "gzip;q=0")
-			expect(t, plain, http.StatusOK, "Content-Encoding", "", "Vary", "Accept-Encoding")
+			expect(t, plain, http.StatusOK, "Content-Encoding", "", "Vary", vary)
 			equal(t, string(must(io.ReadAll(must(gzip.NewReader(w.Body))))), plain.Body.String())
 		}
 		expect(t, r.get("video.102.m4s", "Accept-Encoding", "gzip"), http.StatusOK, "Content-Encoding", "")
