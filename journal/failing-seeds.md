@@ -92,6 +92,6 @@ Six sweeps of 101,200 seeds from 7,200,000,000 had four failures, on three seeds
 
 | Seed | Sweep | Breach |
 |---|---|---|
-| 7200010044 | `-crowded` | P4: playback did not return after a signal |
+| 7200010044 | `-crowded` | P4: playback did not return after a signal (`TestPlaybackReturnsOverADetourAfterAnotherLinkWasOverfull`) |
 | 7200086153 | `-lineup`, and `-sources mixed` | P2: resumed late |
 | 7200087990 | `-sources mixed` | P1: a short group was delivered, which another source had whole. It passes with a line-up. |

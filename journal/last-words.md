@@ -41,3 +41,4 @@ Every simulated run now ends with all sources finishing, some after quick restar
 ## Cost
 
 Each relay keeps a word for each source, and for an hour after a channel's last. Health records in words take at most 16 MiB.
+The closing story makes the simulator slower: in three alternating runs on a busy machine, 100 seeds took 6.9, 8.3 and 7.6 s of CPU, against 5.1, 5.2 and 6.3 s before.

@@ -140,3 +140,32 @@ func TestAGroupThatIsLostWhileItWaitsDoesNotHoldBackTheEnd(t *testing.T) {
 	m.run(3 * time.Second)
 	wantCondition(t, port.Ended, s)
 }
+
+func TestOnlyAnEditOfTheLineupRetiresALostSource(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after []string // the relays that get a file without the standby, before and after its crash
+		want          port.Condition
+	}{
+		"it crashes first":        {after: []string{"in1"}, want: port.Ended},
+		"it is taken out first":   {before: []string{"in2"}, want: port.Ended},
+		"an edge's file is older": {before: []string{"edge"}, after: []string{"edge"}, want: port.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			m.giveEntry(enteringAt("in1", "in2"))
+			main, backup := m.startSource("in1", "main", 0), m.startSource("in2", "backup", 100)
+			s := m.watch("edge", "news", "video")
+			edit := func(relays []string) {
+				if m.run(3 * time.Second); relays != nil {
+					m.giveEntry(enteringAt("in1"), relays...)
+				}
+			}
+			edit(c.before)
+			backup.exit(false)
+			edit(c.after)
+			main.exit(true)
+			m.run(10 * time.Second)
+			wantCondition(t, c.want, s)
+		})
+	}
+}

@@ -10,4 +10,4 @@
 
 **Tests.** The same as for [a finish during a cut](finish-during-a-cut-counts-as-a-loss.md).
 
-**Cost.** None beyond that. Across a relay of protocol 5 the bug remains, since a roster has no generations.
+**Cost.** None beyond that. A relay of protocol 5 has no generations, so its word of a loss beyond the cut outranks a finish (`TestAnOlderRelaysWordOfACrashBeyondACutOutranksAFinish`).

@@ -18,6 +18,6 @@ One that misses part of it answers 503 for playlists, and 403 to a cache that ca
 
 **Cost.** With no fault too, one who asks over 4 s after the end now waits for the next programme, whoever else is at its relay. While any relay is missing, an HLS player that has not reloaded in the time above gets 503 and not the end.
 
-**Left as it is.** For those 4 s, or two target durations, an edge that is cut off just after the end still says `ended`. That is for viewers whose relay died as the channel ended.
+**Left as it is.** For those 4 s, or two target durations, an edge that is cut off just after the end still says `ended`. That is for viewers whose relay died as the channel ended. `TestAnEdgeThatIsCutOffJustAfterAnEndDoesNotRepeatIt` in `internal/core` is marked as expected to fail.
 
 **Not tried.** Making the whole track unavailable after 4 s. That would take the end from a slow viewer, and from HLS players of long groups, with no fault at all.

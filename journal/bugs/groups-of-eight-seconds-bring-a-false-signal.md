@@ -12,4 +12,4 @@
 
 **Not reached.** Shorter ones could be spared, by waiting while the relay says that the next group is on its way. That would leave less time to ask other relays.
 
-**Fixed since,** up to 9.2 s. While its relay is in touch and the period, or the first group's age, is over 6.8 s, a library takes the overtime that a sweep has. The test has lost its mark.
+**Fixed since,** up to 9.2 s. While its relay is in touch and the period, or the first group's age, is over 6.8 s, a library takes the overtime that a sweep has. The test has lost its mark. `TestPunctualGroupsOfNearlyTenSecondsBringNoSignal` has one.

@@ -19,3 +19,5 @@ It took a standby that had finished earlier, or a source on QUIC.
 |---|---|
 | returns at another relay, while its ingress stays dead | a new standby, while the first source is live behind a cut |
 | dies silently, and is back at another relay or cost before its ingress notices | a standby that started just before the first source crashed |
+
+`TestASourceThatIsBackElsewhereUnderANewNameBeforeItIsMissedEndsTheChannel` in `internal/core` shows the second, and is marked as expected to fail.

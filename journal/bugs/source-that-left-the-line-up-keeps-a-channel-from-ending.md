@@ -8,4 +8,8 @@ With no line-up, the first case ends. docs/routing.md says that a lost source is
 
 **Cause.** `Table.arrive` (internal/core/route) lets no newcomer replace a lost source of a listed channel, and `Router.Relist` does not forget the losses of names that an edit drops. The manual's remedy, to publish under the old name, is now refused by the line-up.
 
-**Open.** `TestAChannelEndsOnceItsLostSourceHasBeenReplacedInTheLineup` in `test/e2e` is expected to fail.
+**Fix.** A relay whose new line-up drops a lost source marks its [last word](../last-words.md) as replaced, for the whole mesh. So does the ingress of one that is lost after such an edit. A relay whose file is merely older does neither.
+
+**Tests.** `TestAChannelEndsOnceItsLostSourceHasBeenReplacedInTheLineup` in `test/e2e`; `TestOnlyAnEditOfTheLineupRetiresALostSource` in `internal/core`.
+
+**Cost.** None.

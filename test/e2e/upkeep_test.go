@@ -45,7 +45,6 @@ func TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal(t *testing.T) {
 
 func TestAChannelEndsOnceItsLostSourceHasBeenReplacedInTheLineup(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `every listed source finished, but .*unavailable`)
 	o := operateAlone(t, "", "lon,fra,edge")
 	token := o.run("token", "--publish", "news", "--watch", "news")
 	o.list("{match: news, period: 500ms, sources: {main: [lon], backup: [fra]}}", "lon", "fra", "edge")

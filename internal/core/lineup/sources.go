@@ -39,6 +39,9 @@ func (e Entry) Admit(source, relay string) error {
 	return fmt.Errorf("%w: name it %s, with --source NAME or ?source=NAME", ErrWrongName, strings.Join(names, " or "))
 }
 
+// Bars reports whether the entry lists sources, and none of that name.
+func (e Entry) Bars(source string) bool { return len(e.Sources) > 0 && e.RelaysOf(source) == nil }
+
 // Merge returns one entry for those of several ingresses, which differ while a new file is being rolled out.
 // The first that states anything gives the period and the tracks. A source may enter wherever any of them lets it.
 func Merge(entries []Entry) (merged Entry) {

@@ -70,7 +70,11 @@ func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 		key := sourceKey{theirs.channel, source}
 		if w, known := t.words.of(key); known {
 			w.newcomer = false
-			t.store(key.channel, w)
+			if t.store(key.channel, w); t.crashedUnseen(from, theirs, &w) {
+				w.Fate, w.At, w.Replaced, w.generation = Lost, t.now.Add(-theirs.idle), false, w.generation+1
+				t.adopt(key.channel, w)
+				t.flood(from, key.channel, w)
+			}
 			continue
 		}
 		w := Word{Source: source, Fate: Lost, At: t.now.Add(-theirs.idle)}
@@ -88,6 +92,14 @@ func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 			t.flood(from, key.channel, w)
 		}
 	}
+}
+
+// crashedUnseen reports whether a roster shows that a source which had finished has been back, beyond a cut.
+func (t *Table) crashedUnseen(from *peer, theirs rosterItem, w *Word) bool {
+	i := slices.Index(theirs.unfinished, w.Source)
+	knownUnfinished := i >= 0 && !slices.Contains(theirs.unfinished[i+1:], w.Source)
+	longFinished := w.Fate == Finished && !w.Present && t.now.Sub(w.At) >= tidyEvery // or else the finish may have overtaken the roster
+	return knownUnfinished && longFinished && (w.Ingress == from.name || !t.inView(w.Ingress))
 }
 
 // receiveStranded learns which ingress has to come back before a source is known to be gone.

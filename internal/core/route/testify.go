@@ -118,6 +118,23 @@ func (t *Table) beginProgramme(channel string) {
 	}
 }
 
+// Retire tells the mesh that some sources which left without finishing are not expected back.
+func (t *Table) Retire(which func(channel string, w Word) bool) {
+	var keys []sourceKey
+	for _, departed := range t.words.departed {
+		for key, w := range departed {
+			if w.Fate != Finished && !w.Replaced && which(key.channel, *w) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	slices.SortFunc(keys, sourceKey.compare)
+	for _, key := range keys {
+		w, _ := t.words.of(key)
+		t.replace(key.channel, w)
+	}
+}
+
 func (t *Table) replace(channel string, w Word) {
 	w.Replaced = true
 	t.adopt(channel, w)
@@ -178,8 +195,11 @@ func (t *Table) insist(channel string, own, theirs *Word) bool {
 	return true
 }
 
-// reviewWords brings this ingress's words into line with those that it has heard since it wrote them.
+// reviewWords brings this ingress's words into line with its line-up, and with those that it has heard since it wrote them.
 func (t *Table) reviewWords() {
+	if t.cfg.Barred != nil {
+		t.Retire(func(channel string, w Word) bool { return w.Ingress == t.self.name && t.cfg.Barred(channel, w.Source) })
+	}
 	if t.CatchingUp() {
 		return
 	}

@@ -197,3 +197,17 @@ func TestMoreWordsThanAChannelKeepsDoNotCircle(t *testing.T) {
 		t.Errorf("it had sent %+v, then %+v, and has %d words", sent, m.at("c").Stats().Sent, len(m.at("c").Words("c")))
 	}
 }
+
+func TestAnOlderRelaysWordOfACrashBeyondACutOutranksAFinish(t *testing.T) {
+	t.Run("version 5 at b", func(t *testing.T) {
+		m := play(t, "finish spare@b")
+		m.Host("t").Pause()
+		m.Run(3 * time.Second)
+		m.Publish(m.source("spare@b"))
+		m.Withdraw(m.source("spare@b"))
+		m.Host("t").Wake()
+		if m.Run(5 * time.Second); !m.at("e").Lost("c") {
+			t.Errorf("the edge has %+v", m.at("e").Words("c"))
+		}
+	})
+}
