@@ -54,7 +54,9 @@ func (s *screen) story() string {
 	for _, g := range s.groups {
 		_, payload, _ := g.Frames[0].Split()
 		if c, err := scte35.Parse(payload); err == nil {
-			payload = fmt.Append(nil, c.ID)
+			if payload = fmt.Append(nil, c.Events[0].ID.Number); c.OnlyCancels() {
+				payload = append(payload, "-cancelled"...)
+			}
 		}
 		words = append(words, string(payload))
 	}
@@ -133,6 +135,18 @@ func TestEachCueComesOnceWhicheverSourceMissedOne(t *testing.T) {
 			m.run(100 * time.Millisecond)
 			main.cue(2, 11, 0)
 			backup.cue(2, 11, 0)
+		}},
+		"the standby missed a cancellation": {want: "1-cancelled 1", send: func(m *mesh, main, backup *encoder) {
+			main.say(catalog.CueTrack, 900000, 900000, cuetest.Cancel(1))
+			m.run(300 * time.Millisecond)
+			backup.cue(1, 10, 0)
+			m.run(time.Second)
+			backup.cue(1, 11, 0) // the id is free again
+		}},
+		"it missed one, and is ahead": {want: "1 1-cancelled", send: func(m *mesh, main, backup *encoder) {
+			backup.cue(1, 10, 0)
+			m.run(300 * time.Millisecond)
+			main.say(catalog.CueTrack, 900000, 900000, cuetest.Cancel(1))
 		}},
 		"they saw different repeats of an immediate one": {want: "1", send: func(m *mesh, main, backup *encoder) {
 			main.say(catalog.CueTrack, 900000, 900000, cuetest.BreakNow(1))

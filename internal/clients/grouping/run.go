@@ -3,7 +3,6 @@ package grouping
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -22,34 +21,13 @@ type runClock struct {
 	next     uint64        // the number after the latest that a track has begun
 	earliest time.Time     // the origin by the promptest sample since the last group began, if any
 	latest   time.Duration // timestamp
-	cues     []statedCue
-}
-
-// statedCue is one that groups restate, until some timestamp.
-type statedCue struct {
-	at, until time.Duration
-	section   []byte
-	open      bool // it began a break that is still on
+	cues     scte35.Breaks // that groups restate
 }
 
 // note takes a cue that has been published.
 func (c *runClock) note(sent cue) {
-	const most = 8
-	at := media.TimeOf(sent.at, wrapRate)
-	until := at + 7*max(c.run.Period, time.Second) // an HLS playlist lasts six groups
-	for i := range c.cues {
-		if earlier := &c.cues[i]; earlier.open && (sent.Kind == scte35.Out || sent.Kind == scte35.In) {
-			earlier.open, earlier.until = false, until
-		}
-	}
-	if sent.Kind == scte35.Out {
-		until = at + sent.Longest()
-	}
-	if len(c.cues) == most {
-		oldest := slices.IndexFunc(c.cues, func(s statedCue) bool { return !s.open })
-		c.cues = slices.Delete(c.cues, oldest, oldest+1)
-	}
-	c.cues = append(c.cues, statedCue{at, until, sent.section, sent.Kind == scte35.Out})
+	const most = 32
+	c.cues.Add(media.TimeOf(sent.at, wrapRate), sent.Cue, sent.section, most)
 }
 
 // observe takes a sample's timestamp as it comes from the encoder.
@@ -71,9 +49,9 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 		c.run.ID, c.run.Origin = 1+rand.Uint32N(math.MaxUint32), c.earliest
 	}
 	c.run.Shift, c.run.Cues = c.times.shift(), ""
-	c.cues = slices.DeleteFunc(c.cues, func(s statedCue) bool { return s.until <= c.latest })
+	c.cues.Forget(c.latest - 7*max(c.run.Period, time.Second)) // an HLS playlist lasts six groups
 	for _, s := range c.cues {
-		c.run.Cues = c.run.Cues.With(s.at, s.section)
+		c.run.Cues = c.run.Cues.With(s.At, s.Section)
 	}
 	if partner, _ := c.times.mesh.Timeline(); partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
 		c.run.Origin = partner.Origin

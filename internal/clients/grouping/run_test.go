@@ -61,13 +61,13 @@ func TestGroupsRestateRecentCuesAndTheStartOfABreak(t *testing.T) {
 	const period = 2 * time.Second
 	c := runClock{run: fmp4.Run{Period: period}, times: newTimeline(&word{}, period, quiet)}
 	sent := map[uint64]cue{
-		2:  {scte35.Cue{Kind: scte35.Out}, 4 * wrapRate, []byte("a")},
-		3:  {scte35.Cue{Kind: scte35.Other}, 6 * wrapRate, []byte("x")},
-		5:  {scte35.Cue{Kind: scte35.In}, 10 * wrapRate, []byte("y")},
-		10: {scte35.Cue{Kind: scte35.Out, Duration: period}, 20 * wrapRate, []byte("b")}, // no In follows
+		2:  {scte35.Cue{Events: []scte35.Event{{Kind: scte35.Out}}}, 4 * wrapRate, []byte("a")},
+		3:  {scte35.Cue{Events: []scte35.Event{{Kind: scte35.Other}}}, 6 * wrapRate, []byte("x")},
+		5:  {scte35.Cue{Events: []scte35.Event{{Kind: scte35.In}}}, 10 * wrapRate, []byte("y")},
+		10: {scte35.Cue{Events: []scte35.Event{{Kind: scte35.Out, Duration: period}}}, 20 * wrapRate, []byte("b")}, // no In follows
 	}
 	var stated []string
-	for seq := range uint64(18) {
+	for seq := range uint64(25) {
 		if cue, ok := sent[seq]; ok {
 			c.note(cue)
 		}
@@ -80,7 +80,7 @@ func TestGroupsRestateRecentCuesAndTheStartOfABreak(t *testing.T) {
 		}
 		stated = append(stated, names)
 	}
-	if got, want := strings.Join(stated, ","), ",,a,ax,ax,axy,axy,axy,axy,axy,ayb,ayb,b,b,b,b,,"; got != want {
+	if got, want := strings.Join(stated, ","), ",,a,ax,ax,axy,axy,axy,axy,axy,ayb,ayb,b,b,b,b,b,b,b,b,b,b,b,,"; got != want {
 		t.Errorf("the groups state %s, want %s", got, want)
 	}
 }

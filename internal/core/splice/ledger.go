@@ -30,6 +30,7 @@ type entry struct {
 	// These are for a section of SCTE-35 on the track of cues.
 	isCue    bool
 	identity scte35.Identity
+	cue      scte35.Cue
 }
 
 // ledger is the latest events that were delivered, in order.
@@ -48,15 +49,20 @@ func (s *Splicer) entryOf(c *candidate, g *feed.Copy) entry {
 	e.stamp, e.sum = media.TimeOf(stamp, max(c.Report.Timescale, 1)), sha256.Sum256(payload)
 	if s.holdsCues() {
 		e.identity, e.isCue = scte35.Identify(payload)
+		e.cue, _ = scte35.Parse(payload)
 	}
 	return e
 }
 
-// hasCue reports whether a cue has been delivered, under whatever number. One connection sends each cue once.
+// hasCue reports whether a cue has been delivered, under whatever number, or another source has called it off.
+// One connection sends each cue once.
 func (l ledger) hasCue(e entry) bool {
 	return slices.ContainsFunc(l, func(old entry) bool {
 		if old.life == e.life && old.source == e.source || !e.isCue {
 			return old.seq == e.seq
+		}
+		if old.cue.Voids(e.cue, old.stamp-e.stamp) {
+			return true
 		}
 		// Two receivers may add different amounts to the feed's times, for a moment.
 		return old.identity.Same(e.identity, old.stamp-e.stamp) || old.sum == e.sum && old.born.Sub(e.born).Abs() <= unknownSkew

@@ -38,5 +38,8 @@ func Identify(section []byte) (Identity, bool) {
 
 // Same reports whether two sections are one cue, given how far apart their receivers put their splices.
 func (id Identity) Same(other Identity, apart time.Duration) bool {
-	return id == other && (apart.Abs() <= sameSplice || !id.timed && apart.Abs() < RepeatWindow)
+	return id == other && (OneSplice(apart) || !id.timed && apart.Abs() < RepeatWindow)
 }
+
+// OneSplice reports whether two times that are so far apart can be those of one splice.
+func OneSplice(apart time.Duration) bool { return apart.Abs() <= sameSplice }

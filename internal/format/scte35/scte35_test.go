@@ -3,6 +3,8 @@ package scte35
 import (
 	"encoding/binary"
 	"errors"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,22 +33,27 @@ const (
 )
 
 func TestCuesSayWhenABreakBeginsAndEnds(t *testing.T) {
+	seven := EventID{Number: 7}
+	out := []Event{{ID: seven, Kind: Out, Duration: 8 * time.Second}}
+	segment := func(id uint32, kind Kind, typeID byte) Event {
+		return Event{ID: EventID{id, true}, Kind: kind, Type: typeID, Duration: 30 * time.Second}
+	}
 	for name, c := range map[string]struct {
 		section []byte
 		want    Cue
 	}{
 		"null":       {section("\x00", ""), Cue{}},
-		"out":        {section(event+"\xef"+at4096+lasts8s+tail, ""), Cue{Kind: Out, ID: 7, HasID: true, Time: 4352, Timed: true, Duration: 8 * time.Second}},
-		"in at once": {section(event+"\x5f"+tail, ""), Cue{Kind: In, ID: 7, HasID: true}},
-		"components": {section(event+"\xaf\x02\x01"+at4096+"\x02\x7f"+lasts8s+tail, ""), Cue{Kind: Out, ID: 7, HasID: true, Time: 4352, Timed: true, Duration: 8 * time.Second}},
-		"cancelled":  {section("\x05\x00\x00\x00\x07\xff", ""), Cue{Kind: Other, ID: 7, HasID: true, Cancel: true}},
+		"out":        {section(event+"\xef"+at4096+lasts8s+tail, ""), Cue{Kind: Out, Events: out, Time: 4352, Timed: true}},
+		"in at once": {section(event+"\x5f"+tail, ""), Cue{Kind: In, Events: []Event{{ID: seven, Kind: In}}}},
+		"components": {section(event+"\xaf\x02\x01"+at4096+"\x02\x7f"+lasts8s+tail, ""), Cue{Kind: Out, Events: out, Time: 4352, Timed: true}},
+		"cancelled":  {section("\x05\x00\x00\x00\x07\xff", ""), Cue{Kind: Other, Events: []Event{{ID: seven, Kind: Other, Cancel: true}}}},
 		"wrapped":    {section("\x06\xff\xff\xff\xff\xff", ""), Cue{Kind: Other, Time: 255, Timed: true}},
-		"placement":  {section("\x06"+at4096, "\x00\x01x"+segmentation(1, 0x20)+segmentation(2, 0x34)), Cue{Kind: Out, ID: 2, HasID: true, Time: 4352, Timed: true, Duration: 30 * time.Second}},
-		"its end":    {section("\x06"+at4096, segmentation(2, 0x35)+segmentation(3, 0x30)), Cue{Kind: In, ID: 2, HasID: true, Time: 4352, Timed: true, Duration: 30 * time.Second}},
-		"a chapter":  {section("\x06\x7f", segmentation(1, 0x20)), Cue{Kind: Other, ID: 1, HasID: true, Duration: 30 * time.Second}},
+		"placement":  {section("\x06"+at4096, "\x00\x01x"+segmentation(1, 0x20)+segmentation(2, 0x34)), Cue{Kind: Out, Events: []Event{segment(1, Other, 0x20), segment(2, Out, 0x34)}, Time: 4352, Timed: true}},
+		"its end":    {section("\x06"+at4096, segmentation(2, 0x35)+segmentation(3, 0x30)), Cue{Kind: In, Events: []Event{segment(2, In, 0x35), segment(3, Out, 0x30)}, Time: 4352, Timed: true}},
+		"a chapter":  {section("\x06\x7f", segmentation(1, 0x20)), Cue{Kind: Other, Events: []Event{segment(1, Other, 0x20)}}},
 		"private":    {section("\xffabcd", ""), Cue{Kind: Other}},
 	} {
-		if got, err := Parse(c.section); err != nil || got != c.want {
+		if got, err := Parse(c.section); err != nil || !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: got %+v and %v, want %+v", name, got, err, c.want)
 		}
 	}
@@ -70,8 +77,13 @@ func FuzzParse(f *testing.F) {
 		f.Add(string(s[3 : len(s)-crcSize]))
 	}
 	f.Fuzz(func(t *testing.T, body string) {
-		if c, _ := Parse(seal(body)); c.Time < 0 || c.Time > timeMask || c.Duration < 0 {
+		c, _ := Parse(seal(body))
+		if c.Time < 0 || c.Time > timeMask || slices.ContainsFunc(c.Events, func(e Event) bool { return e.Duration < 0 }) {
 			t.Errorf("got %+v", c)
+		}
+		var b Breaks
+		if b.Add(0, c, seal(body), 1); len(b.Marks()) == 0 {
+			t.Errorf("%+v has no mark", c)
 		}
 	})
 }

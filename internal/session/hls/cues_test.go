@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/cuetest"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/mpegts"
@@ -77,5 +78,25 @@ func TestABreakIsListedOnceAndAlikeAtARelayThatJoinsInItOrJustAfter(t *testing.T
 				equal(t, r.dateRanges("audio"), want)
 			}
 		}
+	})
+}
+
+func TestABreakStaysListedAroundItsAdvertsAndACancelledOneIsNot(t *testing.T) {
+	sections := map[media.Seq][][]byte{
+		101: {cuetest.Signal(0, 1, 0x22, 2, 0x30)}, 102: {cuetest.Signal(0, 2, 0x31, 3, 0x30)}, 103: {cuetest.Signal(0, 3, 0x31)},
+		104: {cuetest.Break(4, 0), cuetest.Cancel(4)}, 115: {cuetest.Signal(0, 1, 0x23)},
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 100))
+		for seq := media.Seq(100); seq < 116; seq++ {
+			r.recatalog((*catalog.Catalog).AddCues)
+			for _, section := range sections[seq] {
+				r.cue(time.Duration(seq)*period, section)
+			}
+			broadcast(seq, seq, r)
+			r.dateRanges("video")
+		}
+		const first = `#EXT-X-DATERANGE:ID="scte35-1-202000-22",START-DATE="2000-01-01T00:00:02.000Z",`
+		equal(t, r.dateRanges("video"), fmt.Sprintf(first+"SCTE35-OUT=0x%X\n"+first+"DURATION=28.000,SCTE35-IN=0x%X\n", sections[101][0], sections[115][0]))
 	})
 }

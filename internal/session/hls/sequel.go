@@ -41,8 +41,8 @@ func (e *edition) carryOn(t *track) {
 			e.fit(q, s, t.target)
 			e.ended = q.take(s) != nil
 			for _, c := range t.channel.cues {
-				if c.at >= s.shown() && c.at < s.shown()+2*s.duration {
-					e.cues.add(c.at+e.shift, c.section)
+				if c.At >= s.shown() && c.At < s.shown()+2*s.duration {
+					e.cues.add(c.At+e.shift, c.Section)
 				}
 			}
 		}
