@@ -263,3 +263,10 @@ func TestATakeByARelayOfTheLastVersionCountsOnlyUnderManualFailback(t *testing.T
 	m.listNews(lineup.Entry{}, "in1", "in2")
 	viewer.mustSee(20*time.Second, "main backup main")
 }
+
+func TestATakeByARelayOfTheLastVersionGivesWayToAnOperators(t *testing.T) {
+	m, _, _, viewer := onAir(t, manual)
+	taken := m.take("edge", "backup")
+	m.at("in1").Routes.Restore(m.now, status.Choices{Takes: []status.Take{{Channel: "news", Source: "main", Relay: "old", Version: taken.Version + 1}}})
+	viewer.mustSee(30*time.Second, "main backup")
+}
