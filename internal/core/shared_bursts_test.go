@@ -3,8 +3,6 @@ package core_test
 import (
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestViewersFailBackThoughTheFeedOfBothSourcesComesInBatches(t *testing.T) {
@@ -28,8 +26,30 @@ func TestViewersFailBackThoughTheFeedOfBothSourcesComesInBatches(t *testing.T) {
 		viewer.mustSee(25*time.Second, "main backup main")
 	}
 	t.Run("from the start", func(t *testing.T) { failBack(t, 0) })
-	t.Run("lately", func(t *testing.T) {
-		knownbug.Always(t, `has seen "main backup", want "main backup main"`)
-		failBack(t, time.Minute)
-	})
+	t.Run("lately", func(t *testing.T) { failBack(t, time.Minute) })
+}
+
+func TestATakeIsObeyedAsTheFeedOfBothSourcesTurnsBursty(t *testing.T) {
+	for _, batch := range []time.Duration{360 * time.Millisecond, 400 * time.Millisecond, 700 * time.Millisecond} {
+		for from := 49 * time.Second; from < 54*time.Second; from += 700 * time.Millisecond {
+			feed := func(delay time.Duration) programme {
+				return programme{declared: byLibrary, sent: func(at time.Duration) time.Duration {
+					if at < from {
+						return at + delay
+					}
+					return at.Truncate(batch) + batch + delay
+				}}
+			}
+			m := pair(t)
+			m.airVideo("in1", "main", 0, feed(0))
+			m.airVideo("in2", "backup", 100, feed(30*time.Millisecond))
+			m.run(5 * time.Second)
+			viewer := m.watch("edge", "news", "video")
+			m.run(50500*time.Millisecond - m.clock())
+			m.take("in1", "backup")
+			if m.run(4500 * time.Millisecond); viewer.sources() != "main backup" {
+				t.Errorf("with batches of %v from %v, the viewer has seen %q", batch, from, viewer.sources())
+			}
+		}
+	}
 }

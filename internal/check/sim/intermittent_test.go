@@ -5,11 +5,7 @@ import (
 	"testing"
 )
 
-// The source is never late enough to be unhealthy, and is often punctual for as long as a trial takes.
-func TestASourceThatKeepsStallingIsLeftOnceAndTakenBackOnce(t *testing.T) {
-	t.Parallel()
-	for seed := 1; seed <= 10; seed++ {
-		r, err := Run("scenario", fmt.Sprint("seed: ", seed, `
+const sharedTransit = `
 mesh:
   links:
     - {between: [a, t], rtt: 30ms}
@@ -26,7 +22,13 @@ channels:
       - {name: spare, at: [b], cost: 2}
 viewers:
   - {at: [e], join: 3s}
-faults:
+faults:`
+
+// The source is never late enough to be unhealthy, and is often punctual for as long as a trial takes.
+func TestASourceThatKeepsStallingIsLeftOnceAndTakenBackOnce(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 10; seed++ {
+		r, err := Run("scenario", fmt.Sprint("seed: ", seed, sharedTransit, `
   - {do: stall, sources: {name: main}, at: 8s, for: 200ms..900ms, every: 1s..5s, until: 88s}
 `), nil)
 		if err != nil || r.Breach != nil {
@@ -35,5 +37,24 @@ faults:
 		if r.Record.Switches != 2 {
 			t.Errorf("seed %d: the source changed %d times, want away and back", seed, r.Record.Switches)
 		}
+	}
+}
+
+// Each spell without trouble is long enough for a hold and a trial. One wrong failback can't be avoided.
+func TestASourceThatRelapsesIsNotTakenBackForMinutes(t *testing.T) {
+	for name, fault := range map[string]string{
+		"its relay pauses": "do: pause, relays: [a], for: 600ms..1500ms, every: 20s..60s",
+		"it pauses often":  "do: pause, relays: [a], for: 600ms..1500ms, every: 5s..20s",
+		"it lags":          "do: lag, sources: {name: main}, by: 800ms, for: 1s..3s, every: 15s..40s",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := 1; seed <= 8; seed++ {
+				text := fmt.Sprint("seed: ", seed, sharedTransit, "\n  - {at: 8s, until: 300s, ", fault, "}")
+				if switches := pass(t, text).Record.Switches; switches > 4 {
+					t.Errorf("seed %d: the source changed %d times in five minutes", seed, switches)
+				}
+			}
+		})
 	}
 }

@@ -86,3 +86,9 @@ func (s *Splicer) learnsTrail(now time.Time, cause string, earliest time.Time) b
 	return (!s.take.trail.known || !s.output.Started) && !s.take.obeyed && transient(cause) && now.Sub(c.heard) < c.tolerated()+shortGrace &&
 		now.Sub(latest(s.output.At, s.created)) < s.edge.Period+playersWait+c.indulgence()
 }
+
+// sharesDelay reports whether the active source is insisted on, and may be only a moment behind a rival that
+// has just got over a delay of its own. A stall of a feed that they share would else go to whichever came first.
+func (s *Splicer) sharesDelay(now time.Time, rival *candidate, since time.Time) bool {
+	return s.active.insisted() && s.delay(now, rival) > lateAllowance && !s.passed(now, since.Add(shortGrace))
+}
