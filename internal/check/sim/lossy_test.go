@@ -8,9 +8,13 @@ import (
 
 func TestLostPacketsCutNoGroup(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P5 at .*(a group was cut|the source changed)`)
-	const seed = 1130001354
-	if r, err := Run("seed", Declaring(Lossy(Random(seed), seed)).String(), nil); err != nil || r.Breach != nil {
+	knownbug.Always(t, `P5 at .*a group was cut, with no fault`)
+	const text = `
+duration: 30m
+mesh: {links: [{between: [e, a], rtt: 18ms, loss: 5%}, {between: [e, b], rtt: 20ms}]}
+channels: [{path: news/one, bitrate: 20.48kbit, group: 500ms, frames: 5, keyframe: 1, sources: [{name: main, at: [a], skew: 300ms}, {name: spare, at: [b], cost: 1}]}]
+viewers: [{at: [e], join: 1s}]`
+	if r, err := Run("scenario", text, nil); err != nil || r.Breach != nil {
 		t.Error(err, r.Breach)
 	}
 }
