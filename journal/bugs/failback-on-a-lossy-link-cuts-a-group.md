@@ -6,4 +6,4 @@ At the failback, 16 s after the stall ends, one edge gives a group to the recove
 
 **Likely cause.** A lost packet in the first group after a failback is judged without the usual allowance for loss. That has not been confirmed.
 
-**Open.** No test is marked for it.
+**Open.** The example no longer cuts a group, but any change to the messages moves its losses. It is probably [the same bug as on any lossy link](lost-packets-cut-a-group.md), whose test is marked.

@@ -8,6 +8,10 @@ It takes 10 s if the feed has been smooth, or in such batches, throughout. A fil
 
 **Cause.** `candidate.jerky` (internal/core/splice) compares a route's gap between frames with the least that it has had, which rises by only 5 ms a second. A jerky route gets no trial, however jerky the active one is.
 
-**Not traced.** Steady batches of 0.36 s, which don't divide the group, took from 22 s to over 60 s. And a take that was confirmed just as the batches began left one track or both on the old source for at least 10 s, in three runs of four.
+A take that was confirmed just as the batches began also left viewers on the old source. The taken source had no grace for its first group, so it lost that to whichever batch came first.
 
-**Open.** One case of `TestViewersFailBackThoughTheFeedOfBothSourcesComesInBatches` in `internal/core` is expected to fail.
+**Fix.** A route is not jerky if the active source has become as uneven. A taken source has the usual grace from its first group, and 190 ms more after a rival that was late too.
+
+**Test.** `TestViewersFailBackThoughTheFeedOfBothSourcesComesInBatches` and `TestATakeIsObeyedAsTheFeedOfBothSourcesTurnsBursty` in `internal/core`.
+
+**Not traced.** Steady batches of 0.36 s, which don't divide the group, put failback off for 22 s to over 60 s.

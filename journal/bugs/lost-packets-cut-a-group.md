@@ -4,8 +4,17 @@
 
 **How it shows.** On links that lose 1 to 5% of frames, the source changes in the middle of a group, with no fault. The judge calls that a breach of P5. Only viewers of early frames see the cut.
 
-**Cause.** Not traced. In the model a packet that is lost twice waits 200 ms for a timeout, which is longer than a silent source's grace if it comes at a group's end.
+**Cause.** A packet that is lost twice waits 200 ms for a timeout. At a group's end that is longer than a silent source's grace of 190 ms, and an edge can't tell the two apart. Three seeds were traced, and all were so.
 
-**Test.** `TestLostPacketsCutNoGroup` in `internal/check/sim`, marked as expected to fail. Any change to the messages moves the losses, so it may pass.
+**Test.** `TestLostPacketsCutNoGroup` in `internal/check/sim`, marked as expected to fail.
 
-**Not tried.** A grace that grows with the longest gap that a route has shown lately. It would slow every silent failover on such a path.
+**Tried.** The counts are of 900 seeds with `-lossy`, from 1130000600.
+
+| Grace | Seeds that breach P5 | Hit of a silent fault, p99 |
+|---|---|---|
+| 190 ms | 5 | 330 ms |
+| 270 ms on a route whose gaps have lately looked like losses | 2 | 350 ms |
+| 270 ms | 0 | 350 ms |
+| 450 ms | 0 | 520 ms |
+
+On 900 other seeds, 270 ms still left one, against four. It would also put a silent failover at a group's end past its target of 250 ms, for every viewer, to spare only viewers of early frames a cut. None was kept.

@@ -40,8 +40,8 @@ func vetTake(c report.Channel, routes []status.Route, name string, now time.Time
 		return nil, fmt.Errorf("source %s is not sending, or is out of this relay's reach; nothing was taken, so take it once it works", name)
 	}
 	onAir := slices.ContainsFunc(own, func(s source) bool { return s.route.State == "active" })
-	for _, other := range others[:min(len(others), maxCompared)] {
-		if err := vetStep(own[0], other, now); err != nil && !onAir {
+	for rank, other := range others[:min(len(others), maxCompared)] {
+		if err := vetStep(own[0], other, rank == 0 || other.route.State == "active", now); err != nil && !onAir {
 			return nil, fmt.Errorf("%w, so viewers can't change to it, and nothing was taken. Bring the two in step first. "+
 				"Stopping %s instead can take the channel off the air for 20 s", err, other.name)
 		}
@@ -62,8 +62,8 @@ func vetTake(c report.Channel, routes []status.Route, name string, now time.Time
 
 func (s source) record() health.Record { return health.Record{Tracks: s.tracks, Waiting: s.waiting} }
 
-// vetStep returns an error if s is too far behind another source, or counts its groups differently.
-func vetStep(s, other source, now time.Time) error {
+// vetStep returns an error if s is too far behind another source, or counts its groups differently from one that viewers may have.
+func vetStep(s, other source, mayBeOnAir bool, now time.Time) error {
 	for _, ours := range s.record().Leading() {
 		theirs, _ := other.track(ours.Name)
 		if ours.Count.Period <= 0 || theirs.Count.Period <= 0 {
@@ -72,6 +72,7 @@ func vetStep(s, other source, now time.Time) error {
 		a, b := ours.Count.After(now.Sub(s.route.Recorded)-ours.Delay), theirs.Count.After(now.Sub(other.route.Recorded)-theirs.Delay)
 		allowed := max(min(media.DefaultBudget-a.Period-crossing, mostTrail), media.MaxSkew+health.LeastSlack)
 		switch apart := a.Apart(b); {
+		case apart > media.DefaultBudget.Seconds() && !mayBeOnAir:
 		case a.At < b.At && apart > allowed.Seconds():
 			return fmt.Errorf("source %s is %.1f s behind %s, and the limit is %v", s.name, apart, other.name, allowed)
 		case apart > media.DefaultBudget.Seconds(): // nearer than that, edges are on the earlier source anyway

@@ -18,10 +18,10 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 	}
 	sound, silence := health.Track{Name: "audio"}, health.Track{Name: "audio", Stalled: true}
 	for name, c := range map[string]struct {
-		main, backup []health.Track
-		state        string // the backup's
-		want         string // a part of the refusal or the warning
-		refused      bool
+		main, backup, third []health.Track
+		state               string // the backup's
+		want                string // a part of the refusal or the warning
+		refused             bool
 	}{
 		"in step":                     {backup: []health.Track{video(0, 0)}},
 		"a little behind":             {backup: []health.Track{video(400*ms, 400*ms)}},
@@ -30,6 +30,7 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 		"far behind":                  {backup: []health.Track{video(4000*ms, 0)}, want: "off the air for 20 s", refused: true},
 		"another count":               {backup: []health.Track{video(-time.Hour, 0)}, want: "3600 s ahead", refused: true},
 		"another count, on the air":   {backup: []health.Track{video(-time.Hour, 0)}, state: "active", want: "misaligned"},
+		"a third that is astray":      {backup: []health.Track{video(0, 0)}, third: []health.Track{video(-time.Hour, 0)}},
 		"stalled":                     {backup: []health.Track{{Name: "video", Video: true, Stalled: true}}, want: "not sending", refused: true},
 		"a track silent on both":      {main: []health.Track{silence}, backup: []health.Track{silence, video(0, 0)}},
 		"a track silent on the taken": {main: []health.Track{sound}, backup: []health.Track{silence, video(0, 0)}, want: "not sending audio"},
@@ -38,7 +39,7 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 		route := func(source, state string, tracks []health.Track) status.Route {
 			return status.Route{Source: source, State: state, Hops: []string{"a"}, Recorded: now, Record: health.Record{Tracks: tracks, Entry: lineup.Entry{Manual: true}}.Encode()}
 		}
-		routes := []status.Route{route("main", "idle", append(c.main, video(0, 0))), route("backup", c.state, c.backup)}
+		routes := []status.Route{route("main", "idle", append(c.main, video(0, 0))), route("backup", c.state, c.backup), route("third", "idle", c.third)}
 		warnings, err := vetTake(describeChannel("news", facts{routes: routes}, nil, now), routes, "backup", now)
 		if got := fmt.Sprint(warnings, err); (err != nil) != c.refused || !strings.Contains(got, c.want) || c.want == "" && warnings != nil {
 			t.Errorf("%s: %s", name, got)
