@@ -30,7 +30,7 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 		"far behind":                  {backup: []health.Track{video(4000*ms, 0)}, want: "off the air for 20 s", refused: true},
 		"another count":               {backup: []health.Track{video(-time.Hour, 0)}, want: "3600 s ahead", refused: true},
 		"another count, on the air":   {backup: []health.Track{video(-time.Hour, 0)}, state: "active", want: "misaligned"},
-		"a third that is astray":      {backup: []health.Track{video(0, 0)}, third: []health.Track{video(-time.Hour, 0)}},
+		"a third that is astray":      {backup: []health.Track{video(0, 0)}, third: []health.Track{video(-time.Hour, 0)}, want: "misaligned"},
 		"stalled":                     {backup: []health.Track{{Name: "video", Video: true, Stalled: true}}, want: "not sending", refused: true},
 		"a track silent on both":      {main: []health.Track{silence}, backup: []health.Track{silence, video(0, 0)}},
 		"a track silent on the taken": {main: []health.Track{sound}, backup: []health.Track{silence, video(0, 0)}, want: "not sending audio"},
