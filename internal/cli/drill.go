@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -26,8 +28,8 @@ func newDrill() *cobra.Command {
 		Short: "Check the promises from outside, under a scenario's faults",
 		Long: `Start the scenario's relays, sources and viewers on this machine, apply its
 faults, and judge what the viewers got. It exits with 0 only if every promise
-held, with 1 if one was breached, and with 3 if the load itself ran too late to
-tell. Targets are reported as met or missed.
+held, with 1 if one was breached, and with 3 if the run was incomplete, or the
+load itself ran too late to tell. Targets are reported as met or missed.
 
 The subcommands run one part each, for a drill across many machines.`,
 		Example: "  hitless drill scenarios/faults/source.yaml",
@@ -37,12 +39,12 @@ The subcommands run one part each, for a drill across many machines.`,
 	options := relayOptionFlags(cmd)
 	out := cmd.Flags().String("out", "", "keep the records and logs in `DIR` (default: kept only if the drill fails)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		p, err := plan.Read(args[0])
+		p, err := readPlan(cmd, args[0])
 		if err != nil {
 			return err
 		}
 		if lastmile.Needed(p) && !lastmile.IsIsolated() {
-			return runIsolated(cmd)
+			return runIsolated(cmd, p)
 		}
 		dir := *out
 		if dir == "" {
@@ -116,13 +118,25 @@ func printReport(cmd *cobra.Command, report *judge.Report, asJSON bool) error {
 	return nil
 }
 
+// readPlan reads a scenario, or takes its text from the process that has read it for runIsolated.
+func readPlan(cmd *cobra.Command, path string) (*plan.Plan, error) {
+	if !lastmile.IsIsolated() {
+		return plan.Read(path)
+	}
+	text, err := io.ReadAll(cmd.InOrStdin())
+	if err != nil {
+		return nil, err
+	}
+	return plan.Parse(path, text)
+}
+
 // runIsolated hands the whole command to a copy of this process with a network of its own.
-func runIsolated(cmd *cobra.Command) error {
+func runIsolated(cmd *cobra.Command, p *plan.Plan) error {
 	child, err := lastmile.Isolated(cmd.Context())
 	if err != nil {
 		return err
 	}
-	child.Stdout, child.Stderr = cmd.OutOrStdout(), cmd.ErrOrStderr()
+	child.Stdin, child.Stdout, child.Stderr = strings.NewReader(p.Text), cmd.OutOrStdout(), cmd.ErrOrStderr()
 	err = child.Run()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
 		return exitCode(exit.ExitCode())

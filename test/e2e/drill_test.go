@@ -107,6 +107,15 @@ func TestDrillFailsRelaysThatNeverLink(t *testing.T) {
 	}
 }
 
+func TestDrillReadsItsScenarioOnce(t *testing.T) {
+	t.Parallel()
+	cmd := exec.CommandContext(t.Context(), meshtest.Binary(t), "drill", "/dev/stdin", "--out", t.TempDir())
+	cmd.Stdin = strings.NewReader("duration: 2s\nmesh: {relays: [a]}\nchannels: [{name: tv, sources: [{process: true}]}]")
+	if out, _ := cmd.CombinedOutput(); !bytes.Contains(out, []byte("VOID: no viewer got a group")) {
+		t.Errorf("want the report on a drill that has no viewers:\n%s", out)
+	}
+}
+
 // The parts share nothing but their arguments, as on separate machines.
 func TestDrillInSeparateParts(t *testing.T) {
 	t.Parallel()

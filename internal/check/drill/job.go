@@ -149,10 +149,10 @@ func (j *Job) spawn(part, log string, stdout io.Writer, args ...string) (*localm
 		return nil, err
 	}
 	cmd := exec.Command(self, append([]string{
-		"drill", part, j.Plan.Path, "--hosts", strings.Join(j.Hosts, ","), "--start", j.Start.Format(time.RFC3339Nano),
+		"drill", part, "/dev/stdin", "--hosts", strings.Join(j.Hosts, ","), "--start", j.Start.Format(time.RFC3339Nano),
 		"--shard", j.Shard.String(), "--out", j.Dir, "--credentials", string(j.Credentials),
 	}, args...)...)
-	cmd.Stdout = stdout
+	cmd.Stdin, cmd.Stdout = strings.NewReader(j.Plan.Text), stdout
 	var process *localmesh.Process
 	start := func() (err error) {
 		process, err = localmesh.StartProcess(cmd, filepath.Join(j.Dir, log+".log"))

@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	startTime = time.Minute // for the relays to become ready
+	startTime = time.Minute     // for the relays to become ready
+	endTime   = 5 * time.Minute // for a part to judge its viewers and write its record
 	leadTime  = 1500 * time.Millisecond
 	// A viewer that moves holds two sockets, and a process may have 20,000.
 	viewersPerProcess = 5000
@@ -133,6 +134,8 @@ func (j *Job) supervise(ctx context.Context, part string) error {
 		return err
 	}
 	defer process.Kill()
+	ctx, cancel := context.WithDeadline(ctx, j.Start.Add(j.Plan.Duration+load.Overrun+endTime))
+	defer cancel()
 	if err := process.Wait(ctx); err != nil {
 		return fmt.Errorf("%s %v: %w\n%s", part, j.Shard, err, process.Log())
 	}

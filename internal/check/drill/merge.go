@@ -43,5 +43,9 @@ func Judge(p *plan.Plan, dirs ...string) (*judge.Report, error) {
 	if len(sum.Parts) == 0 {
 		return nil, errors.New("found no file whose name ends in " + record.Suffix)
 	}
-	return judge.Verdict(p, &sum), nil
+	report := judge.Verdict(p, &sum)
+	if report.Void = append(gaps(p, &sum), report.Void...); len(report.Void) > 0 && report.Outcome == judge.Held {
+		report.Outcome = judge.Inconclusive
+	}
+	return report, nil
 }

@@ -123,7 +123,11 @@ func (m *Mesh) Start(ctx context.Context) error {
 }
 
 // Command returns a hitless command, for Run.
-func (m *Mesh) Command(args ...string) *exec.Cmd { return exec.Command(m.binary, args...) }
+func (m *Mesh) Command(args ...string) *exec.Cmd {
+	cmd := exec.Command(m.binary, args...)
+	cmd.Env = Environ()
+	return cmd
+}
 
 // Run starts a process that ends with the mesh, and logs it under a name.
 func (m *Mesh) Run(name string, cmd *exec.Cmd) (*Process, error) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -14,6 +16,11 @@ type Process struct {
 	log  string
 	done chan struct{}
 	err  error // set before done is closed
+}
+
+// Environ returns this process's environment without hitless's settings, which are meant for the operator's own mesh.
+func Environ() []string {
+	return slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "HITLESS_") })
 }
 
 // StartProcess starts cmd, appending its standard error to the file at logPath,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -30,7 +29,10 @@ type relay struct {
 	mu   sync.Mutex
 	life *life
 
-	down, paused int // how many faults keep it so
+	down, paused int  // how many faults keep it so
+	killed       bool // a fault has killed this life
+
+	failingSince *time.Duration // of watch's readings
 }
 
 // life is one process of a relay.
@@ -93,7 +95,7 @@ type Launch func(name string, args []string) (localmesh.Child, error)
 func (f *Fleet) execute(name string, args []string) (localmesh.Child, error) {
 	cmd := exec.Command(f.Binary, args...)
 	// In a build with the race detector, a race ends the relay and so fails the drill.
-	cmd.Env = append(os.Environ(), "GORACE=halt_on_error=1", "STATE_DIRECTORY=") // see forgetTakes
+	cmd.Env = append(localmesh.Environ(), "GORACE=halt_on_error=1", "STATE_DIRECTORY=") // see forgetTakes
 	return localmesh.StartProcess(cmd, filepath.Join(f.Dir, name+".log"))
 }
 
@@ -137,11 +139,14 @@ func (r *relay) stop(how scenario.Action, undo bool) {
 	if !undo {
 		r.checkAlive()
 		r.down++
+		r.killed = r.killed || how == scenario.Kill || how == scenario.Drain && r.down > 1 // a second signal stops it at once
 		r.life.process.Signal(map[scenario.Action]syscall.Signal{
 			scenario.Kill: syscall.SIGKILL, scenario.Drain: syscall.SIGTERM, scenario.PowerOff: syscall.SIGSTOP,
 		}[how])
 	} else if r.down--; r.down == 0 {
+		r.checkDrained()
 		r.life.process.Kill()
+		r.killed = false
 		if err := r.start(); err != nil {
 			r.fleet.fail("restart relay %s: %v", r.summary.Name, err)
 		}
@@ -149,8 +154,19 @@ func (r *relay) stop(how scenario.Action, undo bool) {
 }
 
 func (r *relay) checkAlive() {
-	if r.down == 0 && r.life.process.Exited() {
+	if r.down > 0 {
+		r.checkDrained()
+	} else if r.life.process.Exited() {
 		r.fleet.fail("relay %s exited by itself:\n%s", r.summary.Name, logTail(r.life.process))
+	}
+}
+
+// checkDrained looks at the exit code of a relay that a fault has taken down.
+func (r *relay) checkDrained() {
+	if process := r.life.process; !r.killed && process.Exited() {
+		if err := process.Wait(context.Background()); err != nil {
+			r.fleet.fail("relay %s crashed as it drained (%v):\n%s", r.summary.Name, err, logTail(process))
+		}
 	}
 }
 
@@ -192,6 +208,8 @@ func (r *relay) twin(ctx context.Context) {
 		f.fail("start a twin of relay %s: %v", r.summary.Name, err)
 		return
 	}
-	<-ctx.Done()
+	if <-ctx.Done(); process.Exited() {
+		f.fail("the twin of relay %s exited by itself:\n%s", r.summary.Name, logTail(process))
+	}
 	process.Kill()
 }

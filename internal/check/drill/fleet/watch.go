@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
+	"github.com/hitless/hitless/internal/check/drill/scenario"
 )
 
 const (
@@ -26,8 +28,7 @@ var defaultMetrics = []string{
 	"hitless_engine",
 }
 
-// watch reads the relay's routes and metrics until the drill ends. A relay that
-// is down or paused doesn't answer, which is no finding in itself.
+// watch reads the relay's routes and metrics until the drill ends.
 func (r *relay) watch(ctx context.Context, clock plan.Clock, j *judge.Routes) {
 	p := r.fleet.Plan
 	// Relays are read at different moments, and once more just before the end.
@@ -50,8 +51,9 @@ func (r *relay) watch(ctx context.Context, clock plan.Clock, j *judge.Routes) {
 		}
 		next = clock.Now() + p.Sample
 		_, _ = r.readRoutes(ctx, clock, j)
+		asked := clock.Now()
 		page, err := r.admin.Get(ctx, "/metrics")
-		if err != nil || r.current() != current {
+		if r.noteReading(asked, clock.Now(), err); err != nil || r.current() != current {
 			continue
 		}
 		if counted != current {
@@ -66,10 +68,23 @@ func (r *relay) watch(ctx context.Context, clock plan.Clock, j *judge.Routes) {
 func (r *relay) readRoutes(ctx context.Context, clock plan.Clock, j *judge.Routes) (complete bool, err error) {
 	asked := clock.Now()
 	routes, err := r.admin.Routes(ctx, "")
-	if err != nil {
+	if r.noteReading(asked, clock.Now(), err); err != nil {
 		return false, err
 	}
 	return j.Check(r.index, asked, clock.Now(), routes), nil
+}
+
+// noteReading measures how long readings have been failing, while the relay should have been running.
+func (r *relay) noteReading(asked, now time.Duration, err error) {
+	if err == nil || r.current().process.Exited() || slices.ContainsFunc(r.fleet.Plan.Faults, func(f *plan.Fault) bool {
+		silences := f.Outside || slices.Contains([]scenario.Action{scenario.Kill, scenario.PowerOff, scenario.Pause, scenario.Starve}, f.Do)
+		return silences && f.At <= now && asked <= f.Undo && slices.Contains(f.Relays, r.index)
+	}) {
+		r.failingSince = nil
+		return
+	}
+	r.failingSince = cmp.Or(r.failingSince, &asked)
+	r.summary.Unanswered = max(r.summary.Unanswered, now-*r.failingSince)
 }
 
 // converge reads the routes of a life that has not yet had them all. It reports

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +41,16 @@ type Link struct {
 
 // Read reads a scenario file for a drill of real processes, and expands it.
 func Read(path string) (*Plan, error) {
-	s, err := scenario.Read(path)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, text)
+}
+
+// Parse is Read for a file whose text is at hand.
+func Parse(path string, text []byte) (*Plan, error) {
+	s, err := scenario.Parse(path, text)
 	if err != nil {
 		return nil, err
 	}

@@ -127,9 +127,11 @@ type Relay struct {
 	CPU float64 `json:"cpu_s"`
 	// Converged is the longest that it took, from starting with its sources live,
 	// to list every route, or that it lived without doing so.
-	Converged time.Duration      `json:"converged_ns"`
-	Usage     []Usage            `json:"usage"`
-	Metrics   map[string]float64 `json:"metrics"`
+	Converged time.Duration `json:"converged_ns"`
+	// Unanswered is the longest that its admin port gave no answer, with no fault to explain that.
+	Unanswered time.Duration      `json:"unanswered_ns,omitempty"`
+	Usage      []Usage            `json:"usage"`
+	Metrics    map[string]float64 `json:"metrics"`
 }
 
 // Links is the traffic that crossed the proxies from a time to the end.

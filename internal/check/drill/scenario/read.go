@@ -36,7 +36,7 @@ var (
 
 // Parse checks a scenario and fills in its defaults. Every error names its line.
 func Parse(path string, text []byte) (*Scenario, error) {
-	s := &Scenario{Path: path, Digest: fmt.Sprintf("%.8x", sha256.Sum256(text)), lines: map[string]int{}}
+	s := &Scenario{Path: path, Text: string(text), Digest: fmt.Sprintf("%.8x", sha256.Sum256(text)), lines: map[string]int{}}
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
 	var root yaml.Node

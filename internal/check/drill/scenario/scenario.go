@@ -37,7 +37,9 @@ type Scenario struct {
 	Path string `yaml:"-"`
 	// Digest identifies the file's contents, so that records of others aren't merged in.
 	Digest string `yaml:"-"`
-	lines  map[string]int
+	// Text is those contents, for child processes. The file may be a pipe, or be edited during the drill.
+	Text  string `yaml:"-"`
+	lines map[string]int
 }
 
 // Mesh lists relays and links, or generates them, or both.
