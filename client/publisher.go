@@ -60,6 +60,8 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	err = cmp.Or(err, checkName("channel", cfg.Channel, media.MaxPath), checkName("source", cfg.Source, media.MaxName))
 	if strings.ContainsFunc(cfg.Source, unicode.IsControl) { // every relay would refuse it, each time
 		err = fmt.Errorf("the source's name %q has a control character", cfg.Source)
+	} else if cfg.Source != strings.TrimSpace(cfg.Source) {
+		err = fmt.Errorf("the source's name %q starts or ends with a space", cfg.Source)
 	}
 	if cfg.Channel == lite.NoticePath {
 		err = fmt.Errorf("the channel name %q is reserved for relays", cfg.Channel)

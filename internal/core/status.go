@@ -47,7 +47,7 @@ func (r *Router) AppendRoutes(routes []status.Route, path string) []status.Route
 		health := r.Routes.Health(found)
 		out := status.Route{
 			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made, RecordDue: health.Due,
-			Preferred: found.Taken != 0, Take: r.Routes.TakeOf(path), Standing: r.Routes.Standing(path),
+			Preferred: found.Taken != 0, Take: r.Routes.TakeOf(path), Standing: r.Routes.Standing(path), Connected: r.Routes.Connected(found),
 			Mismatches: r.mismatches(found), OwnNames: r.names(path).Own(found.SourceID()),
 		}
 		if found.Unstable {
@@ -84,7 +84,7 @@ func (s *Shard) Held(r status.Route) status.Route {
 func (r *Router) Digest() (sum status.Digest) {
 	for by := range r.Routes.Sources {
 		health := r.Routes.Health(by)
-		sum += status.SourceDigest(by.Channel, by.Source, by.Ingress(), health.Record, health.Due)
+		sum += status.SourceDigest(by.Channel, by.Source, by.Ingress(), health.Record, health.Due, r.Routes.Connected(by))
 	}
 	return sum
 }

@@ -66,7 +66,7 @@ func TestTheDigestFollowsTheListingsAndMakesNoGarbage(t *testing.T) {
 		m.run(15 * time.Second)
 		var got, want status.Digest
 		for _, r := range edge.RoutesOf("news") {
-			want += status.SourceDigest(r.Channel, r.Source, r.Ingress(), r.Record, r.RecordDue)
+			want += status.SourceDigest(r.Channel, r.Source, r.Ingress(), r.Record, r.RecordDue, r.Connected)
 		}
 		for _, k := range edge.Tracks() {
 			want += status.TrackDigest(k.Channel, k.Track, k.Condition)

@@ -82,7 +82,7 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	defer switches.Flush()
 	saved, save := d.openTakes()
 	d.relay, err = relay.Start(relay.Config{
-		Machine: machine, Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Auth: d.auth,
+		Machine: machine, Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Called: len(d.describe().Callers) > 0, Auth: d.auth,
 		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers,
 		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
 		Log: d.log, OnSwitch: switches.Record, OnTake: history.Took, OnFailure: history.Failed, Save: save, Saved: saved,

@@ -15,7 +15,7 @@ const aloneAfter = 3 * time.Second
 // Ready reports whether the relay has caught up with the mesh and isn't draining.
 func (r *Relay) Ready() bool {
 	if !r.caughtUp.Load() {
-		alone := r.peers.Load() == 0 || r.links.Unanswered() > aloneAfter
+		alone := r.peers.Load() == 0 && !r.called || r.links.Unanswered() > aloneAfter
 		if readRouter(r.engine.router, func(c *core.Router) bool { return (alone || c.Routes.Linked()) && c.Routes.Ready(time.Now()) }) {
 			r.caughtUp.Store(true)
 		}

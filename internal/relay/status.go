@@ -98,6 +98,13 @@ func (r *Relay) LostChannels() []string {
 	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.LostChannels() })
 }
 
+// Unsupplied returns those of some channels that have no source, and are not known to have finished.
+func (r *Relay) Unsupplied(channels []string) []string {
+	return readRouter(r.engine.router, func(c *core.Router) []string {
+		return slices.DeleteFunc(slices.Clone(channels), func(name string) bool { return c.Routes.Has(name) || !c.Routes.FinishedAt(name).IsZero() })
+	})
+}
+
 // LostSources returns how many sources have lately vanished without finishing.
 func (r *Relay) LostSources() int {
 	return readRouter(r.engine.router, func(c *core.Router) int { return c.Routes.LostSources() })

@@ -7,4 +7,6 @@
 
 **Cause.** `Relay.Ready` takes a relay for alone if it has no peer to dial. It does not count those that the mesh file says will dial it.
 
-**Open.** `TestARelayWhosePeersOnlyDialWaitsForThemBeforeItIsReady` in `test/e2e` is expected to fail.
+**Fix.** The relay is told whether any peer will dial it. If so, it waits for a link or for 3 s, like any other.
+
+**Test.** `TestARelayWhosePeersOnlyDialWaitsForThemBeforeItIsReady` in `test/e2e`.

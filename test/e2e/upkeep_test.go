@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
@@ -68,7 +67,6 @@ func TestAChannelEndsOnceItsLostSourceHasBeenReplacedInTheLineup(t *testing.T) {
 
 func TestARelayWhosePeersOnlyDialWaitsForThemBeforeItIsReady(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `ready with no link after only`)
 	o := operateAlone(t, "", "a,van")
 	file, err := os.ReadFile(o.file)
 	o.check(err)

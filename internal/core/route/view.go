@@ -67,6 +67,8 @@ type Relay struct {
 	Name     string `json:"name"`
 	Draining bool   `json:"draining"`
 	Sources  int    `json:"sources"`
+	// Life tells one process of that name from another.
+	Life uint64 `json:"-"`
 }
 
 // Link is one link of a Topology. A sorts before B.
@@ -83,7 +85,7 @@ func (t *Table) Topology() Topology {
 		if !n.reachable {
 			continue
 		}
-		top.Relays = append(top.Relays, Relay{n.name, n.draining, len(n.records.all)})
+		top.Relays = append(top.Relays, Relay{n.name, n.draining, len(n.records.all), uint64(n.id)})
 		for _, e := range n.edges {
 			if n.name < e.to.name {
 				top.Links = append(top.Links, Link{n.name, e.to.name, e.cost})
@@ -201,6 +203,16 @@ func (t *Table) Preceded(channel, source string) bool {
 func (t *Table) Partnered(channel, source string) bool {
 	c := t.channels[channel]
 	return c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.source != source })
+}
+
+// Connected returns when this relay learnt of a source's latest connection. Only its ingress learns of each one of a source that flaps.
+func (t *Table) Connected(r Route) time.Time {
+	for _, n := range t.byName[r.Ingress()] {
+		if listed := n.records.all[sourceKey{r.Channel, r.Source}]; listed != nil {
+			return listed.connected
+		}
+	}
+	return time.Time{}
 }
 
 // Draining reports whether SetDraining has been called.

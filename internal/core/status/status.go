@@ -29,6 +29,8 @@ type Route struct {
 	Take     Take     `json:"-"`
 	Standing Standing `json:"-"`
 
+	// Connected is when this relay learnt of the source's latest connection.
+	Connected time.Time `json:"-"`
 	// The encoded health.Record that this is drawn from, and when it was made. A track's feeds lack them.
 	Record    string    `json:"-"`
 	Recorded  time.Time `json:"-"`

@@ -31,7 +31,7 @@ type fakeRelay struct {
 	ready, draining bool
 	routes          []status.Route
 	tracks          []status.Track
-	lost            []string
+	lost, finished  []string
 	lostSources     int
 	players         int // of each channel that has a track
 	topology        route.Topology
@@ -60,6 +60,10 @@ func (f fakeRelay) Audiences() map[string]status.Audience {
 }
 
 func (f fakeRelay) Digest() status.Digest { return facts{routes: f.routes, tracks: f.tracks}.digest() }
+
+func (f fakeRelay) Unsupplied(channels []string) []string {
+	return slices.DeleteFunc(channels, func(name string) bool { return len(f.Routes(name)) > 0 || slices.Contains(f.finished, name) })
+}
 
 func (f fakeRelay) Routes(channel string) []status.Route {
 	return slices.DeleteFunc(slices.Clone(f.routes), func(r status.Route) bool { return channel != "" && r.Channel != channel })

@@ -16,7 +16,7 @@ import (
 // facts is what a relay knows of one channel.
 type facts struct {
 	known  bool // it has a source or viewers here, was lately lost, or is awaited
-	lost   bool
+	lost   bool // see lostChannels
 	routes []status.Route
 	tracks []status.Track
 }
@@ -32,7 +32,7 @@ func (s *server) gather(own *lineup.Lineup) map[string]facts {
 	for _, name := range own.Awaited() {
 		all[name] = facts{known: true}
 	}
-	for _, name := range s.relay.LostChannels() {
+	for _, name := range s.lostChannels(own) {
 		all[name] = facts{known: true, lost: true}
 	}
 	for tracks := range byChannel(s.relay.Tracks(), func(t *status.Track) string { return t.Channel }) {
@@ -42,6 +42,15 @@ func (s *server) gather(own *lineup.Lineup) map[string]facts {
 		note(routes[0].Channel, func(f *facts) { f.routes = routes })
 	}
 	return all
+}
+
+// lostChannels returns, sorted, those that have no source and have not finished, if they lately had one or the line-up awaits one.
+func (s *server) lostChannels(own *lineup.Lineup) []string {
+	lost, awaited := s.relay.LostChannels(), own.Awaited()
+	if len(awaited) == 0 || !s.relay.Ready() && !s.relay.Draining() { // one that is starting knows of no source yet
+		return lost
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lost, s.relay.Unsupplied(awaited)))))
 }
 
 // byChannel cuts a list that is sorted by channel into each channel's part.
@@ -81,7 +90,7 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 		diagnose(&c, f.routes, entry, now)
 		c.Take, c.Choice = describeChoice(f.routes, entry)
 	} else if f.lost {
-		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"It has no source left, and one was lost without finishing."}
+		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"No source is connected, and the channel is not known to have finished."}
 	}
 	checkSources(&c, f.routes, entry)
 	for _, listed := range entry.Sources {

@@ -17,21 +17,35 @@ import (
 // The relay is looked at this often, or less if that would take over a hundredth of a core.
 const lookEvery, lookShare = 500 * time.Millisecond, 100
 
+// A timer that is pausedAfter late shows that the relay was not running. It then has relinkWithin to find its peers
+// again, before their absence counts as theirs.
+const pausedAfter, relinkWithin = time.Second, 3 * time.Second
+
 // Follow notes what changes at a relay, from when it is ready until ctx ends.
 func (h *History) Follow(ctx context.Context, relay Relay, process func() Process) {
-	o := &observer{server: server{relay: relay, process: process}, history: h}
-	for wait := time.Duration(0); ; {
+	o := &observer{server: server{relay: relay, process: process}, history: h, ticked: time.Now()}
+	for {
+		o.tick(time.Now())
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(wait):
+		case <-time.After(lookEvery):
 		}
-		now := time.Now()
-		if relay.Ready() || o.channels != nil {
-			o.look(now)
-		}
-		wait = min(max(lookEvery, lookShare*time.Since(now)), 10*time.Second) // a pause is no cost
 	}
+}
+
+func (o *observer) tick(now time.Time) {
+	if gap := now.Sub(o.ticked); gap >= lookEvery+pausedAfter {
+		o.history.add(report.Event{At: now, Kind: report.RelayChanged, Text: fmt.Sprintf("This relay was paused, or starved of CPU, for %v.", gap.Round(time.Second))})
+		if !o.waking { // one that is paused again and again must still look
+			o.due, o.waking = now.Add(relinkWithin), true
+		}
+	}
+	if o.ticked = now; now.Before(o.due) || o.channels == nil && !o.relay.Ready() {
+		return
+	}
+	o.look(now)
+	o.due, o.waking = now.Add(min(lookShare*time.Since(now), 10*time.Second)), false
 }
 
 // An observer turns the differences between one look and the next into events.
@@ -40,6 +54,10 @@ type observer struct {
 	history  *History
 	channels map[string]*seenChannel // nil before the first look
 	relays   map[string]string       // their states
+	lives    map[uint64]bool         // of the relays in reach
+
+	ticked, due time.Time
+	waking      bool // from a pause
 
 	// What channels was drawn from.
 	lineup *lineup.Lineup
@@ -50,8 +68,13 @@ type observer struct {
 type seenChannel struct {
 	digest   status.Digest
 	lost     bool
-	sources  map[string]bool       // as "NAME at INGRESS"
-	troubles map[trouble]time.Time // since when
+	sources  map[string]time.Time // when each "NAME at INGRESS" connected
+	troubles map[trouble]told
+}
+
+type told struct {
+	since time.Time
+	text  string
 }
 
 // A trouble is something that lasts, and so has an event at each end.
@@ -67,13 +90,8 @@ func (o *observer) look(now time.Time) {
 		o.channels, o.relays = map[string]*seenChannel{}, map[string]string{}
 		o.history.add(report.Event{At: now, Kind: report.RelayChanged, Text: "This relay is ready, and knows of nothing earlier."})
 	}
-	for _, r := range relays(o.relay.Topology(), o.relay.Links(), p) {
-		if was := o.relays[r.Name]; was != r.State && (!first || r.State != "up") {
-			o.history.add(report.Event{At: now, Kind: report.RelayChanged, Text: fmt.Sprintf("Relay %s is %s.", r.Name, r.State)})
-		}
-		o.relays[r.Name] = r.State
-	}
-	if !first && o.lineup == p.Lineup && o.digest == o.relay.Digest() && slices.Equal(o.lost, o.relay.LostChannels()) {
+	o.lookAtRelays(now, first, p)
+	if !first && o.lineup == p.Lineup && o.digest == o.relay.Digest() && slices.Equal(o.lost, o.lostChannels(p.Lineup)) {
 		return
 	}
 	all := o.gather(p.Lineup)
@@ -92,7 +110,7 @@ func (o *observer) look(now time.Time) {
 			continue
 		}
 		if seen == nil {
-			seen = &seenChannel{troubles: map[trouble]time.Time{}}
+			seen = &seenChannel{troubles: map[trouble]told{}}
 			o.channels[name] = seen
 		}
 		seen.update(name, f, p.Lineup, now, func(kind report.EventKind, text string) {
@@ -108,9 +126,27 @@ func (o *observer) look(now time.Time) {
 	slices.Sort(o.lost)
 }
 
+func (o *observer) lookAtRelays(now time.Time, first bool, p Process) {
+	tell := func(text string) { o.history.add(report.Event{At: now, Kind: report.RelayChanged, Text: text}) }
+	topology, lives := o.relay.Topology(), map[uint64]bool{}
+	for _, r := range topology.Relays {
+		if was := o.relays[r.Name]; !o.lives[r.Life] && was != "" && was != "unreachable" {
+			tell("A new process has started as relay " + r.Name + ".")
+		}
+		lives[r.Life] = true
+	}
+	o.lives = lives
+	for _, r := range relays(topology, o.relay.Links(), p) {
+		if was := o.relays[r.Name]; was != r.State && (!first || r.State != "up") {
+			tell(fmt.Sprintf("Relay %s is %s.", r.Name, r.State))
+		}
+		o.relays[r.Name] = r.State
+	}
+}
+
 func (f facts) digest() (sum status.Digest) {
 	for _, r := range f.routes {
-		sum += status.SourceDigest(r.Channel, r.Source, r.Ingress(), r.Record, r.RecordDue)
+		sum += status.SourceDigest(r.Channel, r.Source, r.Ingress(), r.Record, r.RecordDue, r.Connected)
 	}
 	for _, t := range f.tracks {
 		sum += status.TrackDigest(t.Channel, t.Track, t.Condition)
@@ -119,23 +155,27 @@ func (f facts) digest() (sum status.Digest) {
 }
 
 func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.Time, tell func(report.EventKind, string)) {
-	sources, troubles := map[string]bool{}, map[trouble]string{}
+	sources, troubles := map[string]time.Time{}, map[trouble]string{}
 	for i, r := range f.routes[:min(len(f.routes), maxCompared)] {
 		source := r.Source + " at " + r.Ingress()
-		sources[source] = true
+		sources[source] = r.Connected
+		s, stall := newSource(&f.routes[i]), trouble{report.SourceStalled, source}
 		var stalled []string
-		for _, t := range newSource(&f.routes[i]).tracks {
+		for _, t := range s.tracks {
 			if t.Stalled {
 				stalled = append(stalled, t.Name)
 			}
 		}
 		if stalled != nil {
-			troubles[trouble{report.SourceStalled, source}] = fmt.Sprintf("Source %s has stalled on %s.", source, strings.Join(stalled, ", "))
+			troubles[stall] = fmt.Sprintf("Source %s has stalled on %s.", source, strings.Join(stalled, ", "))
+		} else if was, stands := c.troubles[stall]; stands && !s.hasBegun() { // to list no track is no recovery
+			troubles[stall] = was.text
 		}
 	}
 	described := describeChannel(name, facts{routes: f.routes, lost: f.lost}, own, now)
 	if f.known && slices.Contains(described.Risks, report.OffAir) {
-		troubles[trouble{kind: report.WentOffAir}] = strings.TrimSpace("The channel is off the air. " + strings.Join(described.Reasons[:min(1, len(described.Reasons))], ""))
+		why := slices.DeleteFunc(described.Reasons, func(reason string) bool { return !strings.HasPrefix(reason, "No source") })
+		troubles[trouble{kind: report.WentOffAir}] = strings.Join(append([]string{"The channel is off the air."}, why...), " ")
 	}
 	for _, t := range f.tracks {
 		if t.Viewers > 0 && slices.Contains(trackRisks(t), report.OffAir) && !withdrawn(t, f.routes, entryOf(f.routes, own.Find(name))) {
@@ -144,27 +184,31 @@ func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.
 	}
 
 	for _, source := range slices.Sorted(maps.Keys(c.sources)) {
-		if !sources[source] {
+		connected, present := sources[source]
+		if !present {
 			delete(c.troubles, trouble{report.SourceStalled, source})
+		}
+		if !present || !connected.Equal(c.sources[source]) {
+			delete(c.sources, source)
 			tell(report.SourceWent, "Source "+source+" has gone.")
 		}
 	}
 	for _, source := range slices.Sorted(maps.Keys(sources)) {
-		if !c.sources[source] {
+		if _, known := c.sources[source]; !known {
 			tell(report.SourceCame, "Source "+source+" has connected.")
 		}
 	}
 	c.digest, c.lost, c.sources = f.digest(), f.lost, sources
 	for _, t := range slices.SortedFunc(maps.Keys(troubles), trouble.compare) {
-		if _, known := c.troubles[t]; !known {
-			c.troubles[t] = now
+		if was := c.troubles[t]; was.text != troubles[t] {
+			c.troubles[t] = told{cmp.Or(was.since, now), troubles[t]}
 			tell(t.kind, troubles[t])
 		}
 	}
 	for _, t := range slices.SortedFunc(maps.Keys(c.troubles), trouble.compare) {
 		if troubles[t] == "" {
 			if kind, text := t.over(f); text != "" {
-				tell(kind, fmt.Sprintf("%s, after %v.", text, now.Sub(c.troubles[t]).Round(time.Second)))
+				tell(kind, fmt.Sprintf("%s, after %v.", text, now.Sub(c.troubles[t].since).Round(time.Second)))
 			}
 			delete(c.troubles, t)
 		}

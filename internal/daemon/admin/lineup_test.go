@@ -37,7 +37,9 @@ func TestAChannelIsHeldToItsEntry(t *testing.T) {
 	}{
 		"a sound pair":              {fakeRelay{routes: well}, "", ""},
 		"a standby that never came": {fakeRelay{routes: well[:1]}, "no_standby missing_source", "Source backup is not connected at a or b."},
-		"no source ever came":       {fakeRelay{}, "missing_source", "Source main is not connected at a."},
+		"no source ever came":       {fakeRelay{ready: true}, "off_air missing_source", "No source is connected"},
+		"its sources finished":      {fakeRelay{ready: true, finished: []string{"c"}}, "missing_source", "Source main is not connected at a."},
+		"the relay is starting":     {fakeRelay{}, "missing_source", "Source main is not connected at a."},
 		"meant to be alone": {fakeRelay{
 			routes: []status.Route{source("main", lone, audio, german)},
 			tracks: []status.Track{{Channel: "c", Track: "audio", Condition: "flowing", Viewers: 1, NoStandby: true}},

@@ -37,6 +37,7 @@ type Relay interface {
 	// LostChannels is sorted.
 	LostChannels() []string
 	LostSources() int
+	Unsupplied(channels []string) []string
 	Tracks() []status.Track
 	Digest() status.Digest
 	Switches() []status.Switch
