@@ -17,6 +17,8 @@ const mostMonitors = 8;
 let channel = "";
 /** @type {Map<string, {figure: Element, state: Element, over: AbortController}>} by source */
 const monitors = new Map();
+/** @type {{at: number, taken?: string, about?: string} | undefined} when the answer came, what it confirmed, and the channel's state just after */
+let answered;
 
 /** @type {(error: unknown) => string} */
 const explain = (error) => (error instanceof Error && error.name === "Error" ? error.message : "The relay did not answer.");
@@ -32,6 +34,13 @@ async function ask(url, init) {
 /** @type {(source: string) => Promise<void>} "" ends the take */
 async function take(source) {
   const asked = channel;
+  /** @type {(taken: string | undefined, ...parts: (Node | string)[]) => void} */
+  const answer = (taken, ...parts) => {
+    if (asked !== channel) return;
+    answered = { at: performance.now(), taken };
+    show("answer", html("span", { class: "dim" }, `${new Date().toLocaleTimeString()} `), ...parts);
+  };
+  answered = undefined;
   show("answer", "…");
   try {
     const [now, signal] = [Date.now(), AbortSignal.timeout(10_000)];
@@ -42,14 +51,18 @@ async function take(source) {
     /** @type {unknown} */
     const body = await response.json();
     const { confirmed, warnings = [] } = /** @type {TakeResult} */ (body);
-    if (asked === channel) show("answer", `Confirmed by ${confirmed} ${confirmed === 1 ? "relay" : "relays"}. `, html("b", { class: "warn" }, warnings.join(" ")));
+    answer(source, `Confirmed by ${confirmed} ${confirmed === 1 ? "relay" : "relays"}. `, html("b", { class: "warn" }, warnings.join(" ")));
   } catch (error) {
-    if (asked === channel) show("answer", html("b", { class: "failed" }, explain(error)));
+    answer(undefined, html("b", { class: "failed" }, explain(error)));
   }
 }
 
 /** @type {(source: string, player: EmbeddedPlayer, note: Element, signal: AbortSignal) => Promise<void>} */
 async function preview(source, player, note, signal) {
+  if (channel.split("/").some((part) => part === "." || part === "..")) {
+    note.replaceChildren("This channel can't be previewed, since a browser drops the dots from its path.");
+    return;
+  }
   const index = new URL(`hls/${channel.split("/").map(encodeURIComponent).join("/")}/index.m3u8?source=${encodeURIComponent(source)}`, location.href);
   /** @type {Parameters<typeof play>[0]} */
   const feed = (segment) => {
@@ -68,32 +81,57 @@ async function preview(source, player, note, signal) {
   }
 }
 
-/** @type {(source: string) => void} */
-function addMonitor(source) {
+/** @type {(source: string, place: Element | undefined) => void} */
+function addMonitor(source, place) {
   const player = new Player();
   player.setAttribute("budget", "30000"); // for groups of any length
   player.inert = true; // so that no key pauses it
   const [note, state, over] = [html("p", {}, "…"), html("span", {}), new AbortController()];
-  const button = html("button", { type: "button", "aria-label": `Take ${source}` }, "Take");
+  const button = html("button", { type: "button", "aria-label": `Take ${source}` }, "Take ", name(source));
   button.addEventListener("click", () => void take(source));
   const figure = html("figure", {}, html("div", {}, player, note), html("figcaption", {}, name(source, "b"), state, button));
-  document.getElementById("monitors")?.append(figure);
+  if (place) place.replaceWith(figure);
+  else document.getElementById("monitors")?.append(figure);
   monitors.set(source, { figure, state, over });
   void preview(source, player, note, over.signal);
 }
 
-/** @type {(routes: Route[]) => Element[]} those of one source */
-function badges(routes) {
+/** @type {(sources: Map<string, Route[]>) => void} when there is no room, a source that has gone gives up its place */
+function addMonitors(sources) {
+  const gone = [...monitors].filter(([source]) => !sources.has(source));
+  for (const source of [...sources.keys()].filter((live) => !monitors.has(live)).sort()) {
+    const [old = "", monitor] = (monitors.size < mostMonitors ? undefined : gone.shift()) ?? [];
+    monitor?.over.abort();
+    monitors.delete(old);
+    if (monitors.size < mostMonitors) addMonitor(source, monitor?.figure);
+  }
+}
+
+/** @type {(routes: Route[]) => Route | undefined} of a channel that nobody watches here, the route that a viewer would get */
+const wouldPlay = (routes) => (routes.every((route) => ["idle", "unstable"].includes(route.state)) ? routes.find((route) => route.health === "working") : undefined);
+
+/** @type {(routes: Route[], onAir: boolean) => Element[]} those of one source */
+function badges(routes, onAir) {
   const best = routes.find((route) => route.state === "active") ?? routes[0];
-  return [badge(best ? shownState(best) : "down"), ...(best?.preferred ? [badge("preferred")] : [])];
+  return [best ? shownState(best) : "down", ...(onAir ? ["on_air"] : []), ...(best?.preferred ? ["preferred"] : [])].map(badge);
+}
+
+/** @type {(chosen: Channel | undefined, asked: number) => void} */
+function dropOutdatedAnswer(chosen, asked) {
+  if (!answered || asked < answered.at) return;
+  const about = JSON.stringify([chosen?.take, [...new Set(chosen?.routes?.map((route) => `${route.source} ${route.health ?? ""}`))].sort()]);
+  answered.about ??= about;
+  if (about === answered.about && [undefined, chosen?.take?.source ?? ""].includes(answered.taken)) return;
+  answered = undefined;
+  show("answer");
 }
 
 /**
  * Shows a channel's sources, or hides the desk. A monitor keeps its place until another
  * channel is chosen, so that no button moves under the operator's hand.
- * @type {(chosen: Channel | undefined) => void}
+ * @type {(chosen: Channel | undefined, asked: number) => void} asked is when the relay was asked for the report
  */
-export function drawDesk(chosen) {
+export function drawDesk(chosen, asked) {
   desk.hidden = !chosen;
   if (channel !== (chosen?.name ?? "")) {
     channel = chosen?.name ?? "";
@@ -103,8 +141,10 @@ export function drawDesk(chosen) {
     show("answer");
   }
   const sources = Map.groupBy(chosen?.routes ?? [], (route) => route.source);
-  for (const source of [...sources.keys()].sort()) if (!monitors.has(source) && monitors.size < mostMonitors) addMonitor(source);
-  for (const [source, { state }] of monitors) state.replaceChildren(...badges(sources.get(source) ?? []));
+  const onAir = wouldPlay(chosen?.routes ?? [])?.source;
+  addMonitors(sources);
+  for (const [source, { state }] of monitors) state.replaceChildren(...badges(sources.get(source) ?? [], source === onAir));
+  dropOutdatedAnswer(chosen, asked);
   show("operated", name(channel));
   show("choice", chosen?.choice ?? "The mesh chooses the source.");
   automatic.disabled = !chosen?.take;

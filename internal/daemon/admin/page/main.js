@@ -37,8 +37,8 @@ function named() {
 /** @type {(route: Route) => string} in the direction of the data */
 const path = (route) => (route.hops ?? []).toReversed().join(" → ");
 
-/** @type {(report: Report) => void} */
-function render(report) {
+/** @type {(report: Report, askedAt: number) => void} */
+function render(report, askedAt) {
   const listed = report.channels ?? [];
   const chosen = named() ? report.chosen : listed[0];
   const unlisted = chosen && !filter.value && !listed.some((c) => c.name === chosen.name);
@@ -51,7 +51,7 @@ function render(report) {
   show("about", `up ${since(report.started, report.now)} · ${report.version}`);
   show("problems", ...(report.problems ?? []).map((text) => html("li", {}, text)));
   drawMap(report, chosen?.routes ?? []);
-  drawDesk(named() ? chosen : undefined); // never the most urgent by default, which may change just before a click
+  drawDesk(named() ? chosen : undefined, askedAt); // never the most urgent by default, which may change just before a click
   show("tiles", ...tiles(report));
   show("shown", ...(chosen ? ["routes of ", name(chosen.name)] : named() ? ["no channel is named ", name(named())] : []));
   show("matching", report.matching > listed.length ? `${listed.length} most urgent of ${report.matching}` : "");
@@ -134,13 +134,13 @@ let answered = "";
 
 /** @type {() => Promise<void>} */
 async function refresh() {
-  const asked = query();
+  const [asked, askedAt] = [query(), performance.now()];
   try {
     const response = await fetch(`status?${asked}`, { signal: AbortSignal.timeout(3000) });
     /** @type {unknown} */
     const body = await response.json();
     const report = /** @type {Report} */ (body);
-    if (asked === query()) render(report);
+    if (asked === query()) render(report, askedAt);
     atRisk = report.totals.at_risk;
     answered = new Date().toISOString();
     document.body.classList.remove("stale");
