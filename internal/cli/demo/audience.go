@@ -18,6 +18,7 @@ import (
 const (
 	viewersAnEdge = 5
 	viewerCount   = 2 * viewersAnEdge
+	recallWithin  = 5 // groups
 	// maxUsual caps the lateness that counts as usual, and so is no part of a hit.
 	maxUsual = 150 * time.Millisecond
 )
@@ -45,22 +46,24 @@ func payloads(g *client.Group) [][]byte {
 // audience is the viewers of one channel. It judges by what they get, and prints a line for
 // each group once all of them have it or have passed it.
 type audience struct {
-	channel  string
-	check    checker
-	out      io.Writer
-	edges    map[string]string // names by URL
-	watchers []*client.Watcher
-	running  sync.WaitGroup
+	channel string
+	check   checker
+	out     io.Writer
+	edges   map[string]string // names by URL
+	stop    context.CancelFunc
+	running sync.WaitGroup
 
-	mu      sync.Mutex
-	last    [viewerCount]uint64 // each viewer's latest group; 0 before the first
-	pending map[uint64]*line
-	printed int
-	from    string // the sources of the latest line
-	usual   time.Duration
-	settled bool
-	tally   tally
-	err     error
+	mu        sync.Mutex
+	last      [viewerCount]uint64 // each viewer's latest group; 0 before the first
+	pending   map[uint64]*line
+	printed   int
+	from      string // the sources of the latest line
+	atEdge1   int    // the viewers there, in the latest line
+	recalling bool   // see recall
+	usual     time.Duration
+	settled   bool
+	tally     tally
+	err       error
 }
 
 type tally struct {
@@ -81,26 +84,47 @@ type line struct {
 }
 
 // gather starts viewers on both edges. Each falls back on the other edge.
-func gather(channel string, check checker, out io.Writer, a, b *localmesh.Relay) (*audience, error) {
-	aud := &audience{channel: channel, check: check, out: out, edges: map[string]string{a.URL(): a.Name, b.URL(): b.Name}, pending: map[uint64]*line{}}
+func gather(channel string, check checker, out io.Writer, a, b *localmesh.Relay) *audience {
+	ctx, stop := context.WithCancel(context.Background())
+	aud := &audience{channel: channel, check: check, out: out, edges: map[string]string{a.URL(): a.Name, b.URL(): b.Name}, stop: stop, pending: map[uint64]*line{}}
 	for i := range viewerCount {
 		a, b = b, a
-		w, err := client.NewWatcher(client.WatcherConfig{Mesh: client.Mesh{Relays: []string{a.URL(), b.URL()}, InOrder: true}})
-		if err != nil {
-			aud.leave()
-			return nil, err
-		}
-		aud.watchers = append(aud.watchers, w)
-		aud.running.Go(func() { aud.fail(aud.watch(i, w)) })
+		relays := []string{a.URL(), b.URL()}
+		aud.running.Go(func() {
+			var err error
+			for err == nil {
+				err = aud.watch(ctx, i, relays)
+			}
+			aud.fail(err)
+		})
 	}
-	return aud, nil
+	return aud
 }
 
 func (a *audience) leave() {
-	for _, w := range a.watchers {
-		w.Close()
-	}
+	a.stop()
 	a.running.Wait()
+}
+
+// recall brings edge1's viewers back to it. Those who have left it would stay away, and its crash would then show nothing.
+func (a *audience) recall(ctx context.Context) error {
+	for range recallWithin {
+		if !a.setRecalling(true) {
+			return nil
+		}
+		if err := a.await(ctx, 1); err != nil {
+			return err
+		}
+	}
+	a.setRecalling(false)
+	return nil
+}
+
+func (a *audience) setRecalling(wanted bool) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.recalling = wanted && a.atEdge1 < viewersAnEdge
+	return a.recalling
 }
 
 func (a *audience) fail(err error) {
@@ -111,20 +135,38 @@ func (a *audience) fail(err error) {
 	}
 }
 
-func (a *audience) watch(viewer int, w *client.Watcher) error {
+// watch plays one viewer. It returns nil if the viewer is to start again at its first relay.
+func (a *audience) watch(ctx context.Context, viewer int, relays []string) error {
+	state := func() (last uint64, recalled bool) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return a.last[viewer], a.recalling
+	}
+	had, _ := state()
+	w, err := client.NewWatcher(client.WatcherConfig{Mesh: client.Mesh{Relays: relays, InOrder: true}})
+	if err != nil {
+		return err
+	}
+	defer w.Close()
 	sub, err := w.Subscribe(a.channel, synthetic.Track, client.SubscribeOptions{})
 	if err != nil {
 		return err
 	}
 	for {
-		event, err := sub.Next(context.Background())
+		event, err := sub.Next(ctx)
 		if err != nil {
 			return err
 		}
-		if g, ok := event.(*client.Group); ok {
-			if err := a.receive(viewer, g, time.Now()); err != nil {
-				return fmt.Errorf("viewer %d of %s: %w", viewer, a.channel, err)
-			}
+		g, ok := event.(*client.Group)
+		if !ok || g.Seq <= had { // one who starts again begins with the cache
+			continue
+		}
+		had = 0
+		if err := a.receive(viewer, g, time.Now()); err != nil {
+			return fmt.Errorf("viewer %d of %s: %w", viewer, a.channel, err)
+		}
+		if _, recalled := state(); recalled && g.Relay != relays[0] {
+			return nil
 		}
 	}
 }
@@ -179,6 +221,7 @@ func (a *audience) print(seq uint64, l *line) {
 	hit := max(0, l.late-a.usual)
 	a.tally.hit = max(a.tally.hit, hit)
 	a.printed++
+	a.atEdge1 = l.edges["edge1"]
 	a.from = strings.Join(slices.Sorted(maps.Keys(l.sources)), "+")
 	fmt.Fprintf(a.out, "  group %d  from %-6s  %2d of %d viewers (edge1 %d, edge2 %2d)  hit %6s\n",
 		seq, a.from, l.viewers, viewerCount, l.edges["edge1"], l.edges["edge2"], millis(hit))

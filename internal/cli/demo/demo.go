@@ -98,10 +98,7 @@ func (d *demo) play(ctx context.Context) error {
 		if name == videoChannel {
 			check, out = checkVideo, io.Discard // it has its columns in the summary
 		}
-		a, err := gather(name, check, out, d.mesh.Relay("edge1"), lookout)
-		if err != nil {
-			return err
-		}
+		a := gather(name, check, out, d.mesh.Relay("edge1"), lookout)
 		defer a.leave()
 		d.audiences = append(d.audiences, a)
 	}

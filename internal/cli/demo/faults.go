@@ -46,6 +46,9 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 	if _, err := d.awaitHealth(ctx); err != nil {
 		return err
 	}
+	if err := d.eachAudience(func(a *audience) error { return a.recall(ctx) }); err != nil {
+		return err
+	}
 	awaitOneSource(ctx, d.audiences)
 	// Somewhere inside a group, since a fault at its boundary would be too easy.
 	if err := sleep(ctx, 200*time.Millisecond+rand.N(1200*time.Millisecond)); err != nil {
