@@ -308,3 +308,18 @@ func TestStateDoesNotOutliveItsProgramme(t *testing.T) {
 	}
 	s.wantStory(t, "0 0", false) // the sink has dropped the first, so the second is news
 }
+
+func TestTheFirstViewerGetsAFreshCue(t *testing.T) {
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	m.run(time.Second)
+	main.say(catalog.Track, 0, 0, []byte(`{"video":{"renditions":{"video":{}}},"cues":{"renditions":{"scte35":{}}}}`))
+	m.run(5 * time.Second)
+	main.cue(1, 10, 0)
+	m.run(2 * time.Second)
+	s := m.view(catalog.CueTrack, media.DefaultBudget)
+	m.run(20 * time.Second)
+	if s.wantStory(t, "1", false); len(s.signals) > 0 {
+		t.Errorf("signals: %v", s.signals)
+	}
+}

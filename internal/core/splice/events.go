@@ -33,6 +33,9 @@ func (s *Splicer) stepEvents(now time.Time) {
 	if s.active == nil {
 		return
 	}
+	if s.output.Started && len(s.events.ledger) == 0 { // those delivered so far were not known for events
+		s.events.since = s.output.Last.Born.Add(time.Millisecond)
+	}
 	s.follow(now)
 	s.goToLead(now)
 	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
