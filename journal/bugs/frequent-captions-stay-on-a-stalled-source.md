@@ -8,4 +8,6 @@ The picture fails over with no skip. No further caption comes for as long as the
 **Cause.** For an event track, only `Splicer.byRivals` (`core/splice/forecast.go`) can find the active route late. It counts from `finishedAt`, which with no period is when the rival finished its *latest* group, not the one that is owed. So each new caption puts the deadline off again, by the skew (650 ms until it is learnt) and 220 ms. Captions a second apart do fail over.
 An edge that was on the standby was also seen to fail back to the main source 2 s after that had paused, and then to stick there.
 
-**Open.** `TestFrequentCaptionsLeaveASourceThatHasStalled`, in `internal/core`, is expected to fail.
+**Fix.** Every route carries events, and they follow the source of the pictures. See [the design](../events-follow-the-lead.md).
+
+**Test.** `TestFrequentCaptionsLeaveASourceThatHasStalled`, in `internal/core`.

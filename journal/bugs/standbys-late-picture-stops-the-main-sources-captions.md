@@ -7,4 +7,6 @@ The picture comes from the main source with no skip, but all 76 captions that we
 
 **Cause.** An ingress dates an event by its arrival, less the lateness of its source's media, so the standby's captions are dated 5 s too old. `Edge.Born` (`core/dating`) gives every copy of a number the earliest date that any source has reported for it. The main source's fresh copy is then dropped as stale.
 
-**Open.** `TestAStandbysLatePictureCostsNoneOfTheMainSourcesCaptions`, in `internal/core`, is expected to fail.
+**Fix.** Only the lead's report can make another source's event older. See [the design](../events-follow-the-lead.md).
+
+**Test.** `TestAStandbysLatePictureCostsNoneOfTheMainSourcesCaptions`, in `internal/core`.
