@@ -323,3 +323,16 @@ func TestTheFirstViewerGetsAFreshCue(t *testing.T) {
 		t.Errorf("signals: %v", s.signals)
 	}
 }
+
+func TestALibrarysTrackMayRestBeforeItsFirstEvent(t *testing.T) {
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	main.library = true
+	m.run(5 * time.Second)
+	s := m.view("scores", media.DefaultBudget)
+	m.run(100 * time.Millisecond)
+	main.Info("scores", media.Info{Timescale: 1000})
+	if m.run(20 * time.Second); len(s.signals) > 0 {
+		t.Errorf("signals: %v", s.signals)
+	}
+}
