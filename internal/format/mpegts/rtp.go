@@ -3,6 +3,8 @@ package mpegts
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/maphash"
+	"time"
 )
 
 // The layout is in RFC 3550, and MPEG-TS's use of it in RFC 2250.
@@ -16,6 +18,8 @@ const (
 	reorderDepth = 16
 	// maxStep is how far the numbers can move without the sender having started afresh.
 	maxStep = 2000
+	// longestLate is for how long the network can bring nothing but datagrams whose numbers have passed.
+	longestLate = time.Second
 )
 
 // rtpHeader returns the size of the header that b begins with, or 0 if that is no RTP which may carry MPEG-TS.
@@ -44,6 +48,9 @@ type rtp struct {
 	source uint32
 	next   uint16
 	early  map[uint16][]byte
+
+	contents  [2048]uint32 // a hash of each recent datagram, by its number; 0 if it has not come
+	lateSince time.Time    // zero unless the latest datagram's number had passed
 }
 
 // unwrap takes a datagram, and passes on what is then ready with the number of datagrams lost before each; -1 if that is not known.
@@ -57,13 +64,16 @@ func (r *rtp) unwrap(b []byte, pass func(payload []byte, lost int) error) error 
 		return pass(b, 0)
 	}
 	source, number := binary.BigEndian.Uint32(b[8:]), binary.BigEndian.Uint16(b[2:])
-	switch ahead := int16(number - r.next); {
-	case !r.active || source != r.source || ahead > maxStep || ahead < -maxStep:
+	ahead, content := int16(number-r.next), uint32(maphash.Bytes(seed, payload))|1
+	switch {
+	case !r.active || source != r.source || ahead > maxStep || ahead < -maxStep || ahead < 0 && r.restarted(number, content):
 		*r = rtp{active: true, source: source, next: number + 1, early: map[uint16][]byte{}}
+		*r.content(number) = content
 		return pass(payload, -1)
 	case ahead < 0: // it has come before, or been given up
 		return nil
-	case ahead == 0 && len(r.early) == 0:
+	}
+	if *r.content(number), r.lateSince = content, (time.Time{}); ahead == 0 && len(r.early) == 0 {
 		r.next++
 		return pass(payload, 0)
 	}
@@ -81,8 +91,20 @@ func (r *rtp) unwrap(b []byte, pass func(payload []byte, lost int) error) error 
 			return nil
 		default:
 			lost++
+			*r.content(r.next) = 0
 		}
 	}
+}
+
+func (r *rtp) content(number uint16) *uint32 { return &r.contents[int(number)%len(r.contents)] }
+
+// restarted takes a datagram whose number has passed, and reports whether its sender has begun to number afresh.
+func (r *rtp) restarted(number uint16, content uint32) bool {
+	if r.lateSince.IsZero() {
+		r.lateSince = time.Now()
+	}
+	before := *r.content(number)
+	return before != 0 && before != content || time.Since(r.lateSince) > longestLate
 }
 
 // payload returns that of a datagram if it is RTP. Where datagrams cut packets in two, a bare one may begin like RTP by chance.
