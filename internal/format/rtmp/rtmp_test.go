@@ -126,6 +126,10 @@ func TestMediaIsReadInEachForm(t *testing.T) {
 			[][]byte{audio(1<<31-10, []byte("\x2Fa")), audio(10, []byte("\x2Fb")), audio(1<<31-5, []byte("\x2Fc"))},
 			[]string{".mp3/0 2147483638 2147483638 a", ".mp3/0 2147483658 2147483658 b", ".mp3/0 2147483643 2147483643 c"},
 		},
+		"media that begins long after its configuration": {
+			[][]byte{audio(0, []byte("\xAF\x00ASC")), audio(1_500_000_000, []byte("\xAF\x01a"))},
+			[]string{"config mp4a/0 0 0 ASC", "mp4a/0 1500000000 1500000000 a"},
+		},
 		"a wrap at 32 bits": {
 			[][]byte{audio(1<<32-10, []byte("\x2Fa")), audio(10, []byte("\x2Fb"))},
 			[]string{".mp3/0 4294967286 4294967286 a", ".mp3/0 4294967306 4294967306 b"},
