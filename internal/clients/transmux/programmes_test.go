@@ -181,7 +181,7 @@ func TestTheRecipeForAACKeepsCuesLanguagesAndLosses(t *testing.T) {
 	if err := mpegts.Mend(&mended, bytes.NewReader(lossy), 0, slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
 	}
-	out, _ := ffmpegtest.Filter(t, mended.Bytes(), ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, "UNWRAP")+ffmpegtest.Recipe(t, "AAC")+"-")
+	out, _ := ffmpegtest.Filter(t, mended.Bytes(), ffmpegtest.Recipe(t, "TS")+"-i -"+ffmpegtest.Recipe(t, "AAC")+"-")
 	r := receive(t, out)
 	if r.names() != "audio-deu-description video" || !slices.Equal(r.cues, []int64{105 * second}) || !r.tracks["audio-deu-description"].mp4.PlaysInBrowsers() {
 		t.Fatalf("the tracks are %s, and the cues at %v", r.names(), r.cues)
@@ -208,7 +208,7 @@ func TestTheRecipeForAACKeepsTeletextAtItsTime(t *testing.T) {
 	units := unpack(t, encode(t, picture+tone+x264+"-c:a mp2"+asTS))
 	list := tables(entry(0x1b, videoPID, "") + entry(3, audioPID, "") + entry(6, 30, "\x56\x05eng\x10\x88"))
 	feed := pack(list, between(units, 0, 103), []unit{{pid: 30, Stamp: at(103 * second), data: []byte(erasure + boxedWord), bound: true}}, between(units, 103, 200))
-	out, _ := ffmpegtest.Filter(t, feed, ffmpegtest.Recipe(t, "TS")+ffmpegtest.Recipe(t, "TEXT")+"-i -"+ffmpegtest.Recipe(t, "UNWRAP")+ffmpegtest.Recipe(t, "AAC")+"-")
+	out, _ := ffmpegtest.Filter(t, feed, ffmpegtest.Recipe(t, "TS")+ffmpegtest.Recipe(t, "TEXT")+"-i -"+ffmpegtest.Recipe(t, "AAC")+"-")
 	if r := receive(t, out); !slices.Equal(r.subtitles, []fmp4.Subtitle{{Name: "eng", At: 103 * time.Second, Text: "Hi"}}) {
 		t.Errorf("pages %v had %+v", r.pages, r.subtitles)
 	}

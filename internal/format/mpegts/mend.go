@@ -18,10 +18,11 @@ import (
 // that it is collecting, even a whole one before a splice. Nor does its MP4 tell a picture that was lost from one that was never made.
 //
 // Where the counter of an H.264 or H.265 stream jumps, Mend hides the jump if the picture before is whole, and adds a fmp4.BreakUnit.
-// It also adds one where another counter jumps across a pause in the pictures. Otherwise it changes only those streams' counters, and
-// leaves out what lies between packets, and media that comes twice. Of several programmes it copies the one given, or refuses if that is 0.
+// It also adds one where another counter jumps across a pause in the pictures. It follows each cue with an empty one.
+// Otherwise it changes only those streams' counters, and leaves out what lies between packets, and media that comes twice.
+// Of several programmes it copies the one given, or refuses if that is 0.
 func Mend(out io.Writer, in io.Reader, programme int, log *slog.Logger) error {
-	m := mender{w: bufio.NewWriter(out), log: log, tables: tables{want: programme}, streams: map[int]*stream{}, others: map[int]*count{}, seen: map[int]*repeats{}}
+	m := mender{w: bufio.NewWriter(out), log: log, tables: tables{want: programme}, streams: map[int]*stream{}, others: map[int]*count{}, seen: map[int]*repeats{}, cues: map[int]*chaser{}}
 	var f framer
 	for buffer := make([]byte, 16<<10); ; {
 		n, stop := in.Read(buffer)
@@ -47,6 +48,7 @@ type mender struct {
 	streams map[int]*stream
 	others  map[int]*count
 	seen    map[int]*repeats
+	cues    map[int]*chaser
 
 	tables tables
 	listed []Stream
@@ -77,7 +79,12 @@ func (m *mender) packet(p *packet, before skipped) error {
 		s.pass(m.w, p, m.n)
 		return nil
 	}
-	if p.write(m.w); m.others[pid] == nil {
+	if c := m.cues[pid]; c != nil {
+		c.pass(m.w, p)
+	} else {
+		p.write(m.w)
+	}
+	if m.others[pid] == nil {
 		m.others[pid] = new(count)
 	}
 	previous := m.others[pid].at
@@ -100,6 +107,7 @@ func (m *mender) follow(p *packet) (bool, error) {
 	}
 	if ok {
 		m.report(streams)
+		m.cues = chasers(streams, m.cues)
 	}
 	if t.want == 0 && len(t.mapPIDs) <= 1 {
 		return true, nil
