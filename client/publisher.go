@@ -35,6 +35,7 @@ type Publisher struct {
 	stop    context.CancelCauseFunc
 	done    chan struct{} // closed once the connections are too
 	taken   chan struct{} // see Accepted
+	keeper  *keeper
 
 	mu      sync.Mutex
 	tracks  map[string]*Track
@@ -47,7 +48,7 @@ type Publisher struct {
 	timeline atomic.Pointer[heardTimeline]
 	take     atomic.Pointer[string] // the last lite.NoticeTake's text
 	paired   atomic.Bool            // a relay has told of another source
-	recounts atomic.Bool            // see AbortCount
+	counts   atomic.Uint32          // that have been ended, by AbortCount or Recount
 
 	flushed bool // a relay knows of the clean finish; read only after done
 }
@@ -71,7 +72,8 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	}
 	p := &Publisher{cfg: cfg, tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
-	go (&keeper{p: p}).run(relays)
+	p.keeper = newKeeper(p, relays)
+	go p.keeper.run()
 	return p, nil
 }
 
@@ -172,8 +174,22 @@ func (p *Publisher) Abort() {
 // AbortCount is Abort for a source whose times have gone back. It tells the relay that the next
 // publisher of this name counts afresh, which would otherwise be taken for late, for 20 s.
 func (p *Publisher) AbortCount() {
-	p.recounts.Store(true)
+	p.counts.Add(1)
 	p.Abort()
+}
+
+// Recount is for a source that must take lower numbers and stay on the air. It drops the groups that it has,
+// ends its count as AbortCount does, and connects again. Each track may then begin at any number.
+func (p *Publisher) Recount() {
+	p.keeper.update(func(now time.Time) {
+		p.counts.Add(1)
+		p.keeper.startOver(now)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, t := range p.tracks {
+			t.recount()
+		}
+	})
 }
 
 func isClosed(c <-chan struct{}) bool {

@@ -26,3 +26,24 @@ func TestOnlyAbortCountTellsTheRelayThatTheCountIsOver(t *testing.T) {
 		})
 	}
 }
+
+func TestRecountEndsTheCountAndGoesOnWithLowerNumbers(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		p, track := w.publisher()
+		if err := track.Begin(100); err != nil {
+			t.Fatal(err)
+		}
+		w.until(2 * time.Second)
+		p.Recount()
+		if err := track.Begin(0); err != nil {
+			t.Fatal(err)
+		}
+		w.until(10 * time.Second)
+		r := w.relays[0]
+		r.with(func() {
+			if len(r.lives) != 2 || !r.lives[0].puller.(port.Recounter).CountOver() {
+				t.Errorf("the relay has had %d connections, or takes the first one's count to go on", len(r.lives))
+			}
+		})
+	})
+}

@@ -204,6 +204,18 @@ func (t *Track) abort() {
 	}
 }
 
+// recount forgets the track's groups and their times, unless it holds state.
+func (t *Track) recount() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.cfg.State {
+		t.abort()
+		t.groups, t.size, t.next, t.asked = nil, 0, 0, time.Time{}
+		t.timetable, t.timed, t.soonest = timetable.Timetable{Period: t.cfg.Period, OwnStamps: true}, false, madeFrame{}
+		t.changed.signal()
+	}
+}
+
 // first returns the number at which a new subscription starts. A relay dates a
 // group by its arrival, so it must not be sent one that has been lying here: only
 // the group in progress, and those that had a frame within recent.

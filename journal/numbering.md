@@ -40,6 +40,8 @@ My first version took Unix time only if the relay could see the whole mesh. A re
 
 ## What is left
 
+The rule that the higher shift wins has since given way to [ranks](who-gives-way-in-a-pair.md).
+
 - ffmpeg turns a step back into frames whose times stand still, garbles B-frames' offsets, and treats sound otherwise. That is not undone.
 - A relay remembers only what it has seen. A feed with times of its own that goes back is a new count if its publisher comes to a relay that has started since. At first only an ingress remembered, and a publisher that came back at another relay ended every HLS playlist.
 - If only one of two encoders restarts, it goes on by the clock, and may be out of step with the other by part of a group.

@@ -50,8 +50,7 @@ func (s *session) tellNeed(origin port.Origin, take *keptTake) {
 		case <-s.viewer.Publisher.SideChanged():
 		}
 		take.renew()
-		// Just after a cut, a publisher must soon know whether this side has kept any viewers.
-		if min(time.Since(s.began), s.viewer.Publisher.SideAge()) > countEvery && time.Since(looked) < countEvery {
+		if s.canRest(looked) {
 			continue
 		}
 		looked = time.Now()
@@ -70,6 +69,12 @@ func (s *session) tellNeed(origin port.Origin, take *keptTake) {
 	}
 }
 
+// canRest reports whether a publisher has been told lately enough. Just after a cut, it must soon
+// know whether this side has kept any viewers, and just after a heal, how the other side counts.
+func (s *session) canRest(told time.Time) bool {
+	return min(time.Since(s.began), s.viewer.Publisher.SideAge()) > countEvery && time.Since(told) < countEvery
+}
+
 // tellPartner lets a publisher number its groups as its partner does, or go on from where the channel stopped.
 func (s *session) tellPartner(origin port.Origin) {
 	marks, ok := origin.(interface {
@@ -77,23 +82,22 @@ func (s *session) tellPartner(origin port.Origin) {
 		port.Partners
 	})
 	told := lite.Notice{}
-	for wait := newcomerEvery; ok; {
+	for looked, starting := time.Now(), false; ok; {
 		select {
 		case <-s.conn.Context().Done():
 			return
-		case <-time.After(wait):
+		case <-time.After(newcomerEvery):
 		}
-		if time.Since(s.began) > countEvery {
-			wait = countEvery
+		if !starting && s.canRest(looked) {
+			continue
 		}
+		looked = time.Now()
 		if s.source.Channels() != 1 { // our library publishes one
 			continue
 		}
 		for path, channel := range s.source.Published() {
 			numbering := marks.Numbering(channel, s.source.Name)
-			if numbering.Starting {
-				wait = newcomerEvery
-			}
+			starting = numbering.Starting
 			told = s.viewer.Publisher.TellPartner(path, numbering, marks.Partnered(channel, s.source.Name), told)
 			s.viewer.Publisher.TellTimeline(path, numbering.Timeline)
 		}

@@ -11,6 +11,7 @@ export interface Stretch {
   run: number;
   at: number;
   shift: number;
+  period: number;
   /** From its first frame to its last. */
   reach: number;
   born: number;
@@ -23,7 +24,8 @@ export function stretchOf({ frames, born }: Whole): Stretch | undefined {
   if (!box) return undefined;
   const shift = box.byteLength >= 32 ? Number(box.getBigInt64(24)) / 1e6 : 0;
   const reach = frames.reduce((most, frame) => Math.max(most, millis(frame) - millis(first)), 0);
-  return { run: box.getUint32(4), at: millis(first) - shift, shift, reach, born };
+  const period = Number(box.getBigInt64(16)) / 1e6;
+  return { run: box.getUint32(4), at: millis(first) - shift, shift, period, reach, born };
 }
 
 /** Returns the run that a group's first frame states, if it does. */
@@ -35,8 +37,16 @@ export function runOf({ payload }: Frame): number | undefined {
 export function repeats(next: Stretch | undefined, last: Stretch | undefined): boolean {
   if (!next || !last || next.run === last.run) return false;
   const after = next.at - last.at;
-  const sameFeed = next.shift === last.shift || Math.abs(after - (next.born - last.born)) <= sameMoment;
-  return sameFeed && after > -longestRepeat && after < Math.max((last.reach * 3) / 4, 1);
+  return sameFeed(next, last) && after > -longestRepeat && after < Math.max((last.reach * 3) / 4, 1);
+}
+
+/** Whether two groups' times can be compared. Those that are whole periods apart only with their shifts lie on either side of a step. */
+function sameFeed(next: Stretch, last: Stretch): boolean {
+  const [wander, skew] = [50, 650];
+  const [apart, step, later] = [next.at - last.at, next.shift - last.shift, next.born - last.born];
+  const whole = (time: number) => Math.abs(time - Math.round(time / last.period) * last.period) <= wander;
+  const stepped = whole(apart + step) && !whole(apart) && Math.abs(apart + step - later) <= skew;
+  return step === 0 || (!stepped && Math.abs(apart - later) <= sameMoment);
 }
 
 export function millis({ timestamp }: Frame): number {

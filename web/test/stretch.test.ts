@@ -13,6 +13,7 @@ function group(sequence: number, run: number, at: number, born: number, shift = 
   view.setUint32(8, 40);
   payload.set(new TextEncoder().encode("skiphrun"), 12);
   view.setUint32(20, run);
+  view.setBigInt64(32, 2_000_000_000n);
   view.setBigInt64(40, BigInt(shift) * 1_000_000n);
   const frames = [0, 1960].map((offset) => ({ payload, timestamp: new Moq.Time.Timestamp((at + shift + offset) * 90, Moq.Time.Timescale(90_000)) }));
   return { sequence, frames, source: "main", born };
@@ -34,4 +35,8 @@ test("no picture comes twice from a receiver that gives it a higher number", asy
 
 test("a step back in the feed's times is no repeat", async () => {
   assert.deepEqual(await delivered(group(50, 1, 100_000, 0), group(51, 2, 82_000, 2000, 20_000)), [50, 51]);
+});
+
+test("nor is a step back of a second, when the next group comes from the other receiver", async () => {
+  assert.deepEqual(await delivered(group(50, 1, 100_000, 0), group(51, 2, 101_000, 2000, 1000)), [50, 51]);
 });

@@ -235,7 +235,7 @@ func TestInputThatCannotWorkNamesTheOptionToChange(t *testing.T) {
 		{"samples in the header", made("-g 50 -f mp4 -movflags frag_keyframe -"), "add empty_moov"},
 		{"the default keyframe interval", made(byFrame), "-force_key_frames 'expr:gte(t,n_forced*2)'"},
 		{"another interval", made("-g 40 -sc_threshold 0" + byFrame), "--group 1.6s"},
-		{"keyframes that wander", made("-force_key_frames 0,2,4,5.2,7.2,9.2,10.4,12.4,14.4" + byFrame), "-force_key_frames"},
+		{"keyframes that wander", made("-force_key_frames 0,2,3.2,4.8,7.8,9.2,10.6,13.6,15,16.2" + byFrame), "-force_key_frames"},
 		{"one rendition off the boundary", made("-map 0 -map 0 -g:v:0 50 -g:v:1 70 -sc_threshold 0" + byFrame), "video1 has no keyframe"},
 		{"MP2 audio", made("-g 50 -c:a mp2" + byFrame), "-c:a aac"},
 		{"AAC in 5.1(side)", made("-t 1 -af aformat=channel_layouts=5.1(side)" + byFrame), "-channel_layout 5.1"},

@@ -32,11 +32,29 @@ func (c *Cutter) groupsBehind(seq int64, start time.Duration) int64 {
 	switch {
 	case !ok, (lead - whole).Abs() > c.length/4:
 	case whole.Abs() <= maxReorder: // B-frames move decode times that far
-	case whole.Abs() > c.length+start/50: // groups may outlast their stated length by a frame, so its numbers count something else
+	case !c.mayHaveDrifted(whole, start): // so its numbers count something else
 	default:
 		return int64(whole / c.length)
 	}
 	return 0
+}
+
+// mayHaveDrifted reports whether numbers can be so far from their timestamps by some time. Groups may outlast their stated length by a frame.
+func (c *Cutter) mayHaveDrifted(by, at time.Duration) bool { return by.Abs() <= c.length+at/50 }
+
+// carryOn returns the number of a first grid's group: by its time, unless the channel's numbers have drifted from their times.
+func (c *Cutter) carryOn(g grid) int64 {
+	if c.earlier == nil {
+		return g.seq
+	}
+	if before := c.earlier(); before.length > 0 {
+		n := before.nearest(g.start) - g.seq
+		unmoved := (g.start - before.boundary(g.seq+n)).Abs() <= jitter
+		if (max(n, -n) > 1 || n > 0 && unmoved) && c.mayHaveDrifted(time.Duration(n)*c.length, g.start) {
+			return max(g.seq+n, 0)
+		}
+	}
+	return g.seq
 }
 
 // joining returns what to add to the numbers of a first grid, to make them the partner's. key begins one of its groups.
@@ -54,6 +72,9 @@ func (c *Cutter) followPartner(t *track, key fmp4.Sample) {
 	next, pts := t.seq+1, key.PTS()
 	if t.seq < 0 || (pts-c.grid.boundary(next)).Abs() > tolerance(t.frame, c.length) || pts-t.lastKey <= sceneCutFrames*t.frame {
 		return
+	}
+	if c.movedAt-c.Partner().Timestamp > rounding && pts-c.movedAt < wordDelay+2*c.length {
+		return // its word is of the boundaries before
 	}
 	if n := c.groupsBehind(next, key.Track.Time(key.DTS)); n > 0 {
 		c.wander.unsure = false

@@ -53,7 +53,7 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 		c.log.Warn("a track comes only in pieces, and makes no groups", "track", t.name)
 		t.idle, t.madeBy = 0, c.made
 	case t.idle > maxIdleGroups*c.length:
-		return fmt.Errorf("%v of %s has come and made no group; %s", t.idle.Round(time.Second), t.name, restartAdvice)
+		return t.refuse(fmt.Errorf("%v of %s has come and made no group; %s", t.idle.Round(time.Second), t.name, restartAdvice))
 	}
 	return nil
 }

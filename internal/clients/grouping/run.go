@@ -18,6 +18,7 @@ const originSlack = 2 * time.Second
 type runClock struct {
 	times    *timeline
 	run      fmp4.Run
+	rank     media.Rank    // that goes with it
 	next     uint64        // the number after the latest that a track has begun
 	earliest time.Time     // the origin by the promptest sample since the last group began, if any
 	latest   time.Duration // timestamp
@@ -48,7 +49,7 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 	if fresh {
 		c.run.ID, c.run.Origin = 1+rand.Uint32N(math.MaxUint32), c.earliest
 	}
-	c.run.Shift, c.run.Cues = c.times.shift(), ""
+	c.run.Shift, c.run.Cues, c.rank = c.times.shift(), "", c.times.rank
 	c.cues.Forget(c.latest - 7*max(c.run.Period, time.Second)) // an HLS playlist lasts six groups
 	for _, s := range c.cues {
 		c.run.Cues = c.run.Cues.With(s.At, s.Section)

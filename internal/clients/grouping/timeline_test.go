@@ -282,3 +282,30 @@ func TestNumbersKeepToTheClockThroughASendersRestart(t *testing.T) {
 		})
 	}
 }
+
+func TestSoundStaysWithAPictureWhoseClockRestartsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const frame = 40 * time.Millisecond
+		p := steps{log: quiet}
+		for at := time.Duration(0); at < 60*time.Second; at += frame {
+			sound, picture := at, at
+			if at >= 40*time.Second { // the whole encoder restarts
+				sound -= 40 * time.Second
+				picture = sound
+			} else if at >= 14200*time.Millisecond {
+				picture -= 14200 * time.Millisecond
+			}
+			samples := []fmp4.Sample{{Track: soundTrack, DTS: soundTrack.Ticks(sound), Duration: 1920}}
+			if at < 12*time.Second || picture != at {
+				samples = append(samples, fmp4.Sample{Track: pictureTrack, DTS: pictureTrack.Ticks(picture), Duration: 3600})
+			}
+			p.mend(samples, time.Now())
+			for _, s := range samples {
+				if (s.PTS() - at).Abs() > frame {
+					t.Fatalf("track %d has %v at %v", s.Track.ID, s.PTS(), at)
+				}
+			}
+			time.Sleep(frame)
+		}
+	})
+}

@@ -1,0 +1,115 @@
+package grouping
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hitless/hitless/client"
+)
+
+// A source that starts takes the channel's offset if it has the channel's feed. Otherwise it goes by the channel's clock,
+// which is all that outlasts a step or a restart. See journal/who-gives-way-in-a-pair.md.
+
+// ownStart is the latest first timestamp of an input that is taken to count from its own start.
+const ownStart = time.Minute
+
+// place returns the offset that a source starts with, and whether that is an estimate by the channel's clock.
+func (l *timeline) place(channel client.Timeline) (at offset, byClock bool) {
+	switch {
+	case channel.Live:
+		return l.join(channel)
+	case channel.Reached > 0:
+		return l.goOn(channel)
+	}
+	return l.startAlone(), false
+}
+
+// join places a source beside a partner. That may have stepped or fallen silent since its last word.
+func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
+	same, ahead := l.match(partner)
+	if own := l.steps.shift(); !l.released && own != 0 && (ahead+own).Abs() <= estimateError && l.predatesStep(partner, same) {
+		return offset{same.base + own, same.wraps}, false
+	}
+	onTheClock := (l.steps.reached() - partner.Reached).Abs() <= estimateError
+	restarted := l.afresh && l.countsFromStart()
+	if own := partner.Own; own != nil && (!l.released || own.Rank.OlderCount(l.rank)) {
+		restarted = restarted || !l.continues(*own) || (own.Shift-partner.Shift).Abs() > rounding
+	}
+	switch {
+	case ahead.Abs() <= estimateError && (same.wraps == 0 || !l.afresh || !l.countsFromStart()):
+		return same, false
+	case ahead.Abs() < sameFeed && !restarted && !onTheClock: // one of the two gets the feed late
+		return same, false
+	case restarted || l.countsFromStart() || partner.Rank.Count != 0:
+		return l.fallIn(partner), true
+	}
+	return l.offset, false // a partner that states no rank would not hold its own against an estimate
+}
+
+// predatesStep reports whether a partner's word is for a picture from before a step that this source has had while it waited.
+func (l *timeline) predatesStep(partner client.Timeline, same offset) bool {
+	at := partner.At - same.total()
+	ownKey := l.key != nil && *l.key >= l.steps.left-rounding && (at-*l.key).Abs() <= rounding
+	return partner.At != 0 && !ownKey && at-l.steps.shift() < l.steps.left
+}
+
+// fallIn puts an input that shares no times with its partner on that one's boundaries, as near to the clock as it can.
+// A failover then goes on at once, within half a group, and their unlike shifts raise the alarm.
+func (l *timeline) fallIn(partner client.Timeline) offset {
+	var phase time.Duration
+	if boundary := cmp.Or(partner.At, l.mesh.Partner().Timestamp); l.key != nil && boundary != 0 {
+		phase = boundary - *l.key
+	}
+	return l.estimate(partner, phase+(partner.Reached-l.steps.reached()-phase).Round(l.group))
+}
+
+// estimate returns an offset that adds so much in all. It has the channel's wraps, so that an edge can tell if the feed is the same after all.
+func (l *timeline) estimate(channel client.Timeline, total time.Duration) offset {
+	same, _ := l.match(channel)
+	return offset{(total - wrapTime(same.wraps)).Round(time.Microsecond), same.wraps}
+}
+
+// goOn takes up the count of a channel that has no source on the air. Times that lie
+// ahead are brought back, since players follow a leap badly, unless they are Unix time.
+func (l *timeline) goOn(channel client.Timeline) (at offset, byClock bool) {
+	own := channel
+	if o := channel.Own; o != nil && !l.released && (o.Reached-channel.Reached).Abs() <= estimateError && (o.Shift-channel.Shift).Abs() <= rounding {
+		own = *o // by their own clocks two receivers find the same, whatever their skew
+	}
+	behind := own.Reached - l.steps.reached()
+	same, _ := l.match(channel)
+	switch {
+	case l.continues(own):
+		return same, false
+	case behind <= 0 && (sinceEpoch()-l.steps.reached()).Abs() <= time.Hour:
+		return offset{}, false
+	}
+	return offset{roundUp(behind - wrapTime(same.wraps)), same.wraps}, true
+}
+
+// continues reports whether the input is the feed of a source that has stopped. It has then kept
+// to the clock meanwhile, or else it resumes where it stopped, and is late.
+func (l *timeline) continues(past client.Timeline) bool {
+	same, ahead := l.match(past)
+	if l.released { // it may have been on the air beside that source
+		return ahead.Abs() <= estimateError
+	}
+	skipped := *l.first + wrapTime(same.wraps) + past.Shift - cmp.Or(past.Last, past.Reached-past.Idle)
+	if ahead < -estimateError || ahead < -leastLoss && past.Last != 0 { // an ingress that says where it stopped knows its clock well
+		return skipped.Abs() <= pauseStep && ahead > -sameFeed
+	}
+	return ahead <= estimateError && (ahead >= -pauseStep || skipped >= -pauseStep)
+}
+
+func (l *timeline) countsFromStart() bool { return *l.first > -time.Second && *l.first < ownStart }
+
+func sinceEpoch() time.Duration { return time.Duration(time.Now().UnixNano()) }
+
+// startAlone puts an input that counts from its own start on Unix time, so that its next start comes later even
+// if every relay has forgotten this one. Two that start together need no word while they keep their own times.
+func (l *timeline) startAlone() offset {
+	if l.mesh.Partner().Present || !l.countsFromStart() {
+		return l.offset
+	}
+	return offset{base: (sinceEpoch() - l.steps.reached()).Round(l.group).Round(time.Microsecond)}
+}

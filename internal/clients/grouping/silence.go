@@ -1,0 +1,58 @@
+package grouping
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/client"
+)
+
+// leastLoss is the least time that a sender's timestamps are found to have lost over a restart. Less fits in a viewer's budget.
+const leastLoss = 750 * time.Millisecond
+
+// silence follows the input's return after it has brought nothing at all, as when a sender restarts on the same port.
+type silence struct {
+	heard time.Time // the latest fragment
+	ended time.Time // the last silence
+
+	// While the return has yet to be judged.
+	open    bool
+	began   time.Time
+	left    time.Duration // the time that the input had reached then
+	samples int           // of the lead track, since
+	skipped bool          // they began with a hole
+}
+
+// before takes the time that the input had reached before a fragment came.
+// An encoder whose pictures are few holds them back for uneven times, so only the end of a steady flow counts.
+func (s *silence) before(reached time.Duration, now time.Time) {
+	if now.Sub(s.heard) > leastLoss {
+		*s = silence{open: s.heard.Sub(s.ended) > leastLoss, began: s.heard, left: reached, ended: now}
+	}
+	s.heard = now
+}
+
+// after takes what that fragment showed. The first picture may be the last from before the silence, which waited for the next.
+func (s *silence) after(found findings) {
+	s.skipped = s.skipped || found.hole && s.samples < 2
+	s.samples += found.samples
+}
+
+// resume puts the input back on the clock if its times skipped in a silence, but by less than that lasted. Input that
+// goes on where it stopped is left as it is, and is late. It reports false if the input must wait a little longer.
+func (l *timeline) resume(channel client.Timeline, now time.Time) bool {
+	s := &l.silence
+	lost, back := now.Sub(s.began)-(l.steps.reached()-s.left), now.Sub(s.ended)
+	switch {
+	case !s.open, lost <= leastLoss, l.held.full(), !s.skipped && (s.samples >= 2 || back >= calmTime):
+	case back < calmTime, l.held.catchingUp(now):
+		return false
+	default:
+		l.log.Warn("the input's times have lost time in a silence, as when its sender restarts", "lost", lost.Round(time.Millisecond))
+		l.base, l.cut = l.base+lost.Round(pauseStep), true
+		l.steps.left, l.steps.stepped = s.left, now
+		l.demote(channel, now)
+	}
+	l.cut = l.cut || s.open && s.skipped && s.ended.Sub(s.began) > l.group*3/2
+	s.open = s.open && !s.skipped && s.samples < 2 && back < calmTime
+	return true
+}

@@ -1,0 +1,27 @@
+package fmp4
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+const rankTag = "hrnk"
+
+// WithRank returns a fragment followed by its source's rank, in a box that players skip. It goes after the run.
+// The box holds "hrnk", and the rank's count and since in 8 bytes each.
+func WithRank(fragment []byte, r media.Rank) []byte {
+	body := binary.BigEndian.AppendUint64([]byte(rankTag), uint64(r.Count))
+	return append(fragment, makeBox("skip", binary.BigEndian.AppendUint64(body, uint64(r.Since)))...)
+}
+
+// RankOf returns what WithRank put in a frame, or the zero Rank.
+func RankOf(frame []byte) media.Rank {
+	for kind, body, rest := cutBox(frame); kind != nil; kind, body, rest = cutBox(rest) {
+		if body, ok := bytes.CutPrefix(body, []byte(rankTag)); ok && string(kind) == "skip" && len(body) >= 16 {
+			return media.Rank{Count: int64(binary.BigEndian.Uint64(body)), Since: int64(binary.BigEndian.Uint64(body[8:]))}
+		}
+	}
+	return media.Rank{}
+}

@@ -1,0 +1,22 @@
+package fmp4
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAGroupAfterAShortStepBackIsNoRepeat(t *testing.T) {
+	const s = time.Second
+	group := func(run uint32, at, born, shift time.Duration) Stretch {
+		return StretchOf(WithRun(nil, Run{ID: run, Period: 2 * s, Shift: shift}), at+shift, 1960*time.Millisecond, time.Unix(0, int64(born)))
+	}
+	last := group(1, 100*s, 0, 0)
+	if group(2, 101*s, 2*s, s).Repeats(last) {
+		t.Error("a group that follows on across a step was taken for a repeat")
+	}
+	for _, shift := range []time.Duration{s / 2, s, 2 * s} {
+		if !group(2, 100*s, s/4, shift).Repeats(last) {
+			t.Errorf("the same pictures with a shift of %v were taken for new", shift)
+		}
+	}
+}

@@ -1,0 +1,188 @@
+package feeds
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/clients/grouping"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+const (
+	wrap = 1 << 33 * s / 90_000
+	// fromStart is the first timestamp of ffmpeg's MPEG-TS.
+	fromStart = 1400 * ms
+	label     = "made=%d;"
+)
+
+// format is an encoder's frame rate, and what the publishers are told of it.
+type format struct {
+	frame    uint32 // at 90 kHz
+	interval int    // pictures from one keyframe to the next
+	group    time.Duration
+}
+
+var pal, ntsc = format{3600, 50, 2 * s}, format{3003, 60, 2002 * ms}
+
+// encoder makes pictures and sound. Each sample is labelled with the time at which it was made, which is its place in the programme.
+type encoder struct {
+	format
+	st             *station
+	picture, sound fmp4.Sample   // the next of each, with the programme's times
+	offset         time.Duration // of the timestamps from those
+	sinceKey       int
+	off            bool
+}
+
+func (st *station) newEncoder(f format, first time.Duration) *encoder {
+	video, err := fmp4.NewTrack(fmp4.Description{ID: 1, Timescale: 90000, Codec: &codecs.H264{
+		SPS: []byte{0x67, 0x42, 0xc0, 0x0a, 0xda, 0x18, 0x9a, 0x10, 0, 0, 3, 0, 0x10, 0, 0, 3, 3, 0xc0, 0xf1, 0x22, 0x6a},
+		PPS: []byte{0x68, 0xce, 0x0f, 0xc8},
+	}})
+	st.must(err)
+	audio, err := fmp4.NewTrack(fmp4.Description{ID: 2, Timescale: 48000, Codec: &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: 2, SampleRate: 48000, ChannelConfig: 2}}})
+	st.must(err)
+	return &encoder{format: f, st: st, offset: first, picture: fmp4.Sample{Track: video, Duration: f.frame}, sound: fmp4.Sample{Track: audio, Duration: 1024, Key: true}}
+}
+
+// encode sends what is due.
+func (e *encoder) encode() {
+	for ; e.picture.PTS() <= e.st.now(); e.sinceKey++ {
+		e.picture.Key = e.sinceKey%e.interval == 0
+		e.send(&e.picture)
+	}
+	for e.sound.PTS() < e.picture.PTS() {
+		e.send(&e.sound)
+	}
+}
+
+func (e *encoder) send(next *fmp4.Sample) {
+	sample, text := *next, fmt.Sprintf(label, next.PTS())
+	sample.DTS += sample.Track.Ticks(e.offset)
+	sample.Data = append([]byte{0, 0, 0, byte(1 + len(text)), 0x06}, text...)
+	next.DTS, next.Lost = next.DTS+int64(next.Duration), false
+	for _, r := range []*receiver{e.st.main, e.st.backup} {
+		if r.encoder == e && !e.off && !r.deaf {
+			r.coming = append(r.coming, arrival{sample, e.st.now() + r.skew})
+		}
+	}
+}
+
+// step changes the timestamps, while pictures and keyframes go on as they were.
+func (e *encoder) step(by time.Duration) { e.offset += by }
+
+// forceKeyframe starts the keyframe interval anew. The rest of the group that it falls in may be lost.
+func (e *encoder) forceKeyframe() {
+	e.st.viewer.excuse(e.st.now(), e.st.now()+e.group)
+	e.st.viewer.excuseTrack("audio", e.groupBegan()+e.group, e.st.now()+2*e.group) // one group, which runs on to a new boundary
+	e.sinceKey = 0
+}
+
+// splice cuts to a part with other timestamps, and the feed's counters jump. The group under way is lost.
+func (e *encoder) splice(by time.Duration) {
+	e.st.viewer.excuse(e.groupBegan(), e.st.now())
+	e.start(e.next() + by)
+	e.picture.Lost = true
+}
+
+// stop loses the group under way.
+func (e *encoder) stop() { e.off = true }
+
+// start begins with a keyframe that has the given timestamp.
+func (e *encoder) start(first time.Duration) {
+	e.off, e.sinceKey, e.offset = false, 0, first-e.picture.PTS()
+}
+
+// next returns the timestamp of the next picture.
+func (e *encoder) next() time.Duration { return e.picture.PTS() + e.offset }
+
+// groupBegan returns the latest keyframe's place in the programme.
+func (e *encoder) groupBegan() time.Duration {
+	return e.picture.PTS() - time.Duration((e.sinceKey-1)%e.interval+1)*e.picture.Length()
+}
+
+type arrival struct {
+	fmp4.Sample
+	at time.Duration
+}
+
+// receiver is a publisher, with what MPEG-TS does to its samples.
+type receiver struct {
+	st      *station
+	name    string
+	cost    uint32
+	site    *site
+	encoder *encoder
+	skew    time.Duration
+	deaf    bool
+	coming  []arrival
+
+	source *grouping.Source // nil while it is down
+	clock  *time.Duration   // the latest timestamp, counting on across wraps
+	held   *fmp4.Sample     // a picture, until the next shows its length
+}
+
+func (st *station) newReceiver(name string, cost uint32, at *site) *receiver {
+	r := &receiver{st: st, name: name, cost: cost, site: at, encoder: st.encoder}
+	r.start()
+	return r
+}
+
+// ownEncoder gives the receiver an encoder of its own, which is in step with the other.
+func (r *receiver) ownEncoder() { r.encoder = new(*r.encoder) }
+
+// start connects. It takes the place of any connection that is still open, as an ingest does for a new sender.
+func (r *receiver) start() {
+	p, err := client.NewPublisher(client.PublisherConfig{Mesh: r.site.mesh(r.name), Channel: "tv", Source: r.name, Cost: r.cost})
+	r.st.must(err)
+	if r.clock, r.held = nil, nil; r.source != nil {
+		r.source.Close() // the relay ends its Publisher
+	}
+	r.source, err = grouping.NewSource(r.st.t.Context(), grouping.Config{Publisher: p, Group: r.encoder.group, Log: r.st.log(r.name)})
+	r.st.must(err)
+}
+
+func (r *receiver) kill() {
+	if r.source != nil {
+		r.source.Publisher.Abort()
+		r.source.Close()
+	}
+	r.source, r.clock, r.held = nil, nil, nil
+}
+
+func (r *receiver) receive() {
+	for ; len(r.coming) > 0 && r.coming[0].at <= r.st.now(); r.coming = r.coming[1:] {
+		if r.source != nil {
+			r.take(r.coming[0].Sample)
+		}
+	}
+}
+
+func (r *receiver) take(sample fmp4.Sample) {
+	if r.clock == nil {
+		r.clock = new(wrap / 2)
+		r.st.must(r.source.Describe("video", r.encoder.picture.Track))
+		r.st.must(r.source.Describe("audio", r.encoder.sound.Track))
+	}
+	sample = sample.Later(int64((*r.clock-sample.PTS()).Round(wrap)/wrap)<<33, 90_000)
+	*r.clock = sample.PTS()
+	if sample.Track.Codec.IsVideo() {
+		next, held := sample, r.held
+		if held != nil || next.Key {
+			r.held = &next
+		}
+		if held == nil {
+			return
+		}
+		if sample = *held; next.DTS > held.DTS && next.DTS-held.DTS < 1<<31 {
+			sample.Duration = uint32(next.DTS - held.DTS)
+		}
+	}
+	if r.held != nil {
+		r.st.must(r.source.Write([]fmp4.Sample{sample}))
+	}
+}

@@ -1,0 +1,117 @@
+package feeds
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/client"
+)
+
+// span is a part of the programme.
+type span struct{ from, to time.Duration }
+
+// viewer watches the picture and the sound.
+type viewer struct {
+	st      *station
+	watcher *client.Watcher
+	excused map[string][]span // by track
+
+	mu         sync.Mutex
+	got        map[string][]span // from each group's first sample to its last
+	renumbered bool
+}
+
+var tracks = []string{"video", "audio"}
+
+// A boundary may lie up to a picture before its keyframe, so two sources whose shifts differ may share a block or two of sound.
+var overlaps = map[string]time.Duration{"audio": 40 * ms}
+
+func (st *station) newViewer(at *site) *viewer {
+	w, err := client.NewWatcher(client.WatcherConfig{Mesh: at.mesh("viewer")})
+	st.must(err)
+	v := &viewer{st: st, watcher: w, got: map[string][]span{}, excused: map[string][]span{}}
+	v.excuse(0, 6*s)
+	for _, track := range tracks {
+		sub, err := w.Subscribe("tv", track, client.SubscribeOptions{})
+		st.must(err)
+		go func() {
+			for event, err := sub.Next(st.t.Context()); err == nil; event, err = sub.Next(st.t.Context()) {
+				v.note(track, event)
+			}
+		}()
+	}
+	return v
+}
+
+func (v *viewer) note(track string, event client.Event) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch e := event.(type) {
+	case client.Signal:
+		v.renumbered = v.renumbered || e.Kind == client.Renumbered
+		v.st.log("viewer").Info("signal", "track", track, "kind", e.Kind, "detail", e.Detail)
+	case *client.Group:
+		var made []time.Duration
+		for _, f := range e.Frames {
+			var at time.Duration
+			if i := bytes.Index(f.Payload, []byte("made=")); i >= 0 { // silence has no label
+				_, _ = fmt.Sscanf(string(f.Payload[i:]), label, &at)
+				made = append(made, at)
+			}
+		}
+		if len(made) > 0 {
+			v.got[track] = append(v.got[track], span{made[0], made[len(made)-1]})
+			v.st.log("viewer").Info("group", "track", track, "seq", e.Seq, "source", e.Source, "from", made[0], "to", made[len(made)-1], "age", e.Age)
+		}
+	}
+}
+
+// excuse lets a part of the programme be missing.
+func (v *viewer) excuse(from, to time.Duration) {
+	for _, track := range tracks {
+		v.excuseTrack(track, from, to)
+	}
+}
+
+func (v *viewer) excuseTrack(track string, from, to time.Duration) {
+	v.excused[track] = append(v.excused[track], span{from, to})
+}
+
+// judge fails the test if the viewer was renumbered, or got anything twice, or lacks anything without an excuse.
+func (v *viewer) judge() {
+	const frame = 45 * ms
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	t := v.st.t
+	if v.renumbered {
+		t.Error("the viewer was renumbered")
+	}
+	for _, track := range tracks {
+		var reached time.Duration
+		lacks := func(until time.Duration) {
+			for at := reached + frame; at < until; at += frame {
+				if !slices.ContainsFunc(v.excused[track], func(e span) bool { return e.from-2*frame <= at && at <= e.to+frame }) {
+					t.Errorf("%s lacks %v to %v", track, reached.Round(ms), until.Round(ms))
+					return
+				}
+			}
+		}
+		for _, g := range v.got[track] {
+			if lacks(g.from); g.from+overlaps[track] <= reached && reached > 0 {
+				t.Errorf("%s has %v to %v twice", track, g.from.Round(ms), reached.Round(ms))
+			}
+			reached = g.to
+		}
+		lacks(v.st.now() - 3*s)
+	}
+}
+
+// reached returns the place of the latest picture.
+func (v *viewer) reached() time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.got["video"][len(v.got["video"])-1].to
+}
