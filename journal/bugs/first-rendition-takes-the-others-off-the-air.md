@@ -1,4 +1,4 @@
-# A fault in the first rendition takes the others off the air (open)
+# A fault in the first rendition takes the others off the air
 
 **Found by** an independent test of the clients.
 
@@ -14,4 +14,6 @@ If it stops just once, or loses one keyframe, `video1` loses no group. P2 and P4
 **Cause.** When the lead track misses a boundary, `Cutter.missed` in `internal/clients/grouping/grouping.go` unlocks the grid. `holds` then keeps back every picture track until the lead's next keyframe.
 The other tracks' keyframes are not looked at, and `probe` times its search by the lead's samples alone. `checkProgress` counts what is held as a track that makes no group.
 
-**Test.** `TestASecondRenditionOutlivesAFirstThatSputtersOut` in `internal/clients/transmux` is marked as expected to fail.
+**Fix.** A rendition that is making groups goes on by the old grid. It takes the lead when the first has had no keyframe for a group and a half. The lead for steps in the timestamps passes on likewise.
+
+**Test.** `TestASecondRenditionOutlivesAFirstThatSputtersOut` in `internal/clients/transmux`.

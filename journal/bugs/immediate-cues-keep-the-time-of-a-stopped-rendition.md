@@ -1,4 +1,4 @@
-# Immediate cues keep the time at which the first rendition stopped (open)
+# Immediate cues keep the time at which the first rendition stopped
 
 **Found by** an independent test of the clients.
 
@@ -7,4 +7,6 @@ All three are delivered for 8.1 s, a tick apart, though `video1` plays on. If th
 
 **Cause.** `input.Start` in `internal/clients/transmux/stream.go` moves `transportStream.now` only for the first picture that the PMT lists, once that has come. `Section` dates a cue that has no time by it.
 
-**Test.** `TestAnImmediateCueHasItsTimeThoughTheFirstRenditionHasStopped` in `internal/clients/transmux` is marked as expected to fail.
+**Fix.** Any stream moves the time on, once it is over 2 s from the first picture.
+
+**Test.** `TestAnImmediateCueHasItsTimeThoughTheFirstRenditionHasStopped` in `internal/clients/transmux`.

@@ -1,4 +1,4 @@
-# A ladder at 29.97 fps ends when its first rendition stops (open)
+# A ladder at 29.97 fps ends when its first rendition stops
 
 **Found by** an independent test of the clients.
 
@@ -8,4 +8,6 @@ The manual advises `--group 2.002s`, but only so that two sources agree on their
 
 **Cause.** Each group is 2 ms longer than `--group`, and `Cutter.picture` in `internal/clients/grouping/grouping.go` moves the grid only for the lead track's keyframes. No other track takes the lead, so the rest drift out of the tolerance.
 
-**Test.** `TestASecondRenditionOutlivesTheFirstAtAFractionalRate` in `internal/clients/transmux` is marked as expected to fail.
+**Fix.** Another rendition [takes the lead](first-rendition-takes-the-others-off-the-air.md).
+
+**Test.** `TestASecondRenditionOutlivesTheFirstAtAFractionalRate` in `internal/clients/transmux`.

@@ -63,7 +63,13 @@ func (f *feed) run(ctx context.Context, cfg transmux.Config, timeout time.Durati
 	_, cfg.Afresh = f.sender.(*rtmpSender)
 	go f.watch(done, cfg, timeout)
 	cfg.Counts = &f.counts
-	err := transmux.Publish(ctx, cfg, func(out *transmux.Feed) error { return f.pump(out, &f.line) })
+	err := transmux.Publish(ctx, cfg, func(out *transmux.Feed) error {
+		err := f.pump(out, &f.line)
+		if errors.Is(err, errReplaced) {
+			f.stop(err) // whatever it sent, as a stray datagram may be all, the next sender is to be heard
+		}
+		return err
+	})
 	f.stop(err)
 	return *f.cause.Load()
 }

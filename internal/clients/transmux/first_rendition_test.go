@@ -3,8 +3,6 @@ package transmux
 import (
 	"slices"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 const lesserPID = 0x102
@@ -15,7 +13,6 @@ func twoRenditions(first, whole []unit) []byte {
 }
 
 func TestASecondRenditionOutlivesAFirstThatSputtersOut(t *testing.T) {
-	knownbug.Always(t, "of video1 has come and made no group")
 	all := unpack(t, encode(t, picture+x264+"-bf 0 -t 16 -output_ts_offset 100.6 -f mpegts -"))
 	r := receive(t, twoRenditions(slices.Concat(between(all, 0, 104.5), between(all, 105.2, 105.6)), all))
 	if got := r.tracks["video1"].seqs(); len(got) < 15 {
@@ -24,7 +21,6 @@ func TestASecondRenditionOutlivesAFirstThatSputtersOut(t *testing.T) {
 }
 
 func TestASecondRenditionOutlivesTheFirstAtAFractionalRate(t *testing.T) {
-	knownbug.Always(t, "video1 has no keyframe at each 1s group boundary")
 	all := unpack(t, encode(t, " -f lavfi -i testsrc2=s=32x32:r=30000/1001 "+x264+"-bf 0 -g 30 -t 90 -output_ts_offset 100.6 -f mpegts -"))
 	if got := receive(t, twoRenditions(between(all, 0, 106), all)).tracks["video1"].seqs(); len(got) < 88 {
 		t.Errorf("video1 has only %v", got)
@@ -32,7 +28,6 @@ func TestASecondRenditionOutlivesTheFirstAtAFractionalRate(t *testing.T) {
 }
 
 func TestAnImmediateCueHasItsTimeThoughTheFirstRenditionHasStopped(t *testing.T) {
-	knownbug.Always(t, `the cues are for \[9356400\], not 9626400`)
 	const cuePID = 500
 	all := unpack(t, encode(t, picture+x264+"-bf 0"+asTS))
 	rest := only(all, videoPID, lesserPID)
