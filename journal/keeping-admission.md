@@ -37,6 +37,7 @@ A tenth covers a dead neighbour only in a large site. Each relay now reports wha
 
 - Keeping half a port at most let an uneven pair admit 110 viewers, of whom 23 lost their picture. Half is now kept only for a neighbour that would not fit at all.
 - With no allowance for the age of reports, a pair admitted 89, and 2 lost theirs. The allowance is 5% of one port.
+- Movers could at first fill any relay that had a reserve to 92%. On lossy lines that froze its own viewers while another survivor had room. That limit now lasts only until the reserve is taken.
 
 ## What it costs
 
@@ -50,4 +51,4 @@ More viewers than fit, of 200 kbit/s each, come in 19 s, and then one edge is ki
 
 A site that keeps to the documented (n-1)/n of its capacity is refused nothing. One whose viewers can fall back on another site pays for room that it does not need, since a relay can't see their lists.
 
-A single edge admits 74 as before, whatever the skew, and the limits on cores have not changed.
+A single edge admits 74 as before, unless [standbys lead or budgets are short](bugs/a-full-edge-is-late-with-its-second-copies.md), and the limits on cores have not changed.

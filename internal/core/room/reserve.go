@@ -15,10 +15,14 @@ func (r *Room) PortShares() (needed, free float64, known bool) {
 // Reserve keeps so much of the port's rate from newcomers, for a neighbour's viewers who would have nowhere else to go.
 // If the whole port would not hold them it keeps half, or a small relay beside a large one would admit nobody.
 func (r *Room) Reserve(rate float64) {
-	if set := r.port().Load.Ceiling; rate > kept*set {
+	const unreported = 0.05 // what the neighbours may have admitted since they last spoke
+	set := r.port().Load.Ceiling
+	if rate > kept*set {
 		rate = set / 2
 	}
-	r.reserve, r.reserving = rate, rate > 0
+	if r.reserve = rate; rate > 0 {
+		r.reserve += unreported * set
+	}
 }
 
 // reservedUse is the share of the port that the viewers and the reserve take together.
@@ -26,8 +30,7 @@ func (r *Room) reservedUse() float64 {
 	if r.reserve <= 0 {
 		return 0
 	}
-	const unreported = 0.05 // what the neighbours may have admitted since they last spoke
-	return (r.leastPort(surplusLimits, 0)+r.reserve)/r.port().Load.Ceiling + unreported
+	return (r.leastPort(surplusLimits, 0) + r.reserve) / r.port().Load.Ceiling
 }
 
 // drawOnReserve takes a mover who has been admitted.

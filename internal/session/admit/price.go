@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -17,14 +18,16 @@ type tariff struct {
 	whole bool // they are sent nothing of a group until it is whole
 
 	gathering time.Duration // see Seat.PriceEarly
+	budget    time.Duration // see Seat.PriceBudget
 }
 
 // Prices follows what a seat on one track costs.
 type Prices struct {
 	gate    *Gate
 	track   *fanout.Track
-	classes map[tariff]*room.Class // this and the next are guarded by Meter.mu
+	classes map[tariff]*room.Class // this and the rest are guarded by Meter.mu
 	last    float64                // room.Cut.Last
+	age     time.Duration          // of a group when it is whole
 }
 
 // NewPrices returns the Prices of a track that is being started.
@@ -39,6 +42,9 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	if g := v.Latest(); g != nil {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
+	if by.budget > 0 {
+		p.Within = room.Within(by.budget-t.age, v.Period)
+	}
 	if g := v.Latest(); g != nil && by.gathering > 0 {
 		return earlyPrice(p, len(g.Frames), by.gathering)
 	}
@@ -52,9 +58,16 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	return p
 }
 
+// PriceBudget is for a seat that has not been taken, whose viewer needs each group whole within a latency budget.
+func (s *Seat) PriceBudget(budget time.Duration) {
+	const grain, ample = 100 * time.Millisecond, 5 * time.Second // so that a track has few tariffs
+	s.tariff.budget = min(budget, ample).Truncate(grain)
+}
+
 // Reprice follows the track's bitrate, and reports whether Gate.Dismiss is due.
 func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
 	t.gate.Meter.ForSend(func(r *room.Room, now time.Time) {
+		t.noteAge(v)
 		t.sizeBatches(r, v)
 		for tariff, class := range t.classes {
 			r.Reprice(class, t.price(tariff, v))
@@ -62,6 +75,13 @@ func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
 		overfull = r.Review(now) > 0
 	})
 	return overfull
+}
+
+// noteAge passes over a failover, whose second copies are no time to let more in, and over lateness that no skew explains.
+func (t *Prices) noteAge(v *fanout.View) {
+	if g := v.Latest(); g != nil && (t.age == 0 || v.FailedAt.IsZero()) {
+		t.age = min(v.Due.Sub(g.Born)-v.Period, v.Period+media.MaxSkew)
+	}
 }
 
 // sizeBatches decides how large the track's batches are. The caller holds Meter.mu.

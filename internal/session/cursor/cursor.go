@@ -28,6 +28,8 @@ type Contract struct {
 	State bool
 	// Mover says that it was watching already, and Rejoins that it has had a state at another relay.
 	Mover, Rejoins bool
+	// Dark says that it subscribed in an outage, and so has no picture to lose.
+	Dark bool
 }
 
 // takesFramesBack reports whether the viewer can do without a group of which it has had a part. A stock player shows frames as they come.

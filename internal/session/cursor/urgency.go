@@ -49,7 +49,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		return now.Add(catchUpPatience), 0
 	case !c.joined && c.Mover && !c.HoldsEnds && c.Terms.Priority != 0 && c.awaited(v):
 		return v.UsuallyWhole, slot
-	case !c.joined && c.Mover:
+	case !c.joined && c.Mover && !c.Dark:
 		return now, -moverLead
 	case !c.joined && !c.State:
 		return now, JoinPatience

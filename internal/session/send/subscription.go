@@ -106,6 +106,9 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 	if !held.IsState {
 		s.cursor.Buffer = v.Buffer
 	}
+	if v := held.Look(); v.Latest() != nil && v.Steady && terms.Start == 0 {
+		s.cursor.Dark = s.asked.Sub(v.WholeAt) > v.Period+media.DefaultBudget
+	}
 	s.cursor.Line.Revocable = v.Session.Kind().OverQUIC()
 	s.pulse.ring, s.again.ring, s.held.over.ring = s.missPulse, s.wake, s.endHold
 	s.turn.Store(busy)
