@@ -104,3 +104,16 @@ func TestPacketsThatAreAllLostAreForgotten(t *testing.T) {
 		t.Errorf("%d flights are kept for one packet", len(s.flights))
 	}
 }
+
+func TestASpareWhoseFirstGroupMeetsAJamStartsUpAgain(t *testing.T) {
+	for seed := range uint64(20) {
+		p := path{rate: 30 * mbit, rtt: 80 * ms, buffer: 100 * ms}
+		p.send(packet, time.Second)
+		p.loss, p.dice = 0.6, rand.New(rand.NewPCG(seed, 0))
+		p.send(20*packet, time.Second)
+		p.loss = 0.01
+		if took := p.send(group, 0); took > 2*time.Second {
+			t.Errorf("seed %d: a group took %v", seed, took)
+		}
+	}
+}
