@@ -38,6 +38,7 @@ A tenth covers a dead neighbour only in a large site. Each relay now reports wha
 - Keeping half a port at most let an uneven pair admit 110 viewers, of whom 23 lost their picture. Half is now kept only for a neighbour that would not fit at all.
 - With no allowance for the age of reports, a pair admitted 89, and 2 lost theirs. The allowance is 5% of one port.
 - Movers could at first fill any relay that had a reserve to 92%. On lossy lines that froze its own viewers while another survivor had room. That limit now lasts only until the reserve is taken.
+- The movers' first groups made both survivors rate their ports at about 80% of `egress`, and refuse the last mover. Movers now get the rate from before the fault.
 
 ## What it costs
 

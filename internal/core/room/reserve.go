@@ -20,8 +20,8 @@ func (r *Room) Reserve(rate float64) {
 	if rate > kept*set {
 		rate = set / 2
 	}
-	if r.reserve = rate; rate > 0 {
-		r.reserve += unreported * set
+	if r.reserve, r.reservedPort = 0, 0; rate > 0 {
+		r.reserve, r.reservedPort = rate+unreported*set, r.port().Rate()
 	}
 }
 
