@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 const sharedTransit = `
@@ -56,5 +58,20 @@ func TestASourceThatRelapsesIsNotTakenBackForMinutes(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestBriefPausesOfBothIngressesChangeTheSourceSeldom(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `the source changed \d+ times in five minutes`)
+	for seed := 1; seed <= 8; seed++ {
+		text := fmt.Sprint("seed: ", seed, sharedTransit, "\n  - {do: pause, relays: [a, b], separately: true, at: 8s, until: 300s, for: 200ms..900ms, every: 5s..30s}")
+		r, err := Run("scenario", text, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r.Record.Switches > 4 {
+			t.Fatalf("seed %d: the source changed %d times in five minutes", seed, r.Record.Switches)
+		}
 	}
 }
