@@ -73,6 +73,7 @@ func TestSoundIsPassedOnUnchanged(t *testing.T) {
 		"-c:a eac3 -ac 2":                    "E-AC-3 48000 Hz 2 ch",
 		"-c:a eac3 -ac 6 -b:a 2000k":         "E-AC-3 48000 Hz 6 ch", // in frames of three blocks
 		"-c:a mp2 -ac 2":                     "MPEG audio 48000 Hz 2 ch",
+		"-c:a libmp3lame -ar 11025":          "MPEG audio 11025 Hz 1 ch",
 		"-c:a libmp3lame -ar 24000 -b:a 32k": "MPEG audio 24000 Hz 1 ch",
 	} {
 		t.Run(args, func(t *testing.T) {

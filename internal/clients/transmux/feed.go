@@ -53,14 +53,16 @@ type Feed struct {
 	size    int       // of ready, until it is open
 	open    bool      // the output has had samples
 	began   time.Time // when input first came
-	changes *rate.Limiter
-	problem error // the latest that a stream has had
+	problem error     // the latest that a stream has had
+
+	changes, soundChanges *rate.Limiter
 
 	ts *transportStream // nil unless the input is that
 }
 
 func newFeed(cfg Config, out output) *Feed {
-	return &Feed{cfg: cfg, out: out, changes: rate.NewLimiter(changesPerSecond, changesAtOnce)}
+	limiter := func() *rate.Limiter { return rate.NewLimiter(changesPerSecond, changesAtOnce) }
+	return &Feed{cfg: cfg, out: out, changes: limiter(), soundChanges: limiter()}
 }
 
 // Datagram takes a datagram of MPEG-TS. If the feed has RTP headers, it follows their numbers.
@@ -110,7 +112,7 @@ func (f *Feed) publish() error {
 		return nil
 	}
 	for i, s := range f.ready {
-		if !f.tracks[s.Track.ID-1].listed {
+		if !f.tracks[s.Track.ID-1].listed || f.unsettled(s.Track) {
 			continue
 		}
 		if err := f.describe(s.Track); err != nil {
@@ -124,12 +126,24 @@ func (f *Feed) publish() error {
 	return nil
 }
 
+// unsettled reports whether a sound beside a picture has changed its format once too often. That costs only the sound.
+func (f *Feed) unsettled(mp4 *fmp4.Track) bool {
+	t := f.tracks[mp4.ID-1]
+	if t.described == mp4 || !f.accompanies(t) || f.soundChanges.Allow() {
+		return false
+	}
+	f.warn(t, errUnsettled)
+	return true
+}
+
+func (f *Feed) accompanies(t *track) bool { return !t.video && f.lead() != nil }
+
 func (f *Feed) describe(mp4 *fmp4.Track) error {
 	t := f.tracks[mp4.ID-1]
 	if t.described == mp4 {
 		return nil
 	}
-	if t.described = mp4; !f.changes.Allow() {
+	if t.described = mp4; !f.accompanies(t) && !f.changes.Allow() {
 		return errUnsettled
 	}
 	return f.out.Describe(t.name, mp4)

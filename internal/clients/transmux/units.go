@@ -18,8 +18,10 @@ type Video struct {
 
 // Audio is a stream of sound that comes as blocks.
 type Audio struct {
-	feed   *Feed
-	blocks *elementary.Audio
+	feed       *Feed
+	track      *track
+	blocks     *elementary.Audio
+	configured bool
 }
 
 // AddVideo adds a stream of H264 or H265, at any time.
@@ -31,7 +33,22 @@ func (f *Feed) AddVideo(codec elementary.Codec) *Video {
 
 // AddAudio adds a stream of sound, at any time. Its language is as in ISO 639-2, or "".
 func (f *Feed) AddAudio(codec elementary.Codec, language string) *Audio {
-	return &Audio{f, elementary.NewAudio(f.stream(f.add(identity{language: mpegts.Language(language)}), codec))}
+	return (&Audio{feed: f, track: f.add(identity{language: mpegts.Language(language)})}).In(codec)
+}
+
+// In returns a stream that supplies the same track in some codec. Opus is stereo until it says otherwise.
+func (a *Audio) In(codec elementary.Codec) *Audio {
+	next := &Audio{feed: a.feed, track: a.track, blocks: elementary.NewAudio(a.feed.stream(a.track, codec))}
+	_ = next.SetChannels(2)
+	return next
+}
+
+// SetChannels says how many channels Opus has, unless its header does. An error is as for Configure.
+func (a *Audio) SetChannels(n byte) error {
+	if a.configured || a.blocks.Codec != elementary.Opus {
+		return nil
+	}
+	return a.blocks.Configure([]byte(elementary.OpusHeader(n)))
 }
 
 // LeaveOut notes a stream whose codec is not carried. That is an error if it is the feed's only picture.
@@ -75,9 +92,13 @@ func (v *Video) Lost() {
 
 // Configure takes AAC's AudioSpecificConfig or Opus's identification header, for the blocks that follow.
 // An error leaves the stream as it was, and does not end the feed.
-func (a *Audio) Configure(config []byte) error { return a.blocks.Configure(config) }
+func (a *Audio) Configure(config []byte) error {
+	err := a.blocks.Configure(config)
+	a.configured = a.configured || err == nil
+	return err
+}
 
-// Write takes a block of AAC or Opus, with no framing, or whole frames of another codec.
+// Write takes a block of AAC or Opus, with no framing, or whole frames of ADTS or of another codec.
 func (a *Audio) Write(pts time.Duration, block []byte) error {
 	return a.feed.take(len(block), func() error {
 		a.blocks.Write(ticks(pts), block)

@@ -55,6 +55,20 @@ func (a *avc) learn(set []byte) {
 	}
 }
 
+func (*avc) mend(set []byte) []byte {
+	return mendCutOff(set, func(b []byte) extent {
+		switch sps := new(h264.SPS); {
+		case sps.Unmarshal(b) != nil:
+			return unreadable
+		case sps.VUI == nil:
+			return noVUI
+		case sps.VUI.BitstreamRestriction == nil:
+			return someVUI
+		}
+		return withRestrictions
+	}, 0)
+}
+
 func (a *avc) intra(unit []byte) bool {
 	s, _ := a.readSlice(unit)
 	return s.intra

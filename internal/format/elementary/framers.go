@@ -91,20 +91,37 @@ func (l *latm) read(b []byte) (frame, error) {
 // layers is MP2 and MP3.
 type layers struct{}
 
+// layerHeader also reads MPEG 2.5, which the library doesn't. That is MPEG-2 at half the rate, and clears the last bit of the sync word.
+func layerHeader(b []byte) (h mpeg1audio.FrameHeader, err error) {
+	const versionMask, mpeg2 = 0x18, 0x10
+	head := [frameHead]byte(b)
+	halved := head[1]&versionMask == 0
+	if halved {
+		head[1] |= mpeg2
+	}
+	if err = h.Unmarshal(head[:]); halved {
+		h.SampleRate /= 2
+	}
+	return h, err
+}
+
 func (layers) size(b []byte, _ bool) int {
-	var h mpeg1audio.FrameHeader
 	if len(b) < frameHead {
 		return frameHead
 	}
-	if b[0] != 0xff || h.Unmarshal(b) != nil {
+	if b[0] != 0xff {
+		return 0
+	}
+	h, err := layerHeader(b)
+	if err != nil {
 		return 0
 	}
 	return h.SampleCount()/8*h.Bitrate/h.SampleRate + int(b[2]>>1&1) // the library's is wrong for MP3 at the low rates
 }
 
 func (layers) read(b []byte) (frame, error) {
-	var h mpeg1audio.FrameHeader
-	if err := h.Unmarshal(b); err != nil {
+	h, err := layerHeader(b)
+	if err != nil {
 		return frame{}, err
 	}
 	codec := &codecs.MPEG1Audio{SampleRate: h.SampleRate, ChannelCount: 2}

@@ -56,6 +56,21 @@ func (h *hevc) learn(set []byte) {
 	}
 }
 
+func (*hevc) mend(set []byte) []byte {
+	if hevcType(set[0]) != h265.NALUType_SPS_NUT {
+		return set
+	}
+	return mendCutOff(set, func(b []byte) extent {
+		switch sps := new(h265.SPS); {
+		case sps.Unmarshal(b) != nil:
+			return unreadable
+		case sps.VUI == nil:
+			return noVUI
+		}
+		return someVUI
+	}, 1)
+}
+
 func (*hevc) intra(unit []byte) bool {
 	kind := hevcType(unit[0])
 	return kind >= h265.NALUType_BLA_W_LP && kind <= h265.NALUType_RSV_IRAP_VCL23

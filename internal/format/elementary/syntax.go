@@ -42,6 +42,8 @@ type slice struct {
 type syntax interface {
 	classify(head [headSize]byte) unitKind
 	learn(set []byte)
+	// mend takes a unit of kind sequenceSet. See mendCutOff.
+	mend(set []byte) []byte
 	// intra reports whether a first slice needs no other picture.
 	intra(unit []byte) bool
 	readSlice(unit []byte) (slice, bool)

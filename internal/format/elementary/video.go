@@ -218,6 +218,10 @@ func (v *Video) endUnit() {
 	case v.kind == damaged, (v.kind == sequenceSet || v.kind == pictureSet) && len(unit) > maxSet:
 		v.picture.damaged = true
 	default:
+		if v.kind == sequenceSet && v.picture.sets < 2 { // which bounds the work
+			unit = v.syntax.mend(unit)
+			v.data = append(v.data[:at+lengthSize], unit...)
+		}
 		v.picture.take(v.syntax, v.kind, unit)
 		binary.BigEndian.PutUint32(v.data[at:], uint32(len(unit)))
 		at += lengthSize + len(unit)

@@ -140,21 +140,14 @@ func parseStream(pid int, kind byte, list []byte) Stream {
 		s.readRole(list)
 	}
 	if d := descriptor(list, extensionTag, opusExtension); s.Codec == elementary.Opus {
-		if len(d) == 0 || int(d[0]) >= len(opusLayouts) {
+		if len(d) > 0 {
+			s.Config = elementary.OpusHeader(cmp.Or(d[0], 2)) // 0 is dual mono
+		}
+		if s.Config == "" {
 			s.Codec, s.Name = 0, "Opus in a layout of its own"
-		} else {
-			layout := opusLayouts[d[0]]
-			s.Config = "OpusHead\x01" + layout[:1] + "\x00\x00\x80\xbb\x00\x00\x00\x00" + layout[1:]
 		}
 	}
 	return s
-}
-
-// opusLayouts has, for each of MPEG-TS's codes, the channels, the mapping's family and its table (RFC 7845, 5.1.1).
-var opusLayouts = []string{
-	"\x02\x00", "\x01\x00", "\x02\x00",
-	"\x03\x01\x02\x01\x00\x02\x01", "\x04\x01\x02\x02\x00\x01\x02\x03", "\x05\x01\x03\x02\x00\x04\x01\x02\x03", "\x06\x01\x04\x02\x00\x04\x01\x02\x03\x05",
-	"\x07\x01\x04\x03\x00\x04\x01\x02\x03\x05\x06", "\x08\x01\x05\x03\x00\x06\x01\x02\x03\x04\x05\x07",
 }
 
 // readRole goes through the several ways of marking a sound track. A later one overrides.

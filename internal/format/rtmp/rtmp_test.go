@@ -71,6 +71,9 @@ func receive(s *script) (got []string, err error) {
 		units, err = c.Read()
 		for _, u := range units {
 			text := fmt.Sprintf("%s/%d %d %d %s%s", u.Codec, u.Track, u.DTS.Milliseconds(), u.PTS.Milliseconds(), bytes.Join(u.NALUs, []byte("+")), u.Data)
+			if u.Channels > 0 {
+				text += fmt.Sprint(u.Channels, " channels")
+			}
 			got = append(got, map[bool]string{true: "config "}[u.Config]+map[bool]string{true: "spoilt "}[u.Spoilt]+strings.TrimSpace(text))
 		}
 	}
@@ -101,6 +104,9 @@ func TestMediaIsReadInEachForm(t *testing.T) {
 				video(40, []byte("\xA3hvc1"), counted(4, "b")), video(80, []byte("\xA7\x02abc\x03hvc1"), counted(4, "c")),
 			},
 			[]string{"config hvc1/0 0 0 VPS+SPS", "hvc1/0 0 40 a", "hvc1/0 40 40 b", "hvc1/0 80 80 c"},
+		},
+		"Opus with an empty header, and then its channels": {
+			[][]byte{audio(0, []byte("\x90Opus")), audio(0, []byte("\x94Opus\x00\x06"))}, []string{"Opus/0 0 0 6 channels"},
 		},
 		"further sound tracks": {
 			[][]byte{audio(0, []byte("\x95\x00mp4a\x01ASC")), audio(5, []byte("\x95\x21Opus\x01"), counted(3, "a"), []byte("ac-3\x02"), counted(3, "b"))},
