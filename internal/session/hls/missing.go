@@ -106,7 +106,7 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 	}
 	s.start = peer.start + s.born.Sub(peer.born)
 	if t.video {
-		if inStep && peer.header.format == s.header.format && peer.header.mp4.ID == s.header.mp4.ID {
+		if inStep && peer.header.replaces(s.header) {
 			s.header, s.delay, s.parts, s.size, s.etag, s.standIn = peer.header, peer.delay, peer.parts, peer.size, peer.etag, true
 		}
 		return s
@@ -124,6 +124,11 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 	return s
 }
 
+// replaces reports whether a player can take a picture with this header in the place of one with the other.
+func (h *header) replaces(other *header) bool {
+	return h.format == other.format && h.mp4.ID == other.mp4.ID
+}
+
 // bornBy dates s by another track's segment, if their timestamps can be compared.
 func (s *segment) bornBy(other *segment) time.Time {
 	if born := other.born.Add(s.start - other.start); born.Sub(s.born).Abs() <= maxSlip {
@@ -139,7 +144,7 @@ func (s *segment) adjoins(before *segment, longest time.Duration) bool {
 }
 
 // peer returns another track's own segment from the time of s. Of several, it takes
-// the picture nearest in size to this track's.
+// the picture nearest in size to this track's, in its format if there is one.
 func (t *track) peer(s *segment) *segment {
 	var found []*segment
 	for _, other := range t.channel.tracks {
@@ -157,6 +162,9 @@ func (t *track) peer(s *segment) *segment {
 	distance := func(o *segment) int {
 		if o.header.Height == 0 {
 			return 1 << 20 // sound comes after any picture
+		}
+		if t.video && !o.header.replaces(s.header) {
+			return 1 << 19
 		}
 		return max(o.header.Height-t.header.Height, t.header.Height-o.header.Height)
 	}

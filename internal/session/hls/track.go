@@ -130,6 +130,8 @@ func (t *track) follows(s *segment) bool {
 		return false
 	case s.header.family != t.newest().header.family:
 		return false
+	case s.period > 0 && t.last != nil && t.last.period > s.period && s.number > t.newest().number+t.length(): // the same time has a higher number
+		return false
 	case s.period > 0:
 		return targetFor(s.period) == t.target || t.last == nil && targetFor(s.period) < t.target
 	}

@@ -1,0 +1,108 @@
+package hls
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+func TestTheNearestRenditionInTheSameCodecStandsIn(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.recatalog(func(c *catalog.Catalog) {
+			other, small := c.Video.Renditions["video"], c.Video.Renditions["video"]
+			other.Codec, small.Height = "hvc1.1.6.L93.B0", 360
+			c.Video.Renditions["video1"], c.Video.Renditions["video2"] = other, small
+		})
+		time.Sleep(period + time.Millisecond)
+		r.outline(t)
+		r.send(103, 103*period, period, "video1", "video2")
+		r.run(104, 104, "video1", "video2")
+		equal(t, r.outline(t), "100 101 102 103")
+	})
+}
+
+// returnWith has a player's source come back with groups of another length, numbered by the same clock.
+// It returns the player's playlist at its own relay, and at one that has just started.
+func returnWith(t *testing.T, length time.Duration) (own, other string) {
+	t.Helper()
+	const first = 1_000_000
+	run := runFrom(1, first)
+	r, fresh := carrying("main", run), newRelay()
+	broadcast(first, first+5, r)
+	list := r.join(t, "video")
+	r.restart(fmp4.Run{ID: 2, Origin: run.Origin, Period: length})
+	fresh.source, fresh.stated = r.source, r.stated
+	go fresh.get(list)
+	next := media.Seq((first+6)*period/length) + 1
+	for seq := next; seq < next+3; seq++ {
+		time.Sleep(time.Until(run.Origin.Add(time.Duration(seq+1) * length)))
+		for _, each := range []*relay{r, fresh} {
+			each.send(seq, time.Duration(seq)*length, length, "video", "audio")
+		}
+	}
+	return r.outlineAt(t, list), fresh.outlineAt(t, list)
+}
+
+func TestAPlaylistGoesOnWhenItsSourceReturnsWithSlightlyShorterGroups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if own, _ := returnWith(t, 1920*time.Millisecond); !strings.Contains(own, "1000005") || !strings.Contains(own, "1000008") {
+			t.Errorf("the playlist is %s", own)
+		}
+	})
+}
+
+func TestRelaysAgreeOnAPlaylistAfterAChangeOfPeriod(t *testing.T) {
+	knownbug.Always(t, `(?s)with groups of 3s one relay lists .* end\n.*with groups of 1s one relay lists`)
+	for _, length := range []time.Duration{3 * time.Second, time.Second} {
+		var own, other string
+		synctest.Test(t, func(t *testing.T) { own, other = returnWith(t, length) })
+		if last := strings.Fields(own); !strings.HasSuffix(other, last[len(last)-1]) {
+			t.Errorf("with groups of %v one relay lists %s, and another %s", length, own, other)
+		}
+	}
+}
+
+func TestARelayThatWasPausedListsTheGroupsThatCameMeanwhile(t *testing.T) {
+	knownbug.Always(t, `after the pause it lists [\d ]*gap`)
+	watched(t, func(t *testing.T, r *relay) {
+		var waiting []*media.Group
+		for seq := media.Seq(103); seq < 107; seq++ {
+			time.Sleep(period)
+			g, _ := testGroup(seq, "a")
+			waiting = append(waiting, g)
+		}
+		go r.get("video" + listSuffix) // it is read before the links are
+		time.Sleep(time.Millisecond)
+		for _, g := range waiting {
+			r.deliver(g)
+		}
+		if got := r.outline(t); strings.Contains(got, "gap") {
+			t.Errorf("after the pause it lists %s", got)
+		}
+	})
+}
+
+func TestARelayThatStartsListsSilenceBeforeTheSoundReturned(t *testing.T) {
+	knownbug.Always(t, `it lists only 104 105 of the sound`)
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 106))
+		for seq := media.Seq(100); seq < 106; seq++ {
+			g, _ := testGroup(seq, "main")
+			g.Born = time.Now().Add(-time.Duration(106-seq) * period)
+			r.each(func(k key, l listener) {
+				if k.track == "video" || k.track == "audio" && seq >= 104 {
+					l.deliver(g)
+				}
+			})
+		}
+		if sound := r.outlineOf(t, "audio"); sound != r.outline(t) {
+			t.Errorf("it lists only %s of the sound", sound)
+		}
+	})
+}
