@@ -12,3 +12,4 @@ Without the renewal nothing is skipped, and no wait reaches 3 s. Stock clients, 
 A key that is replaced on purpose, or by another issuer, still has this effect until the relay has been restarted.
 
 **Test.** `TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal` in `test/e2e`.
+`TestAQUICViewerResumesInTimeWhenARelayCrashesAfterItsKeyWasReplaced` shows what is left, and is expected to fail.

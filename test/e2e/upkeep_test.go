@@ -8,11 +8,22 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 func TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal(t *testing.T) {
 	t.Parallel()
+	crashAfter(t, "hitless certs --all")
+}
+
+func TestAQUICViewerResumesInTimeWhenARelayCrashesAfterItsKeyWasReplaced(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `playback resumed [2-5]\S* after the relay was back`) // a slow restart hides it
+	crashAfter(t, "rm relays/a/relay.key && hitless certs")
+}
+
+func crashAfter(t *testing.T, commands string) {
 	o := operateAlone(t, "", "a,b")
 	token := o.run("token", "--publish", "news", "--watch", "news")
 	o.publish("news", "main", 0, o.reach(token, "b"))
@@ -29,7 +40,7 @@ func TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal(t *testing.T) {
 		}
 	}
 	awaitGroupFrom(time.Now().Add(time.Second))
-	o.run("certs", "--all")
+	o.shell(commands)
 	o.hangUp("a")
 	o.awaitLog("a", "msg=reloaded")
 

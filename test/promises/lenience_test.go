@@ -1,0 +1,64 @@
+package promises
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+func isBreached(r *Record) bool {
+	return slices.ContainsFunc(Judge(r), func(f Finding) bool { return f.Promise != "target" && !f.Void })
+}
+
+func TestTheJudgeHoldsEveryFailoverToThreeSeconds(t *testing.T) {
+	const ms, fault = sec / 1000, 10*sec + sec/100
+	for name, c := range map[string]struct {
+		budget, lag, secondFault Time
+		known                    bool
+	}{
+		"a plain failover":               {budget: 4 * sec, lag: 450 * ms},
+		"a short budget":                 {budget: 3 * sec, lag: 450 * ms, known: true},
+		"a standby that lags":            {budget: 4 * sec, lag: 520 * ms, known: true},
+		"a second fault changes nothing": {budget: 4 * sec, secondFault: 500 * ms, known: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if c.known {
+				knownbug.Always(t, `the judge accepts [345]\.\d+s`)
+			}
+			var worst Time
+			for skip := range 2 {
+				for late := 15 * ms; late < 2*sec; late += 20 * ms {
+					r, w := healthy()
+					w.Budget, r.Faults, r.Lives[0].To = c.budget, []Fault{{At: fault, Struck: []string{"main"}}}, fault
+					if c.secondFault > 0 {
+						r.Faults = append(r.Faults, Fault{At: fault + c.secondFault, Struck: []string{"main"}})
+					}
+					sent := slices.Clone(r.Lives[1].Sent["video"])
+					for i := range sent {
+						if sent[i].To += c.lag; i >= 5 {
+							w.Events[i].Life, w.Events[i].At = 1, sent[i].To+50*ms
+						}
+					}
+					r.Lives[0].Sent, r.Lives[1].Sent = map[string][]Sent{"video": r.Lives[0].Sent["video"][:5]}, map[string][]Sent{"video": sent}
+					w.Events = slices.Delete(w.Events, 5, 5+skip)
+					if w.Events[5].At = sent[5+skip].To + late; !isBreached(r) {
+						worst = max(worst, w.Events[5].At-fault)
+					}
+				}
+			}
+			if worst > resume {
+				t.Errorf("the judge accepts %v", worst)
+			}
+		})
+	}
+}
+
+func TestAShortHiccupDoesNotExcuseTwoSkippedGroups(t *testing.T) {
+	knownbug.Always(t, `a hiccup of 120 ms voids`)
+	r, w := healthy()
+	w.Events = slices.Delete(w.Events, 5, 7)
+	if r.Hiccups = []Span{{12900 * sec / 1000, 13020 * sec / 1000}}; !isBreached(r) {
+		t.Error("a hiccup of 120 ms voids a gap of 4 s")
+	}
+}
