@@ -14,3 +14,37 @@ func TestSeedsWithEventsAndState(t *testing.T) {
 		})
 	}
 }
+
+func TestEventsThatASlowLinkRefusedComeWithTheirPictures(t *testing.T) {
+	pass(t, WithEvents(Declaring(Random(770296)), 0).String())
+	pass(t, WithEvents(Declaring(Crowded(770131)), 0).String())
+}
+
+func TestEventsDoNotMakeMissingVideoPassForARest(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 4ms}
+    - {between: [r2, r1], rtt: 12ms}
+    - {between: [r3, r2], rtt: 16ms}
+    - {between: [r0, r3]}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], guessed: true}
+viewers:
+  - {at: [r3], join: 18.133s}
+faults:
+  - {do: omit, sources: {name: main, track: video}, at: 11.658s}
+  - {do: cut, links: [[r3, r0]], at: 11.928s, for: 11.258s}`)
+}
+
+func TestStateDoesNotGoBackBehindASlowLink(t *testing.T) {
+	const seed = 990104
+	pass(t, WithEvents(Declaring(WithTakes(Listed(Random(seed), seed), seed)), seed).String())
+}

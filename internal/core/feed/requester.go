@@ -110,10 +110,13 @@ func (r *requester) refused() {
 	r.missed = true
 }
 
-// retry offers a state track's group again after a refusal. Media has a next
-// group coming, and the edge to judge what is still worth fetching; state doesn't.
+// maxRetried is the most bytes of events that are offered again to a link that is short of room.
+const maxRetried = 64 << 10
+
+// retry offers a state track's group, or fresh events, again after a refusal. Media has a next
+// group coming, and the edge to judge what is still worth fetching; these don't.
 func (r *requester) retry(now time.Time) {
-	if !r.missed || r.want.Keep != 0 {
+	if f := r.feed; !r.missed || r.want.Keep != 0 && (f.upstream.Basis != media.Events || f.size > maxRetried) {
 		return
 	}
 	r.missed = false
