@@ -28,7 +28,7 @@ func (d *daemon) follow(ctx context.Context, hangup <-chan os.Signal) {
 		case <-ctx.Done():
 			return
 		case <-expiries:
-			d.relay.CloseUntrusted()
+			d.relay.CloseUntrusted(d.auth)
 		case <-hangup:
 			d.reload(false, true)
 			// The watcher has not seen what was loaded, and would take its undoing for no change.
@@ -74,7 +74,10 @@ func (d *daemon) reload(first, asked bool) {
 		_, listed := s.Sites[peer]
 		return s.Sites != nil && !s.Dev && !listed
 	})
-	d.relay.CloseUntrusted()
+	d.relay.CloseUntrusted(d.auth)
+	if !s.Dev {
+		d.relay.ShowCertificate(d.auth)
+	}
 	d.relay.SetPeers(peers(s))
 	d.relay.SetLineup(s.Lineup())
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))

@@ -6,13 +6,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // The expiry of a certificate that has been renewed does the same, but is looked for only every 10 s.
 func TestLinksOutliveCertificatesThatWereReplacedInTime(t *testing.T) {
-	knownbug.Always(t, `the link was closed for a certificate that neither relay has any longer`)
 	o := operate(t, "", "a,b")
 	next := t.TempDir()
 	create := o.Command("init", "a=127.0.0.1:1", "b=127.0.0.1:2")

@@ -38,6 +38,7 @@ const (
 	_ // unused
 	kindProbe
 	kindReceipt
+	kindCertificate
 
 	// frameBit marks a Frame. Unless it is packed, the byte's low idBits are those of its feed's ID.
 	frameBit = 0x80
@@ -54,7 +55,7 @@ var zeros [MaxPiece]byte
 // limit returns the most bytes in the body of a message of this kind.
 func (k kind) limit() uint64 {
 	switch k {
-	case kindAdvert, kindSite:
+	case kindAdvert, kindSite, kindCertificate:
 		return MaxAdvert
 	case kindPiece, kindIdle:
 		return MaxPiece
@@ -100,6 +101,8 @@ func (c *coder) write(m Message) kind {
 		return m.code(c)
 	case Receipt:
 		return m.code(c)
+	case Certificate:
+		return m.code(c)
 	case Site:
 		return m.code(c)
 	case Advert:
@@ -140,6 +143,7 @@ var readers = [...]func(*coder) Message{
 	kindProbe:       read((*Probe).code),
 	kindReceipt:     read((*Receipt).code),
 	kindAdvert:      read((*Advert).code),
+	kindCertificate: read((*Certificate).code),
 	kindSite:        read((*Site).code),
 	kindSubscribe:   read((*Subscribe).code),
 	kindUpdate:      read((*Update).code),
@@ -220,6 +224,13 @@ func (m *Site) code(c *coder) kind {
 		m.Data = bytes.Clone(m.Data)
 	}
 	return kindSite
+}
+
+func (m *Certificate) code(c *coder) kind {
+	if c.rest(&m.Proof); c.reading {
+		m.Proof = bytes.Clone(m.Proof)
+	}
+	return kindCertificate
 }
 
 func (m *Advert) code(c *coder) kind {

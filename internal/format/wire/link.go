@@ -58,6 +58,9 @@ type Receipt struct {
 // Site is a relay's report on itself and the relays near it, which package site encodes.
 type Site struct{ Data []byte }
 
+// Certificate proves that the sender holds a certificate, which may be newer than its handshake's.
+type Certificate struct{ Proof []byte }
+
 // Reason says why a link is refused or closed.
 type Reason uint8
 
@@ -94,14 +97,15 @@ type Piece struct{ Data []byte }
 // MaxPiece is the most bytes in a Piece.
 const MaxPiece = 64 << 10
 
-func (Hello) message()     {}
-func (Terms) message()     {}
-func (Heartbeat) message() {}
-func (Idle) message()      {}
-func (Fence) message()     {}
-func (Probe) message()     {}
-func (Receipt) message()   {}
-func (Site) message()      {}
-func (Goodbye) message()   {}
-func (Large) message()     {}
-func (Piece) message()     {}
+func (Hello) message()       {}
+func (Terms) message()       {}
+func (Heartbeat) message()   {}
+func (Idle) message()        {}
+func (Fence) message()       {}
+func (Probe) message()       {}
+func (Receipt) message()     {}
+func (Certificate) message() {}
+func (Site) message()        {}
+func (Goodbye) message()     {}
+func (Large) message()       {}
+func (Piece) message()       {}

@@ -24,6 +24,9 @@ func forVersion5(m Message) Message {
 	if m, ok := m.(Advert); ok && len(m.Data) > 0 && m.Data[0] >= FirstItemOf6 {
 		return nil
 	}
+	if _, ok := m.(Certificate); ok {
+		return nil
+	}
 	if m, ok := m.(Progress); ok {
 		m.Beat = Beat{}
 		return m

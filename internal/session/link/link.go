@@ -34,6 +34,8 @@ type link struct {
 	watchdog watchdog
 	activity []laneActivity
 
+	proof atomic.Pointer[string] // of the peer's latest certificate
+
 	deaf, peerDeaf atomic.Bool
 	peerWide       atomic.Bool
 

@@ -173,7 +173,7 @@ func TestALinkEndsWithItsPeersCertificate(t *testing.T) {
 		n.start("c", "c:1", Peer{Addr: "b:1"})
 		time.Sleep(time.Second)
 		b.locked(func() { b.distrusts = "a" })
-		b.CloseUntrusted()
+		b.CloseUntrusted(b.store)
 		time.Sleep(2 * oneWay)
 		b.expect("up c 0", "down a")
 		a.expectLog("the certificate has expired", 1)

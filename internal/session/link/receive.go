@@ -78,6 +78,8 @@ func (l *link) handleControl(m wire.Message) (bool, error) {
 		if i := m.Lane - thinLane; i < 0 || i >= len(l.media.senders) || !l.media.senders[i].answered(m.Wait) {
 			return false, fmt.Errorf("%w: a receipt for connection %d, where none is due", wire.ErrMalformed, m.Lane)
 		}
+	case wire.Certificate:
+		l.proof.Store(new(string(m.Proof)))
 	case wire.Site:
 		return false, l.m.cfg.Site.Receive(l.peer, m.Data)
 	case wire.Terms:

@@ -4,13 +4,11 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestASessionThatAskedForAFutureGroupIsNotInUseForEver(t *testing.T) {
-	knownbug.Always(t, `it counts as watching with no request, though its channel plays`)
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, c := r.Sink("video"), r.ConnectAs(0, viewer.Config{})
 		r.ConnectAs(0, viewer.Config{}).Watch("video", lite.Terms{})

@@ -39,7 +39,7 @@ func (v *Viewer) noteEnd(sub *send.Subscription, code lite.Code) {
 		return
 	}
 	if sub.WasSeated() {
-		v.use.stranded.Store(code == lite.CodeUnavailable)
+		v.use.stranded.Store(code == lite.CodeUnavailable && !sub.Flows())
 	}
 	if v.use.tracks.Add(-1) == 0 && sub.WasSeated() {
 		transport.AccountOf(v.Session).IdleAgain()
