@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -118,7 +119,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if !ok {
 		return refusal{http.StatusNotFound, "no such file; a channel is at " + Prefix + "CHANNEL/" + indexFile}
 	}
-	query := r.URL.Query()
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil && strings.Contains("&"+r.URL.RawQuery, "&source=") { // a cache has taken it for a preview
+		return refusal{http.StatusBadRequest, "the query is malformed"}
+	}
 	p, err := h.permit(r, query, n.channel)
 	if err != nil {
 		return err
