@@ -177,16 +177,17 @@ func TestAPublisherWhoseRelayAnswersLateGivesWay(t *testing.T) {
 }
 
 func TestASourceThatHadAGapAtAStepGivesWay(t *testing.T) {
-	each(t, []time.Duration{2200 * ms, 2400 * ms}, func(st *station, gap time.Duration) {
+	each(t, []time.Duration{300 * ms, 700 * ms, 1500 * ms}, func(st *station, into time.Duration) {
 		for _, r := range []*receiver{st.backup, st.main} {
+			st.play(into)
 			r.deaf = true
-			st.play(gap / 2)
-			st.encoder.step(-1000*s - 130*ms)
-			st.play(gap / 2)
-			r.deaf = false
-			st.failOver()
-			st.play(10 * s)
+			st.play(s)
+			st.encoder.step(-1000 * s)
+			st.play(1400 * ms)
+			r.deaf, r.skew = false, 20*ms // so the pause is rounded up
+			st.play(20 * s)
 		}
+		st.failOver()
 	})
 }
 
@@ -262,5 +263,21 @@ func TestKeyframesThatMoveALittleRaiseNoNumbers(t *testing.T) {
 			st.play(wait)
 			st.encoder.forceKeyframe()
 		}
+	})
+}
+
+// restartAlone gives the main source an encoder of its own, whose keyframes come 0.6 s after the other's.
+func (st *station) restartAlone(first time.Duration) {
+	st.main.kill()
+	st.play(2600 * ms)
+	st.main.ownEncoder()
+	st.main.start()
+	st.main.encoder.start(first)
+}
+
+func TestViewersDoNotFailBackToAnotherFeed(t *testing.T) {
+	each(t, []time.Duration{fromStart, 9000 * s}, func(st *station, first time.Duration) {
+		st.restartAlone(first)
+		st.play(40 * s)
 	})
 }

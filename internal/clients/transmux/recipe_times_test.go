@@ -64,9 +64,9 @@ func TestTheRecipeForAACKeepsTheFeedsTimes(t *testing.T) {
 }
 
 func TestTheRecipeForAACHoldsNoCueBack(t *testing.T) {
-	units := unpack(t, encode(t, usual))
-	got := throughTheRecipe(t, between(units, 0, 103), cueAt(104*second), between(units, 103, 106), cueAt(107*second), between(units, 106, 200))
-	if len(got.places) != 2 || got.places[0] > 50 || got.places[1] > 125 {
-		t.Errorf("the cues for pictures 50 and 125 came after pictures %v", got.places)
+	units := unpack(t, encode(t, picture+tone+x264+"-c:a aac -t 14 -output_ts_offset 100.6 -f mpegts -"))
+	got := throughTheRecipe(t, between(units, 0, 106), cueAt(107*second), between(units, 106, 110), cueAt(111*second), between(units, 110, 200))
+	if len(got.places) != 2 || got.places[0] > 125 || got.places[1] > 225 {
+		t.Errorf("the cues for pictures 125 and 225 came after pictures %v", got.places)
 	}
 }

@@ -58,6 +58,11 @@ func (k *Clock) numberedAhead(other *Clock) time.Duration {
 	return 0
 }
 
+// OtherFeed reports whether two sources state unlike shifts for one group. Their numbers then agree only by the clock. Either may be nil.
+func (k *Clock) OtherFeed(other *Clock) bool {
+	return k != nil && other != nil && k.Seq == other.Seq && k.feed.Stated && other.feed.Stated && (k.feed.Shift-other.feed.Shift).Abs() > LagStep
+}
+
 func (k *Clock) feedTime() fmp4.FeedTime {
 	return fmp4.FeedTime{At: k.feed.At, Shift: k.feed.Shift, Born: k.Born}
 }

@@ -1,0 +1,31 @@
+package feeds
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+// The same holds for a pair on RTMP, whose timestamps count from each connection.
+func TestAFailoverBetweenEncodersThatShareNoClockSkipsNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `video lacks \d+\.96s to \d+\.6s`)
+	onAir(t, pal, usualStart, func(st *station) {
+		st.restartAlone(fromStart)
+		st.play(10 * s)
+		st.backup.kill()
+	})
+}
+
+// The group of sound that is open when the boundaries move runs on to the next new one, and outlasts the budget.
+func TestAKeyframeForcedLateInAGroupCostsNoMoreSoundThanPictures(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `audio lacks 11\.9\d*s to 15\.\d+s`)
+	onAir(t, pal, usualStart, func(st *station) {
+		st.backup.kill()
+		st.main.skew = 400 * ms
+		st.play(1800 * ms)
+		st.viewer.excuse(st.now(), st.now()+2*s)
+		st.encoder.sinceKey = 0
+	})
+}
