@@ -1,6 +1,7 @@
 package health
 
 import (
+	"reflect"
 	"testing"
 	"time"
 
@@ -18,5 +19,12 @@ func TestOnlyATrackWithACountAndAMarkHasATimeline(t *testing.T) {
 		if got := TimelineOf(record, 10*time.Second); got != want || HasTimeline(record) != (want.Reached > 0) {
 			t.Errorf("%s gives %+v, and HasTimeline %v", record, got, HasTimeline(record))
 		}
+	}
+}
+
+func TestNoFieldComesBetweenACountAndItsMark(t *testing.T) {
+	count, _ := reflect.TypeFor[Track]().FieldByName("Count")
+	if next := reflect.TypeFor[Track]().Field(count.Index[0] + 1); next.Name != "Mark" {
+		t.Errorf("HasTimeline misses a track that has a %s", next.Name)
 	}
 }
