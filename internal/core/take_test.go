@@ -78,6 +78,18 @@ func TestATakenSourceComesAtOnceAndStillFailsOver(t *testing.T) {
 	viewer.mustSee(20*time.Second, "main backup main backup main")
 }
 
+func TestARelayThatHasNotHadATakeIsNamed(t *testing.T) {
+	m, _, _, _ := onAir(t, lineup.Entry{})
+	m.each = append(m.each, func() {
+		m.flight = slices.DeleteFunc(m.flight, func(p parcel) bool { return p.to == "in2" })
+	})
+	m.take("in1", "main")
+	m.run(time.Second)
+	if left := m.at("in1").Routes.Unconfirmed("news"); !slices.Equal(left, []string{"in2"}) {
+		t.Errorf("%v sent no receipt", left)
+	}
+}
+
 func TestARelayThatWasCutOffLearnsOfATakeAndRevivesNone(t *testing.T) {
 	m, _, _, _ := onAir(t, lineup.Entry{})
 	m.link("late", "edge")

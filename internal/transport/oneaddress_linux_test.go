@@ -13,7 +13,7 @@ import (
 )
 
 func TestOneAddressDoesNotFillTheHandshakeQueue(t *testing.T) {
-	knownbug.Always(t, `a client at another address waited`)
+	knownbug.Always(t, `a client at another address waited for \S+, and got <nil>`)
 	formed := make(chan struct{})
 	var turns int
 	var mu sync.Mutex

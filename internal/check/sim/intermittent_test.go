@@ -63,15 +63,13 @@ func TestASourceThatRelapsesIsNotTakenBackForMinutes(t *testing.T) {
 
 func TestBriefPausesOfBothIngressesChangeTheSourceSeldom(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the source changed \d+ times in five minutes`)
+	knownbug.Always(t, `the source changed up to ([5-9]|1[0-2]) times in five minutes`)
+	most := 0
 	for seed := 1; seed <= 8; seed++ {
 		text := fmt.Sprint("seed: ", seed, sharedTransit, "\n  - {do: pause, relays: [a, b], separately: true, at: 8s, until: 300s, for: 200ms..900ms, every: 5s..30s}")
-		r, err := Run("scenario", text, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if r.Record.Switches > 4 {
-			t.Fatalf("seed %d: the source changed %d times in five minutes", seed, r.Record.Switches)
-		}
+		most = max(most, pass(t, text).Record.Switches)
+	}
+	if most > 4 && !t.Failed() {
+		t.Errorf("the source changed up to %d times in five minutes", most)
 	}
 }

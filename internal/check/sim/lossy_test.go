@@ -6,6 +6,12 @@ import (
 	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
+func TestASeedInWhichLostPacketsCutAGroup(t *testing.T) {
+	t.Parallel()
+	const seed = 1130001354
+	pass(t, Declaring(Lossy(Random(seed), seed)).String())
+}
+
 func TestLostPacketsCutNoGroup(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, `P5 at .*a group was cut, with no fault`)

@@ -48,7 +48,7 @@ func (r *relay) boot() simnet.Node {
 	}
 	r.upstream, r.downstream = map[feedKey][]string{}, map[feedKey][]string{}
 	var saved status.Choices // a relay saves each take before it confirms it
-	if r.node != nil {
+	if r.node != nil && !w.emptyDisks {
 		saved = r.node.Routes.Choices()
 	}
 	r.node = core.New(core.Config{

@@ -95,7 +95,7 @@ func (c *channel) take(r *relay, take status.Take) {
 func (c *channel) checkTakes() {
 	for _, a := range c.working() {
 		own := a.node.Routes.TakeOf(c.spec.Path)
-		if a.Name == c.lastWord.Relay && a.Index < len(c.plan.Relays) && own.Version != c.lastWord.Version {
+		if !c.emptyDisks && a.Name == c.lastWord.Relay && a.Index < len(c.plan.Relays) && own.Version != c.lastWord.Version {
 			c.breach("takes", "%s has %+v, and the last that it confirmed is %+v", a.Name, own, c.lastWord)
 		}
 		apart := c.Shortest(a.Host, (*simnet.Link).Working)

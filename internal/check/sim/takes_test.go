@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 func TestSeedsWithTakes(t *testing.T) {
@@ -18,6 +19,20 @@ func TestSeedsWithTakes(t *testing.T) {
 			t.Parallel()
 			pass(t, Declaring(WithTakes(Random(seed), seed)).String())
 		})
+	}
+}
+
+func TestSeedsWithTakesAndEmptyDisks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		w, err := newWorld("", Declaring(WithTakes(Random(seed), seed)).String(), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.emptyDisks = true
+		if w.play(); w.result.Breach != nil {
+			t.Errorf("seed %d: %v", seed, w.result.Breach)
+		}
 	}
 }
 
@@ -60,6 +75,23 @@ func wantALateTakeSeen(t *testing.T, text string) {
 	take.At, take.Undo = take.At-2*w.plan.Channels[0].Group, plan.Never // it has been scheduled already
 	if w.play(); w.result.Breach == nil || !strings.Contains(w.result.Breach.Detail, "was taken") {
 		t.Errorf("the breach is %v", w.result.Breach)
+	}
+}
+
+func TestATakeCrossesLinksOfTheLastVersion(t *testing.T) {
+	d := diamond{declared: true, viewers: "{at: [edge], join: 1s, expect: main spare}"}
+	w, err := newWorld("", d.with(fmt.Sprintf(takeSpare, 12500)), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range w.Host("right").Links {
+		l.Version = wire.OldestVersion
+	}
+	if w.play(); w.result.Breach != nil {
+		t.Error(w.result.Breach)
+	}
+	if got := w.relays[w.Host("left").Index].node.Routes.Unconfirmed("news/one"); got != nil {
+		t.Errorf("%v have not confirmed it", got)
 	}
 }
 
