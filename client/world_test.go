@@ -181,8 +181,9 @@ type relay struct {
 	padding   int               // bytes added to each frame
 	first     media.Seq
 	catalog   string
-	run       fmp4.Run // that its groups state, if any
-	timescale uint64   // 0 means 1,000
+	language  func(track string) string // if set, its tracks are sound
+	run       fmp4.Run                  // that its groups state, if any
+	timescale uint64                    // 0 means 1,000
 	whole     []*media.Group
 	open      *media.Group
 	lives     []*life
@@ -273,6 +274,9 @@ func (r *relay) Watch(channel, track string, _ time.Duration, sink port.Sink) (p
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sink = pad(channel, sink)
+	if r.language != nil {
+		sink = dub(sink, r.language(track))
+	}
 	d := &demand{r, sink, r.IsState(track)}
 	r.sinks[d] = true
 	sink.Info(media.Info{Timescale: cmp.Or(r.timescale, 1000)})

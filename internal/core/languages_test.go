@@ -21,6 +21,7 @@ type speaker struct {
 	*encoder
 	labels   map[string]string // by track, such as "eng" or "eng description"
 	catalogs media.Seq
+	payload  func(label string) string
 }
 
 // soundTrack names the i-th "audio", "audio1" and so on, unless it is given as NAME=LABEL.
@@ -33,9 +34,14 @@ func soundTrack(i int, given string) (track, label string) {
 
 // speak connects a source with a track for each label.
 func (m *mesh) speak(relay, name string, cost uint32, labels ...string) *speaker {
-	s := &speaker{encoder: m.encode(relay, "news", name, cost, nil), labels: map[string]string{}}
+	return m.speakAs(func(label string) string { return label }, relay, name, cost, labels...)
+}
+
+func (m *mesh) speakAs(payload func(label string) string, relay, name string, cost uint32, labels ...string) *speaker {
+	s := &speaker{encoder: m.encode(relay, "news", name, cost, nil), labels: map[string]string{}, payload: payload}
 	for i, label := range labels {
-		track, _ := soundTrack(i, label)
+		track, label := soundTrack(i, label)
+		s.labels[track] = payload(label)
 		s.air(track, programme{declared: byLibrary, payload: func(int) []byte { return []byte(s.labels[track]) }})
 	}
 	m.run(50 * time.Millisecond) // until it has been asked for its catalog
@@ -48,7 +54,7 @@ func (s *speaker) relabel(labels ...string) {
 	for i, label := range labels {
 		track, label := soundTrack(i, label)
 		language, role, _ := strings.Cut(label, " ")
-		s.labels[track], c.Audio.Renditions[track] = label, catalog.Rendition{Codec: "opus", Language: language, Role: role}
+		s.labels[track], c.Audio.Renditions[track] = s.payload(label), catalog.Rendition{Codec: "opus", Language: language, Role: role}
 	}
 	text, _ := c.Frame()
 	s.catalogs++
@@ -58,34 +64,51 @@ func (s *speaker) relabel(labels ...string) {
 	s.End(s.m.now, catalog.Track, s.catalogs)
 }
 
-// wantHeard fails unless all the frames that came had these labels, in this order.
-func (s *screen) wantHeard(t *testing.T, labels ...string) {
-	t.Helper()
-	var heard []string
+func (s *screen) heard() (heard []string) {
 	for _, g := range s.groups {
 		for _, f := range g.Frames {
 			_, payload, _ := f.Split()
-			heard = append(heard, string(payload))
+			heard = append(heard, spokenIn(payload))
 		}
 	}
-	if heard = slices.Compact(heard); !slices.Equal(heard, labels) {
+	return slices.Compact(heard)
+}
+
+// wantHeard fails unless all the frames that came had these labels, in this order.
+func (s *screen) wantHeard(t *testing.T, labels ...string) {
+	t.Helper()
+	if heard := s.heard(); !slices.Equal(heard, labels) {
 		t.Errorf("the viewer heard %q, want %q", heard, labels)
 	}
 }
 
-// wantListed fails unless the latest catalog gives the tracks these languages.
-func (s *screen) wantListed(t *testing.T, want map[string]string) {
+// catalog returns the latest.
+func (s *screen) catalog(t *testing.T) *catalog.Catalog {
 	t.Helper()
+	if len(s.groups) == 0 {
+		t.Fatal("no catalog came")
+	}
 	_, text, _ := s.groups[len(s.groups)-1].Frames[0].Split()
 	c, err := catalog.Parse(text)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return c
+}
+
+func (s *screen) listed(t *testing.T) map[string]string {
+	t.Helper()
 	listed := map[string]string{}
-	for name, r := range c.Audio.Renditions {
+	for name, r := range s.catalog(t).Audio.Renditions {
 		listed[name] = r.Language
 	}
-	if !maps.Equal(listed, want) {
+	return listed
+}
+
+// wantListed fails unless the latest catalog gives the tracks these languages.
+func (s *screen) wantListed(t *testing.T, want map[string]string) {
+	t.Helper()
+	if listed := s.listed(t); !maps.Equal(listed, want) {
 		t.Errorf("the catalog lists %v, want %v", listed, want)
 	}
 }

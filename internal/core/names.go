@@ -1,7 +1,6 @@
 package core
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,81 +9,85 @@ import (
 	"github.com/hitless/hitless/internal/core/route"
 )
 
-// namesOutlast is how long a channel's names stand after its last source has finished. Viewers have been told of the end by then.
-const namesOutlast = 2 * time.Second
-
 // namer holds the names of the channels whose sound tracks have a language or a role.
 type namer struct {
-	channels map[string]*named
-	stale    []string           // the channels whose records have changed since the last updates
-	unrouted map[string]absence // those of them that have no source
-	now      time.Time          // of the latest tick
+	channels map[string]named
+	stale    []string  // the channels whose records have changed since the last updates
+	now      time.Time // of the latest tick
 }
 
 type named struct {
-	naming.Channel
-	records []string // that it has been given. Routes change far more often, and decoding is slow.
+	names   *naming.Names
+	records []namingRecord // that they follow from. Routes change far more often, and decoding is slow.
 }
 
-// absence is a time in which a channel has no source.
-type absence struct {
-	since time.Time
-	lost  bool // viewers are waiting for it, even once routing has forgotten the loss
+// namingRecord is a naming.Source that has yet to be decoded.
+type namingRecord struct {
+	route.SourceID
+	route.Health
+	standing naming.Standing
+	cost     uint32
+	until    time.Time
+}
+
+// namingRecords returns the records of the sources of a channel's present programme, in reach or not.
+func (r *Router) namingRecords(path string) (records []namingRecord) {
+	costs := map[string]uint32{}
+	var last route.Word // of those that will not be back
+	for _, w := range r.Routes.Words(path) {
+		record := namingRecord{route.SourceID{Name: w.Source}, w.Health, naming.Lost, w.Cost, w.HealthUntil}
+		switch costs[w.Source] = w.Cost; {
+		case w.Present:
+			record.standing = naming.Former
+		case w.Replaced || w.Fate == route.Finished:
+			if w.At.After(last.At) {
+				last = w
+			}
+			continue
+		}
+		records = append(records, record)
+	}
+	if last.Fate != route.Finished {
+		records = append(records, namingRecord{route.SourceID{Name: last.Source}, last.Health, naming.Former, last.Cost, last.HealthUntil})
+	}
+	labelled := func(record namingRecord) bool { return health.HasLabels(record.Record) }
+	if !slices.ContainsFunc(records, labelled) && !slices.ContainsFunc(r.Routes.HealthRecords(path), health.HasLabels) {
+		return nil
+	}
+	for _, by := range r.Routes.Routes(path) {
+		if record := (namingRecord{SourceID: by.SourceID(), Health: r.Routes.Health(by), cost: costs[by.Source]}); !slices.Contains(records, record) {
+			records = append(records, record)
+		}
+	}
+	return records
 }
 
 // rename brings a channel's names up to date, and reports whether they have changed.
 func (r *Router) rename(path string) bool {
 	n := &r.namer
-	ch, records := n.channels[path], r.Routes.HealthRecords(path)
-	if ch == nil {
-		if !slices.ContainsFunc(records, health.HasLabels) {
-			return false
-		}
-		ch = &named{}
-		n.channels[path] = ch
-	}
-	if !r.Routes.Has(path) {
-		if _, noted := n.unrouted[path]; !noted {
-			n.unrouted[path] = absence{n.now, r.Routes.Lost(path)}
-		}
+	old, records := n.channels[path], r.namingRecords(path)
+	if slices.Equal(records, old.records) {
 		return false
 	}
-	if delete(n.unrouted, path); slices.Equal(records, ch.records) {
-		return false
+	sources := make([]*naming.Source, len(records))
+	for i, k := range records {
+		record, _ := health.Decode(k.Record)
+		sources[i] = &naming.Source{SourceID: k.SourceID, Record: record, Standing: k.standing, Cost: k.cost, Made: k.Made, Until: k.until}
 	}
-	ch.records = records
-	var sources []naming.Source
-	for _, by := range r.Routes.Routes(path) {
-		h := r.Routes.Health(by)
-		if record, ok := health.Decode(h.Record); ok {
-			sources = append(sources, naming.Source{SourceID: by.SourceID(), Record: record, Made: h.Made})
-		}
+	names := old.names.Update(n.now, sources)
+	if n.channels[path] = (named{names, records}); len(records) == 0 {
+		delete(n.channels, path)
 	}
-	old := ch.Names()
-	ch.Update(sources, r.watched[path])
-	return ch.Names() != old
+	return names != old.names
 }
 
 // names returns those of a channel, or nil if it has no labels.
-func (r *Router) names(path string) *naming.Names {
-	if ch := r.namer.channels[path]; ch != nil {
-		return ch.Names()
-	}
-	return nil
-}
+func (r *Router) names(path string) *naming.Names { return r.namer.channels[path].names }
 
-// recordedNames is monitor.Config.Names.
+// recordedNames is monitor.Config.Names. A relay that has just started makes no first statement, since the mesh may have one already.
 func (s *Shard) recordedNames(now time.Time, path string) []health.Name {
-	if ch := s.channels[path]; ch != nil {
+	if ch := s.channels[path]; ch != nil && (s.settled.Load() || ch.shared.Names().Inherited()) {
 		return ch.shared.Names().Record(now)
-	}
-	return nil
-}
-
-// mismatches describes the tracks of a route's source that have another label than the channel's.
-func (r *Router) mismatches(by route.Route) []string {
-	if ch := r.namer.channels[by.Channel]; ch != nil {
-		return ch.Mismatches(by.SourceID())
 	}
 	return nil
 }
@@ -95,19 +98,4 @@ func (r *Router) renamed() []string {
 	r.namer.stale = nil
 	slices.Sort(stale)
 	return slices.DeleteFunc(slices.Compact(stale), func(path string) bool { return !r.rename(path) })
-}
-
-// forgetNames frees the names of the channels that have ended.
-func (r *Router) forgetNames(now time.Time) {
-	n := &r.namer
-	if last := n.now; now.Unix() != last.Unix() {
-		maps.DeleteFunc(n.unrouted, func(path string, a absence) bool {
-			over := now.Sub(a.since) > namesOutlast && !r.Routes.Has(path) && !r.Routes.Lost(path) && (!a.lost || !r.watched[path])
-			if over {
-				delete(n.channels, path)
-			}
-			return over
-		})
-	}
-	n.now = now
 }

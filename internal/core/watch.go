@@ -45,7 +45,7 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 	ch := s.channel(path)
 	s.reviewLater(ch)
 	var w *Watch
-	switch i := slices.IndexFunc(ch.watches, func(w *Watch) bool { return w.track == track && w.unwatched() }); {
+	switch i := slices.IndexFunc(ch.watches, func(w *Watch) bool { return w.track == track && w.unwatched() && !w.splicer.Outdated() }); {
 	case i >= 0:
 		w = ch.watches[i]
 		w.closed = time.Time{}

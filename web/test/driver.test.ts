@@ -10,6 +10,7 @@ import { Code, Kind, parseNotice } from "../src/notice.ts";
 import { referral } from "../src/referral.ts";
 import type { WatchOptions } from "../src/watch.ts";
 import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
+import { box } from "./theatre.ts";
 
 /** A viewer of news/video that lists some relays, and has been greeted by the first. */
 async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, reads = true) {
@@ -401,4 +402,35 @@ test("a mover states the least age at which a group was sent", async (t) => {
   await settle();
   await welcome("y");
   assert.equal(relay("y").video.subscription.peek()?.priority, 255 - 2300 / 20);
+});
+
+/** A group of sound with the header that hitless publish gives it. */
+function speak(track: Moq.Track.Producer, sequence: number, language: string): void {
+  const letters = Buffer.from(language).reduce((sum, letter) => sum * 32 + (letter & 31), 0);
+  const mdia = box("mdia", box("mdhd", 0, 0, 0, 48_000, 0, letters << 16), box("hdlr", 0, 0, Buffer.from("soun")));
+  const group = new Moq.Group.Producer(sequence);
+  track.writeGroup(group);
+  group.writeFrame({ payload: Buffer.concat([box("moof"), box("free", box("ftyp"), box("moov", box("trak", mdia)))]), timestamp: Moq.Time.Timestamp.now() });
+  group.close();
+}
+
+test("a watch keeps its language at a relay where its track's name stands for another", async (t) => {
+  const { relay, story, welcome, video, notices, say } = await scene(t);
+  const whole = { kind: Kind.group, frames: 1, age: 2000, next: 2000 };
+  speak(video, 7, "eng");
+  await say({ ...whole, sequence: 7 });
+  video.close();
+  notices.close();
+  await welcome("y");
+  const y = relay("y");
+  speak(y.video, 8, "deu");
+  await y.say({ ...whole, sequence: 8 });
+  assert.equal(story(), "7@x");
+  await sleep(0);
+  await sleep(0);
+  for (const [sequence, language] of [[8, "eng"], [9, "deu"], [10, "und"]] as const) {
+    speak(y.insisted, sequence, language);
+    await y.say({ ...whole, sequence, track: "video~in~eng" });
+  }
+  assert.equal(story(), "7@x 8@y 10@y");
 });

@@ -322,6 +322,43 @@ test("another language does not stand in while a standby lacks the main sound", 
   finish(theatre);
 });
 
+for (const language of ["eng", undefined]) {
+  test(`a player that starts while no source has the main sound waits for it (${language})`, async () => {
+    const theatre: Theatre = Object.assign(new Theatre(), { audio: { german }, main: { track: "main", language } });
+    await theatre.open().run(5000);
+    theatre.audio = { german, main: { ...german, language } };
+    theatre.publishCatalog();
+    await theatre.run(8000);
+    assert.deepEqual([tracksHeard(theatre, 0), theatre.states], [["main"], ["loading", "playing"]]);
+    finish(theatre);
+  });
+}
+
+test("a player keeps its language when the first track's name is given to another", async () => {
+  const theatre = new Theatre().open();
+  await theatre.run(5000);
+  theatre.audio = { audio: german, english: { ...german, language: "eng" } };
+  theatre.publishCatalog();
+  await theatre.run(5000);
+  assert.deepEqual(tracksHeard(theatre, theatre.now - 1000), ["english"]);
+  finish(theatre);
+});
+
+for (const language of ["de", "german"]) {
+  test(`the main sound does not stand in while a standby lacks the chosen language (${language})`, async () => {
+    const theatre = new Theatre();
+    const [english, both] = [theatre.audio, { ...theatre.audio, german }];
+    Object.assign(theatre, { audio: both }).open().player.choose({ language });
+    for (const audio of [both, english, both]) {
+      theatre.audio = audio;
+      theatre.publishCatalog();
+      await theatre.run(8000);
+    }
+    assert.deepEqual([tracksHeard(theatre, 0), tracksHeard(theatre, theatre.now - 1000)], [["german"], ["german"]]);
+    finish(theatre);
+  });
+}
+
 test("a channel of sound alone plays, until its token is refused", async () => {
   const theatre = Object.assign(new Theatre(), { video: {} }).open();
   await theatre.run(5000);

@@ -21,6 +21,8 @@ export const ahead = 1_000_000;
 export interface FakeRelay {
   connection: Moq.Connection.Established;
   video: Moq.Track.Producer;
+  /** What a viewer gets who insists on English. */
+  insisted: Moq.Track.Producer;
   notices: Moq.Group.Producer;
   /** The start group of each subscription to the video. */
   subscribes: (number | undefined)[];
@@ -41,6 +43,7 @@ export function fakeRelay(now: Clock): FakeRelay {
   const questions = control.createTrack(noticeTrack);
   const [notices, video] = [questions.appendGroup(), channel.createTrack("video")];
   channel.consume(); // The broadcast would close with its last consumer.
+  const insisted = channel.createTrack("video~in~eng");
   const ends: (number | undefined)[] = [];
   const subscribes: (number | undefined)[] = [];
   const connection = {
@@ -74,5 +77,5 @@ export function fakeRelay(now: Clock): FakeRelay {
     return group;
   };
   const asked = () => questions.subscription.peek();
-  return { connection, video, notices, subscribes, ends, question: () => asked()?.startGroup, standing: () => asked()?.priority, say, greet, begin };
+  return { connection, video, insisted, notices, subscribes, ends, question: () => asked()?.startGroup, standing: () => asked()?.priority, say, greet, begin };
 }

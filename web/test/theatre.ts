@@ -30,7 +30,7 @@ interface Subscription {
   sent: number;
 }
 
-function box(type: string, ...parts: (Buffer | number)[]): Buffer {
+export function box(type: string, ...parts: (Buffer | number)[]): Buffer {
   const word = (value: number): Buffer => Buffer.from(value.toString(16).padStart(8, "0"), "hex");
   const body = Buffer.concat(parts.map((part) => (typeof part === "number" ? word(part) : part)));
   return Buffer.concat([word(8 + body.length), Buffer.from(type), body]);
@@ -50,6 +50,7 @@ export class Theatre {
   now = 100_000;
   video: Entries = { video: { codec: "avc1", bitrate: 1e6 } };
   audio: Entries = { audio: { codec: "opus", bitrate: 64e3, language: "eng" } };
+  main: { track: string; language?: string } | undefined;
   bridge: string[] = [];
   /** The source that the mesh has on the air, how late each is, and what each adds to its timestamps. */
   source = "a";
@@ -133,7 +134,7 @@ export class Theatre {
 
   publishCatalog(): void {
     const section = (entries: Entries) => ({ renditions: Object.fromEntries(Object.entries(entries).map(([name, entry]) => [name, { ...entry, container }])) });
-    const payload = Buffer.from(JSON.stringify({ video: section(this.video), audio: section(this.audio) }));
+    const payload = Buffer.from(JSON.stringify({ video: section(this.video), audio: { ...section(this.audio), main: this.main } }));
     for (const { track, relay, inbox, options } of this.subscriptions) {
       if (track !== "catalog.json" || this.silent.has(this.source)) continue;
       options.onBridge?.(this.bridge);

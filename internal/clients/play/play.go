@@ -27,7 +27,7 @@ const catalogWait = time.Second
 type Player struct {
 	Watcher *client.Watcher
 	Channel string
-	Tracks  []string // none: the catalog's first video and audio, or else "video"
+	Tracks  []string // none: the catalog's first video and its main sound, or else "video"
 	Budget  time.Duration
 	Lines   bool // even for an MP4 channel
 	Out     io.Writer
@@ -205,10 +205,8 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 		return p.addLateTracks(ctx, list)
 	}
 	tracks := p.Tracks
-	for _, section := range []catalog.Section{list.Video, list.Audio} {
-		if names := section.Names(); len(names) > 0 && len(p.Tracks) == 0 {
-			tracks = append(tracks, names[0])
-		}
+	if len(tracks) == 0 {
+		tracks = defaultTracks(list)
 	}
 	if len(tracks) == 0 {
 		return nil // a later catalog may list some
@@ -246,7 +244,9 @@ func (p *Player) addLateTracks(ctx context.Context, list *catalog.Catalog) error
 		if len(p.Tracks) > 0 || p.hasKind[kind] || len(names) == 0 {
 			continue
 		}
-		p.hasKind[kind] = true
+		if p.hasKind[kind] = true; kind > 0 {
+			names[0] = section.MainTrack()
+		}
 		if _, printed := p.output.(lines); !printed {
 			p.Log.Warn("the channel has gained a track, which an MP4 that has begun cannot; start again to get it, or name it with --track to wait for it", "track", names[0])
 		} else if err := p.follow(ctx, append(slices.Collect(maps.Keys(p.subs)), names[0])); err != nil {
@@ -254,6 +254,21 @@ func (p *Player) addLateTracks(ctx context.Context, list *catalog.Catalog) error
 		}
 	}
 	return nil
+}
+
+// defaultTracks returns the first video and the main sound. If no source has that sound just now,
+// it is added to the list, so that the picture plays meanwhile.
+func defaultTracks(list *catalog.Catalog) []string {
+	tracks := list.Video.Names()
+	tracks = tracks[:min(len(tracks), 1)]
+	main := list.Audio.MainTrack()
+	if main == "" {
+		return tracks
+	}
+	if _, listed := list.Rendition(main); !listed {
+		list.Audio.Renditions[main], _ = list.Audio.StandIn(catalog.Label{Language: list.Audio.Main.Language})
+	}
+	return append(tracks, main)
 }
 
 func (p *Player) start(ctx context.Context, out output, tracks []string) error {

@@ -41,8 +41,9 @@ func (e Entry) Fit(offers map[string]Offer) (f Fit) {
 	}
 	f = Fit{map[string]string{}, map[string]string{}}
 	var unsupplied []Track
+	suppliers := e.suppliers(offers)
 	for _, t := range e.Tracks {
-		own, found := t.supplier(offers)
+		own, found := suppliers[t.Name]
 		if !found {
 			unsupplied = append(unsupplied, t)
 			continue
@@ -77,8 +78,9 @@ func (e Entry) ListsFormats() bool { return slices.ContainsFunc(e.Tracks, Track.
 
 // FormatsShown reports whether some offers supply every track whose format is listed.
 func (e Entry) FormatsShown(offers map[string]Offer) bool {
+	suppliers := e.suppliers(offers)
 	return !slices.ContainsFunc(e.Tracks, func(t Track) bool {
-		_, found := t.supplier(offers)
+		_, found := suppliers[t.Name]
 		return t.hasFormat() && !found
 	})
 }
@@ -92,19 +94,29 @@ func (t Track) label(o Offer) catalog.Label {
 	return catalog.NewLabel(t.Language, cmp.Or(t.Role, o.Role))
 }
 
-// supplier returns the source's name for the track: the same, or else that of the only sound with its label.
-func (t Track) supplier(offers map[string]Offer) (name string, found bool) {
-	if o, has := offers[t.Name]; has && (t.Kind != Audio || t.label(o).Fits(o.Label)) {
-		return t.Name, true
+// suppliers returns the source's name for each listed track that it has.
+func (e Entry) suppliers(offers map[string]Offer) map[string]string {
+	listed, own := catalog.Sounds{}, catalog.Sounds{}
+	for name, o := range offers {
+		if o.Kind == Audio {
+			own[name] = o.Label
+		}
 	}
-	want := t.label(Offer{})
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(offers)), func(name string) bool {
-		return t.Kind != Audio || offers[name].Kind != Audio || offers[name].Label != want || want == catalog.Label{}
-	})
-	if len(names) != 1 {
-		return "", false
+	byName := map[string]string{}
+	for _, t := range e.Tracks {
+		switch o, has := offers[t.Name]; {
+		case has && (t.Kind != Audio || o.Kind != Audio):
+			byName[t.Name] = t.Name
+		case t.Kind != Audio:
+		case t.label(o).Fits(o.Label):
+			listed[t.Name] = catalog.NewLabel(cmp.Or(t.Language, o.Language), o.Role)
+		default:
+			listed[t.Name] = t.label(Offer{})
+		}
 	}
-	return names[0], true
+	suppliers := listed.Match(own)
+	maps.Copy(suppliers, byName)
+	return suppliers
 }
 
 func (t Track) formatMisfit(o Offer) string {

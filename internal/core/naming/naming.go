@@ -1,15 +1,19 @@
 // Package naming keeps each of a channel's sound tracks to one language and role.
 //
 // Sources name their own tracks, often by position, so "audio" may be English at one and German at another.
-// Viewers know a track by the channel's name for it. That name belongs to the label with which it was
-// first published, or that the line-up gives it, until the channel ends. Every relay works this out from
-// the sources' health records, whether or not anybody watches, so a viewer who moves finds the same names.
-// Ingresses repeat the result in those records, so it outlasts the first source and any one relay.
+// Viewers know a track by the channel's name for it. That name belongs to the label that the line-up gives it,
+// or else to the one with which it was first published.
 //
-// The package is a pure state machine.
+// Each ingress states, in its source's health record, the names under which that source is on the air (statement.go).
+// Every relay works out the channel's names from the sources' last records alone, with no clock and no
+// memory, so relays that have the same records agree (this file). A name can still change its meaning, as when
+// a cut heals that had a first source on each side. A track that is playing then keeps its label (choice.go).
+//
+// The package is pure.
 package naming
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,214 +26,216 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// Limits on what is remembered of one channel.
+// Limits on what is looked at of one channel.
 const (
-	maxNames   = 4 * media.MaxTracks
+	maxNames   = 2 * media.MaxTracks
 	maxSources = 16
 )
 
-// Source is a source with its health record.
+// Standing is how much a record counts for. The lower, the more.
+type Standing uint8
+
+// The standings.
+const (
+	Present Standing = iota // its source is in reach
+	Lost                    // its source left unfinished, and may be back
+	Former                  // it is from a connection whose place another has taken
+)
+
+// Source is a source with a health record.
 type Source struct {
 	route.SourceID
 	health.Record
-	Made time.Time // when its ingress made the record
+	Standing    Standing
+	Cost        uint32    // its own, which is the same at every relay
+	Made, Until time.Time // when the record was made and, unless it is Present, when it ceased to stand
+
+	own catalog.Sounds
+}
+
+// described reports whether the source's catalog had come.
+func (s *Source) described() bool {
+	return slices.ContainsFunc(s.Tracks, func(t health.Track) bool { return t.Format != "" })
+}
+
+func (s *Source) sounds() catalog.Sounds {
+	own := catalog.Sounds{}
+	for _, t := range s.Tracks {
+		if t.Format != "" && !t.Video {
+			own[t.Name] = t.Label()
+		}
+	}
+	return own
+}
+
+// since returns when one of the source's tracks got its label.
+func (s *Source) since(track string) time.Time {
+	i := slices.IndexFunc(s.Tracks, func(t health.Track) bool { return t.Name == track })
+	return s.Made.Add(-s.Tracks[i].Labelled)
 }
 
 // binding ties a name to a label.
 type binding struct {
 	catalog.Label
-	since time.Time // when a source began to publish it; zero if only the line-up has named it
-	// ambiguous: that source had another track with the same label, so the label alone doesn't identify this one.
-	ambiguous bool
+	main   bool      // players start with it
+	since  time.Time // when a source began to publish it; zero if only the line-up has named it
+	lacked time.Time // since when no source has had it, lost ones included; zero if one has
 }
 
-// identifies reports whether the label alone tells which track this is.
-func (b binding) identifies() bool { return !b.ambiguous && b.Language != "" }
+// table is a channel's names.
+type table map[string]binding
 
-// Channel is what a relay remembers of one channel's sound tracks. The zero value is ready.
-type Channel struct {
-	bound   map[string]binding
-	sources map[route.SourceID]sounds // as last described. One that reconnects is likely to be the same.
-	turned  map[sourceTrack]time.Time
-	names   *Names
+func (t table) sounds() catalog.Sounds {
+	sounds := catalog.Sounds{}
+	for name, b := range t {
+		sounds[name] = b.Label
+	}
+	return sounds
 }
 
-// sounds are the labels of one source's sound tracks, by its own names.
-type sounds map[string]catalog.Label
+// facts are what a channel's names follow from.
+type facts struct {
+	sources []*Source // the one that counts most first
+	entry   lineup.Entry
+	stated  bool // a source in reach has a statement
+}
 
-// only returns the name of the one track that has a label, or "".
-func (s sounds) only(l catalog.Label) (found string) {
-	for name, its := range s {
-		if its == l && found != "" {
-			return ""
-		} else if its == l {
-			found = name
+func newFacts(sources []*Source) *facts {
+	f := &facts{stated: slices.ContainsFunc(sources, func(s *Source) bool { return s.Standing == Present && len(s.Names) > 0 })}
+	f.sources = slices.DeleteFunc(slices.Clone(sources), func(s *Source) bool { return f.stated && s.Standing == Former })
+	slices.SortFunc(f.sources, func(a, b *Source) int {
+		return cmp.Or(cmp.Compare(a.Standing, b.Standing), cmp.Compare(a.Cost, b.Cost), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Ingress, b.Ingress))
+	})
+	f.sources = f.sources[:min(len(f.sources), maxSources)]
+	var entries []lineup.Entry
+	for _, s := range f.sources {
+		if s.Standing == f.sources[0].Standing {
+			entries = append(entries, s.Entry)
 		}
 	}
-	return found
+	f.entry = lineup.Merge(entries)
+	return f
 }
 
-// Names returns the same value for as long as nothing has changed.
-func (ch *Channel) Names() *Names { return ch.names }
+// backs reports whether a source has sound for a name, or had when it was lost.
+func (f *facts) backs(name string, l catalog.Label) bool {
+	return slices.ContainsFunc(f.sources, func(s *Source) bool {
+		its, has := s.own[name]
+		return s.Standing != Former && (has && its.Fits(l) || len(s.own.Named(l)) > 0)
+	})
+}
 
-// Update takes the records of the sources that are in reach. Records can come in any order, so a name goes to an
-// older claim than the one that has it, unless the channel is watched here.
-func (ch *Channel) Update(sources []Source, watched bool) {
-	if ch.bound == nil {
-		ch.bound, ch.sources, ch.turned = map[string]binding{}, map[route.SourceID]sounds{}, map[sourceTrack]time.Time{}
-	}
-	sources = sources[:min(len(sources), maxSources)]
-	if len(ch.sources) > maxSources || len(ch.turned) > maxNames {
-		clear(ch.sources)
-		clear(ch.turned)
-	}
-	var entries []lineup.Entry
-	claims := map[string]binding{}
-	for _, s := range sources {
-		entries = append(entries, s.Entry)
-	}
-	entry := lineup.Merge(entries)
-	for _, s := range sources {
-		for name, claim := range ch.describe(s) {
-			if old, taken := claims[name]; allows(entry, name, claim.Label) && (!taken || claim.prevails(old)) {
-				claims[name] = claim
+// claims yields what each source's ingress has stated, in the sources' order.
+func (f *facts) claims(yield func(s *Source, name string, b binding)) {
+	for _, s := range f.sources {
+		for _, n := range s.Names[:min(len(s.Names), maxNames)] {
+			b := binding{Label: catalog.Label{Language: n.Language, Role: n.Role}, main: n.Main, since: s.Made.Add(-n.Age)}
+			if n.Lacked > 0 {
+				b.lacked = s.Made.Add(-n.Lacked)
+			}
+			// A source that has left can't take back a name that the others have freed.
+			if f.allows(n.Track, b.Label) && (s.Standing == Present || !f.stated || f.backs(n.Track, b.Label)) {
+				yield(s, n.Track, b)
 			}
 		}
 	}
-	for _, t := range entry.Tracks {
-		if b, taken := ch.bound[t.Name]; t.Kind == lineup.Audio && (!taken || !allows(entry, t.Name, b.Label)) {
-			ch.bind(t.Name, binding{Label: catalog.NewLabel(t.Language, t.Role)})
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(claims)) {
-		switch b, claim := ch.bound[name], claims[name]; {
-		case b.since.IsZero(), claim.prevails(b) && (!watched || claim.Fits(b.Label)):
-			ch.bind(name, claim)
-		}
-	}
-	for _, s := range sources {
-		ch.nameTheRest(ch.sources[s.SourceID], s.Made)
-	}
-	ch.publish(entry)
-}
-
-// prevails reports whether b should have a name rather than another: it says more, or else it is older.
-func (b binding) prevails(other binding) bool {
-	if b.Fits(other.Label) && b.Language != other.Language {
-		return other.Language == ""
-	}
-	return b.since.Before(other.since)
 }
 
 // allows reports whether the line-up lets a track have a label.
-func allows(entry lineup.Entry, track string, l catalog.Label) bool {
-	listed, _ := entry.Track(track)
-	if listed.Role == "" {
-		listed.Role = l.Role
-	}
-	return catalog.NewLabel(listed.Language, listed.Role).Fits(l)
+func (f *facts) allows(track string, l catalog.Label) bool {
+	listed, _ := f.entry.Track(track)
+	return catalog.NewLabel(listed.Language, cmp.Or(listed.Role, l.Role)).Fits(l)
 }
 
-// describe notes a source's sound tracks, and returns its claims to their names.
-func (ch *Channel) describe(s Source) map[string]binding {
-	own, claims, described := sounds{}, map[string]binding{}, false
-	for _, t := range s.Tracks {
-		if described = described || t.Format != ""; t.Format != "" && !t.Video {
-			own[t.Name] = t.Label()
-			claims[t.Name] = binding{Label: own[t.Name], since: s.Made.Add(-t.Labelled)}
+// resolve returns the names that viewers are served by.
+func (f *facts) resolve() table {
+	first := table{}
+	var author *Source
+	f.claims(func(s *Source, name string, b binding) {
+		if author = cmp.Or(author, s); s == author {
+			first[name] = b
 		}
-	}
-	for name, claim := range claims {
-		claim.ambiguous = own.only(claim.Label) == ""
-		claims[name] = claim
-		if old, had := ch.sources[s.SourceID][name]; had && !old.Fits(claim.Label) {
-			ch.turned[sourceTrack{s.SourceID, name}] = claim.since
-		}
-	}
-	for _, n := range s.Names {
-		claims[n.Track] = binding{catalog.Label{Language: n.Language, Role: n.Role}, s.Made.Add(-n.Age), n.Ambiguous}
-	}
-	if described { // or else its catalog has yet to come
-		ch.sources[s.SourceID] = own
-	}
-	return claims
+	})
+	return f.complete(first)
 }
 
-func (ch *Channel) bind(name string, b binding) {
-	if _, taken := ch.bound[name]; taken || len(ch.bound) < maxNames {
-		ch.bound[name] = b
-	}
-}
-
-// nameTheRest gives a new name to each of a source's tracks that no name leads to, so that new viewers can choose it.
-func (ch *Channel) nameTheRest(own sounds, since time.Time) {
-	reached := slices.Collect(maps.Values(differences(ch.bound, own)))
-	for name, l := range own {
-		if _, taken := ch.bound[l.TrackName()]; !taken && !l.Fits(ch.bound[name].Label) && !slices.Contains(reached, name) {
-			ch.bind(l.TrackName(), binding{Label: l, since: since})
+// withListed adds the line-up's names.
+func (f *facts) withListed(t table) table {
+	for _, listed := range f.entry.Tracks {
+		b, bound := t[listed.Name]
+		if listed.Kind != lineup.Audio {
+			continue
 		}
-	}
-}
-
-// differences returns one source's part of Names.own.
-func differences(bound map[string]binding, own sounds) map[string]string {
-	names := map[string]string{}
-	for name, b := range bound {
-		l, has := own[name]
-		switch other := own.only(b.Label); {
-		case has && l.Fits(b.Label):
-		case other != "" && !b.ambiguous && b.Label != catalog.Label{}:
-			names[name] = other
-		case has:
-			names[name] = ""
-		}
-	}
-	return names
-}
-
-// twins returns the names whose label alone identifies them, and that another has before them: the line-up's, or else the oldest.
-func (ch *Channel) twins(entry lineup.Entry) (twins []string) {
-	rank := func(name string) time.Time {
-		if _, listed := entry.Track(name); listed {
-			return time.Time{}
-		}
-		return ch.bound[name].since
-	}
-	names := slices.Sorted(maps.Keys(ch.bound))
-	slices.SortStableFunc(names, func(a, b string) int { return rank(a).Compare(rank(b)) })
-	seen := map[catalog.Label]bool{}
-	for _, name := range names {
-		if b := ch.bound[name]; b.identifies() {
-			if seen[b.Label] && !rank(name).IsZero() {
-				twins = append(twins, name)
+		for _, s := range f.sources {
+			if l, has := s.own[listed.Name]; has && !bound && s.Standing != Former && f.allows(listed.Name, l) {
+				b, bound = binding{Label: l, since: s.since(listed.Name)}, true
 			}
-			seen[b.Label] = true
 		}
+		b.Label = catalog.NewLabel(cmp.Or(listed.Language, b.Language), cmp.Or(listed.Role, b.Role))
+		t[listed.Name] = b
 	}
-	return twins
+	return t
 }
 
-func (ch *Channel) publish(entry lineup.Entry) {
-	next := &Names{bound: maps.Clone(ch.bound), own: map[route.SourceID]map[string]string{}, twins: ch.twins(entry), turned: maps.Clone(ch.turned)}
-	same := func(a, b binding) bool { return a.Label == b.Label && a.since.Sub(b.since).Abs() < time.Second }
-	for id, own := range ch.sources {
-		if names := differences(ch.bound, own); len(names) > 0 {
-			next.own[id] = names
+// complete adds the line-up's names to those of one statement, and then a name for each track that none leads to.
+func (f *facts) complete(t table) table {
+	t = f.withListed(t)
+	for _, s := range f.sources {
+		if s.Standing != Former {
+			t.admit(s)
 		}
 	}
-	if old := ch.names; old == nil || !maps.EqualFunc(old.bound, next.bound, same) || !maps.EqualFunc(old.own, next.own, maps.Equal) ||
-		!slices.Equal(old.twins, next.twins) || !maps.Equal(old.turned, next.turned) {
-		ch.names = next
+	f.chooseMain(t)
+	return t
+}
+
+// admit gives a name to each of a source's tracks that has none: its own if that is free, or else one from its label.
+func (t table) admit(s *Source) {
+	rest := maps.Clone(s.own)
+	for name, its := range t.sounds().Match(s.own) {
+		b := t[name]
+		b.Language, b.since = cmp.Or(b.Language, s.own[its].Language), cmp.Or(b.since, s.since(its))
+		t[name] = b
+		delete(rest, its)
+	}
+	for _, its := range slices.Sorted(maps.Keys(rest)) {
+		name := its
+		for n := 0; t.has(name); n++ {
+			if name = rest[its].TrackName(); n > 0 {
+				name = fmt.Sprint(name, n)
+			}
+		}
+		if len(t) < maxNames {
+			t[name] = binding{Label: rest[its], since: s.since(its)}
+		}
 	}
 }
 
-// Mismatches describes the tracks that a source lacks, and whose names it gives to other labels.
-func (ch *Channel) Mismatches(source route.SourceID) (found []string) {
-	for name, l := range ch.sources[source] {
-		if b, bound := ch.bound[name]; bound && ch.names.At(source, name) == lacking {
-			found = append(found, fmt.Sprintf("The track %s is %q for viewers, but %q from %s", name, b.Label, l, source.Name))
+func (t table) has(name string) bool {
+	_, bound := t[name]
+	return bound
+}
+
+// chooseMain marks the line-up's first main sound, or else keeps the mark where it is, or else puts it on the first name.
+func (f *facts) chooseMain(t table) {
+	main := cmp.Or(t.main(), t.sounds().First())
+	if t[main].Role != "" {
+		main = t.sounds().First()
+	}
+	if i := slices.IndexFunc(f.entry.Tracks, func(k lineup.Track) bool { return k.Kind == lineup.Audio && t[k.Name].Role == "" }); i >= 0 {
+		main = f.entry.Tracks[i].Name
+	}
+	for name, b := range t {
+		b.main = name == main
+		t[name] = b
+	}
+}
+
+func (t table) main() string {
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		if t[name].main {
+			return name
 		}
 	}
-	slices.Sort(found)
-	return found
+	return ""
 }

@@ -158,6 +158,12 @@ type Concluder interface {
 // Rester is a Sink that is told whether a track of events has a source that would bring the next.
 type Rester interface{ Rests(bool) }
 
+// Outdater is a Sink that several viewers share.
+type Outdater interface {
+	// Outdated says that the track's name now stands for another language. Its viewers keep theirs, and new ones need a new Watch.
+	Outdated()
+}
+
 // Condition is what a track's viewers should expect. A track starts as Flowing.
 type Condition uint8
 

@@ -125,6 +125,9 @@ func (t *Table) store(channel string, w Word) {
 	} else {
 		s.byChannel[channel] = slices.Insert(s.byChannel[channel], i, new(Word))
 	}
+	if w.Fate == Finished && !w.Present && t.cfg.AtFinish != nil {
+		w.Health.Record = t.cfg.AtFinish(w.Health.Record)
+	}
 	if s.healthBytes+len(w.Health.Record) > maxWordBytes {
 		w.Health = Health{}
 	}

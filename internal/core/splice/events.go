@@ -100,7 +100,7 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 			continue
 		}
 		switch born := s.bornOf(c, g); {
-		case !s.fresh(now, born) || born.Before(s.events.since):
+		case !s.fresh(now, born) || born.Before(s.events.since) || s.sound.Refuses(s.channel.Names(), c.Source, g):
 		case g.Whole && s.isRepeat(c, g):
 			c.spent = append(c.spent, g)
 		default:

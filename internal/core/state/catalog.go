@@ -108,6 +108,9 @@ func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford fu
 	}
 	t.merger = merger{inputs, supply.changes, names, base, newest}
 	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })
+	if names != nil {
+		merged = catalog.WithMain(merged, names.Main())
+	}
 	if !bytes.Equal(merged, plain) {
 		timestamp, _, _ := base.Frames[0].Split()
 		frame := media.AppendFrame(nil, timestamp, merged)

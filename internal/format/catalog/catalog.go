@@ -43,6 +43,7 @@ type Catalog struct {
 // Section holds the renditions of one kind, by the name of their track.
 type Section struct {
 	Renditions map[string]Rendition `json:"renditions"`
+	Main       Main                 `json:"main,omitzero"` // of sound. An edge states it where it is not the first track without a role.
 }
 
 // Rendition says how to decode one track.
@@ -92,11 +93,13 @@ func Parse(frame []byte) (*Catalog, error) {
 func (s *Section) UnmarshalJSON(text []byte) error {
 	var section struct {
 		Renditions map[string]json.RawMessage `json:"renditions"`
+		Main       json.RawMessage            `json:"main"`
 	}
 	if err := json.Unmarshal(text, &section); err != nil || section.Renditions == nil {
 		return err
 	}
 	s.Renditions = map[string]Rendition{}
+	_ = json.Unmarshal(section.Main, &s.Main) // another publisher may mean something else by the key
 	for _, id := range slices.Sorted(maps.Keys(section.Renditions)) {
 		entry := struct {
 			Rendition

@@ -42,24 +42,74 @@ func (l Label) TrackName() string {
 
 func (l Label) String() string { return cmp.Or(strings.TrimSpace(l.Language+" "+l.Role), "unlabelled") }
 
-// RenameSound gives rename the labels of a catalog's sound tracks. It returns a catalog that lists each key of the answer with the
-// rendition that its value had, or not at all if there is none. Anything but a catalog is returned as it is.
-func RenameSound(frame []byte, rename func(map[string]Label) map[string]string) []byte {
-	if len(frame) > maxMerged {
-		return frame
+// Label returns the rendition's language and role.
+func (r Rendition) Label() Label { return NewLabel(r.Language, r.Role) }
+
+// labelMark stands between a track's name and the label that a viewer insists on.
+const labelMark = "~in~"
+
+// Insist returns the name by which a viewer asks for a track in this language and role, whatever the name stands for now.
+func (l Label) Insist(track string) string { return track + labelMark + l.Code() }
+
+// Code spells a label in one word, such as "eng" or "eng.description".
+func (l Label) Code() string { return strings.TrimSuffix(l.Language+"."+l.Role, ".") }
+
+// ParseLabel undoes Code.
+func ParseLabel(code string) Label {
+	language, role, _ := strings.Cut(code, ".")
+	return NewLabel(language, role)
+}
+
+// CutLabel undoes Insist. It returns any other name as it is.
+func CutLabel(name string) (track string, l Label, found bool) {
+	track, code, found := strings.Cut(name, labelMark)
+	if found {
+		l = ParseLabel(code)
 	}
-	document := parseObject(frame)
-	section := parseObject(document["audio"])
-	own := parseObject(section["renditions"])
-	if own == nil {
-		return frame
+	return track, l, found
+}
+
+// parseSound returns a catalog, its section of sound, and that section's renditions and their labels.
+func parseSound(frame []byte) (document, section, renditions object, labels Sounds) {
+	if len(frame) <= maxMerged {
+		document = parseObject(frame)
 	}
-	labels := map[string]Label{}
-	for name, text := range own {
+	section = parseObject(document["audio"])
+	renditions, labels = parseObject(section["renditions"]), Sounds{}
+	for name, text := range renditions {
 		var l Label
 		if json.Unmarshal(text, &l) == nil {
 			labels[name] = NewLabel(l.Language, l.Role)
 		}
+	}
+	return document, section, renditions, labels
+}
+
+// WithMain returns a catalog that names the main sound, unless a player would start with that anyway. If the catalog
+// lacks the track, another in its language, or in none, takes its place.
+func WithMain(frame []byte, main Main) []byte {
+	document, section, _, labels := parseSound(frame)
+	if _, listed := labels[main.Track]; !listed {
+		want := Label{Language: main.Language}
+		if same := labels.Named(want); len(same) > 0 {
+			main.Track = same[0]
+		} else if first := labels[labels.First()]; first == (Label{}) {
+			return frame
+		}
+	}
+	if len(labels) == 0 || labels.First() == main.Track {
+		return frame
+	}
+	section["main"], _ = json.Marshal(main) // it has only strings
+	return document.with("audio", section).encode()
+}
+
+// RenameSound gives rename the labels of a catalog's sound tracks. It returns a catalog that lists each key of the answer with the
+// rendition that its value had, or not at all if there is none. Anything but a catalog is returned as it is.
+func RenameSound(frame []byte, rename func(Sounds) map[string]string) []byte {
+	document, section, own, labels := parseSound(frame)
+	if own == nil {
+		return frame
 	}
 	names := rename(labels)
 	if len(names) == 0 {

@@ -36,21 +36,22 @@ type Hub struct {
 	skipped atomic.Uint64
 
 	mu       sync.Mutex
-	tracks   map[Key]*Track
+	tracks   map[Key]*Track  // that new viewers get
+	running  map[*Track]bool // those, and the outdated ones
 	unproven unproven
 	closed   bool
 }
 
 // NewHub returns a Hub with no tracks.
 func NewHub(cfg Config) *Hub {
-	return &Hub{cfg: cfg, tracks: map[Key]*Track{}, unproven: unproven{byChannel: map[string][]*Track{}, known: map[string]struct{}{}}}
+	return &Hub{cfg: cfg, tracks: map[Key]*Track{}, running: map[*Track]bool{}, unproven: unproven{byChannel: map[string][]*Track{}, known: map[string]struct{}{}}}
 }
 
 // Len returns the number of tracks.
 func (h *Hub) Len() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(h.tracks)
+	return len(h.running)
 }
 
 // Skipped counts the groups that no source supplied in time and some viewer went without, once each.
@@ -60,7 +61,7 @@ func (h *Hub) Skipped() uint64 { return h.skipped.Load() }
 func (h *Hub) Each(f func(t *Track, holds int)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, t := range h.tracks {
+	for t := range h.running {
 		holds, _ := t.holders()
 		f(t, holds)
 	}
@@ -71,7 +72,7 @@ func (h *Hub) Close() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.closed = true
-	for _, t := range h.tracks {
+	for t := range h.running {
 		h.drop(t)
 	}
 }

@@ -42,7 +42,7 @@ func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Du
 	switch {
 	case h.closed:
 		return Hold{}, ErrClosed
-	case t == nil:
+	case t == nil || t.outdated.Load():
 		if err := h.makeRoom(asker, key); err != nil {
 			return Hold{}, err
 		}
@@ -52,14 +52,26 @@ func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Du
 			return Hold{}, err
 		}
 		t.demand = demand
-		h.tracks[key] = t
+		h.tracks[key], h.running[t] = t, true
 		h.addUnproven(t, asker)
 		go t.run()
 	}
+	return t.hold(budget), nil
+}
+
+// hold needs Hub.mu.
+func (t *Track) hold(budget time.Duration) Hold {
 	t.holds[budget]++
 	t.news.demand.Store(true)
 	t.poke()
-	return Hold{t, budget}, nil
+	return Hold{t, budget}
+}
+
+// WithBudget makes a second claim with another budget, which has to be released too.
+func (c Hold) WithBudget(budget time.Duration) Hold {
+	c.hub.mu.Lock()
+	defer c.hub.mu.Unlock()
+	return c.hold(budget)
 }
 
 // Again makes a second claim, which has to be released too.
@@ -117,6 +129,9 @@ func (c Hold) Release() {
 func (h *Hub) drop(t *Track) {
 	if h.tracks[t.Key] == t {
 		delete(h.tracks, t.Key)
+	}
+	if h.running[t] {
+		delete(h.running, t)
 		h.removeUnproven(t)
 		t.demand.Close()
 		close(t.dropped)
@@ -135,7 +150,7 @@ func (t *Track) holders() (count int, budget time.Duration) {
 func (h *Hub) reportDemand(t *Track) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.tracks[t.Key] != t {
+	if !h.running[t] {
 		return
 	}
 	holders, budget := t.holders()

@@ -101,6 +101,12 @@ func (c *converter) Over(over bool) {
 	}
 }
 
+func (c *converter) Outdated() {
+	if next, ok := c.next.(port.Outdater); ok {
+		next.Outdated()
+	}
+}
+
 func (c *converter) Behind(link string) {
 	if next, ok := c.next.(port.Warnable); ok {
 		c.do(func() { next.Behind(link) })

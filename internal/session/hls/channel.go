@@ -93,8 +93,8 @@ func (c *channel) deliverCatalog(g *media.Group) {
 		}
 		c.catalog = parsed
 		for _, t := range c.tracks {
-			if r, ok := parsed.Rendition(t.name); ok {
-				if h, err := newHeader(r); err == nil {
+			if r, ok := t.listedIn(parsed); ok {
+				if h, err := newHeader(r); err == nil && t.takes(r.Label()) {
 					t.header = h
 				}
 			}
@@ -112,7 +112,7 @@ func (c *channel) deliver(t *track, g *media.Group) {
 	c.mu.Unlock()
 	s, err := newSegment(g, listed)
 	c.update(func() {
-		if t.invalid = err; err != nil {
+		if t.invalid = err; err != nil || !t.takes(s.header.Label()) {
 			return
 		}
 		t.invalid = t.add(s, time.Now())

@@ -12,7 +12,6 @@ import (
 )
 
 func TestTheIndexFollowsALanguageThatIsEditedInTheLineup(t *testing.T) {
-	knownbug.Always(t, `the index still has the language from before the edit`)
 	synctest.Test(t, func(t *testing.T) {
 		r := newRelay()
 		list := func(language string) {

@@ -152,6 +152,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	var f file
 	if n.kind == listSuffix {
 		n.variant, _ = parseVariant(query.Get("from"))
+		p.language = query.Get(languageParam)
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
 		f, err = h.openOrDecline(ctx, n, p.links)

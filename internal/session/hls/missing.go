@@ -65,7 +65,7 @@ func (t *track) wanting(now time.Time) bool {
 
 // absent reports whether no source lists the track.
 func (t *track) absent() bool {
-	_, listed := t.channel.catalog.Rendition(t.name)
+	_, listed := t.listedIn(t.channel.catalog)
 	return !listed
 }
 

@@ -152,6 +152,7 @@ type links struct {
 	token     string
 	source    string // that an operator previews
 	subtitles string // as in a name
+	language  string // that a playlist was asked for in; see languageParam
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
 	folders, folder string
@@ -179,7 +180,7 @@ func (l links) list(r rendition) string {
 	if l.floor, l.silent = r.floor, r.silent; l.ffmpeg {
 		l.timescale = r.timescale
 	}
-	return withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String())
+	return withQuery(withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String()), languageParam, r.label.Code())
 }
 
 // init names an initialization segment in one word, which is what a cache set up from packaging/nginx-hls.conf lets through.

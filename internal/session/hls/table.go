@@ -152,7 +152,7 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 		return nil, refusal{http.StatusNotImplemented, "the catalog has a track whose name is reserved or too long"}
 	}
 	t := &track{channel: c, name: name, since: time.Now()}
-	r, ok := list.Rendition(name)
+	r, ok := describeIn(list, name)
 	_, t.video = list.Video.Renditions[name]
 	var err error
 	switch listed, _ := entry.Track(name); {
@@ -160,13 +160,19 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 		return nil, refusal{http.StatusNotImplemented, "the catalog lists itself"}
 	case ok:
 	case listed.Kind == lineup.Audio:
-		t.header, err = silentHeader(listed)
-		return t, err
+		t.label = catalog.NewLabel(listed.Language, listed.Role)
+		if t.header, err = silentHeader(listed); err == nil || name != list.Audio.Main.Track {
+			return t, err
+		}
+		fallthrough
+	case name == list.Audio.Main.Track: // a player must not start with another language
+		r, _ = list.Audio.StandIn(catalog.Label{Language: list.Audio.Main.Language})
 	case listed.Kind == lineup.Video && len(list.Video.Renditions) > 0:
 		r, t.video = list.Video.Renditions[list.Video.Names()[0]], true
 	default:
 		return nil, refusal{http.StatusNotFound, "the channel's catalog has no such track"}
 	}
+	t.label = r.Label()
 	if t.header, err = newHeader(r); err != nil {
 		return nil, refusal{http.StatusNotImplemented, fmt.Sprintf("track %q cannot be served as HLS: %v", name, err)}
 	}

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // track turns one spliced track's groups into a playlist that keeps pace and never
 // goes back. Its channel's lock guards it.
 type track struct {
+	label   catalog.Label // of sound
 	channel *channel
 	name    string
 	video   bool

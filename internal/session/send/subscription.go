@@ -259,8 +259,7 @@ func (s *Subscription) setBudget(budget time.Duration) {
 	if s.cursor.Terms.MaxLatency = min(budget, media.MaxBudget); s.cursor.Terms.MaxLatency == s.hold.Budget {
 		return
 	}
-	if held, err := s.peer.sender.Tracks.Acquire(&s.peer.Guesser, s.track.Key.Channel, s.track.Key.Name, s.cursor.Terms.MaxLatency); err == nil {
-		s.hold.Release()
-		s.hold = held
-	}
+	held := s.hold.WithBudget(s.cursor.Terms.MaxLatency)
+	s.hold.Release()
+	s.hold = held
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/send"
@@ -30,6 +31,7 @@ func (h *Hub) checkBridge(channel, name string) error {
 	if !ok {
 		return nil
 	}
+	track, _, _ = catalog.CutLabel(track)
 	switch e := h.entry(channel); {
 	case !slices.Contains(e.Bridge, track) || h.edge.IsState(track):
 		return errors.New("the line-up does not list this track under bridge")

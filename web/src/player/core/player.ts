@@ -5,7 +5,7 @@ import { containers } from "../media/container.ts";
 import { type Kind, kinds } from "../media/format.ts";
 import type { Mesh } from "./intake.ts";
 import type { Devices } from "./lane.ts";
-import { chooseSound, markOtherLanguages } from "./language.ts";
+import { chooseSound, mainSound, markOtherLanguages } from "./language.ts";
 import { type Counts, Playback } from "./playback.ts";
 import type { Pace } from "./playhead.ts";
 import { type Menu, type Network, Programme } from "./programme.ts";
@@ -146,9 +146,10 @@ export class Player {
       const name = ({ container, format }: Rendition): string => (containers.includes(container.kind) ? format.codec : `the ${container.kind} container`);
       run.problem = lacking && cannotPlay(lacking, [...new Set(listed[lacking].map(name))].join(", "));
       if (kinds.every((kind) => listed[kind].length === 0)) run.problem = { code: "unreadable", message: "The channel lists no picture or sound." };
-      const [sound, missing] = [chooseSound(listed.audio), run.main && !listed.audio.some(({ name }) => name === run.main?.sound.name)];
-      if (sound && !missing) run.main = { sound, playable: playable.audio.includes(sound) };
-      return { ...playable, audio: markOtherLanguages(playable.audio, run.main?.sound) };
+      const sound = mainSound(listed, run.main?.sound);
+      const has = ({ audio }: Catalog): boolean => audio.some(({ name }) => name === sound?.name);
+      if (sound) run.main = { sound, playable: has(listed) ? has(playable) : (run.main?.playable ?? true) };
+      return { ...playable, audio: markOtherLanguages(playable.audio, sound, !has(listed)) };
     } catch (error) {
       run.problem = { code: "unreadable", message: `The channel's catalog can't be read: ${(error as Error).message}.` };
       return undefined;

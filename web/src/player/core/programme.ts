@@ -4,7 +4,7 @@ import type { Kind } from "../media/format.ts";
 import { Bridge, type Supplier } from "./bridge.ts";
 import { type Context, Intake, type Mesh } from "./intake.ts";
 import { Ladder } from "./ladder.ts";
-import { chooseSound } from "./language.ts";
+import { SoundChoice } from "./language.ts";
 import type { Copy } from "./reel.ts";
 
 /** What there is to choose from, and what the viewer has chosen. */
@@ -48,6 +48,7 @@ export class Programme {
   readonly #ladder: Ladder;
   readonly #bridge: Bridge;
   readonly #intakes: Partial<Record<Kind | "trial", Intake>> = {};
+  readonly #choice = new SoundChoice();
   #menu: Menu = { catalog: { video: [], audio: [] }, bridge: [] };
   #sound: Rendition | undefined;
   #supplier: Supplier | undefined;
@@ -65,7 +66,7 @@ export class Programme {
   choose(menu: Menu, supplier?: Supplier): void {
     const { video, audio } = menu.catalog;
     const pinned = video.filter(({ name }) => name === menu.rendition);
-    [this.#menu, this.#sound, this.lead] = [menu, chooseSound(audio, menu.language), video.length > 0 ? "video" : "audio"];
+    [this.#menu, this.#sound, this.lead] = [menu, this.#choice.from(audio, menu.language), video.length > 0 ? "video" : "audio"];
     this.#supplier ??= supplier;
     this.#ladder.offer(this.#context.now(), pinned.length > 0 ? pinned : video);
     this.tick();

@@ -16,14 +16,17 @@ export interface Rendition {
   onRequest?: boolean;
 }
 
-export type Catalog = Record<Kind, Rendition[]>;
+export interface Catalog extends Record<Kind, Rendition[]> {
+  /** The sound to start with, where that is not the first. It is not listed while no source has it. */
+  main?: { track: string; language?: string };
+}
 
 interface Entry extends Omit<Partial<Format>, "description">, Partial<Pick<Rendition, "container" | "bitrate" | "language" | "role">> {
   description?: string;
   track?: string;
   version?: number;
 }
-type Document = Partial<Record<Kind, { renditions?: Record<string, Entry>; rotation?: number }>> & { version?: number };
+type Document = Partial<Record<Kind, { renditions?: Record<string, Entry>; rotation?: number; main?: Catalog["main"] }>> & { version?: number };
 
 /** The draft of moq-hang that this reads. */
 const version = 4;
@@ -39,7 +42,8 @@ export function parseCatalog(frame: Uint8Array | undefined): Catalog {
         const { track = id, container = { kind: "legacy" }, bitrate, language, role } = entry;
         return { kind, name: track, container, bitrate, language, role, format: formatOf(entry, document[kind]?.rotation) };
       });
-  return { video: section("video"), audio: section("audio") };
+  const main = document.audio?.main;
+  return { video: section("video"), audio: section("audio"), ...(main?.track ? { main } : {}) };
 }
 
 function formatOf(entry: Entry, turn?: number): Format {

@@ -1,0 +1,89 @@
+package naming
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/health"
+)
+
+const (
+	// together is how close two claims must be for neither to count as the older. Each relay dates them a little differently.
+	together = time.Second
+	// freedAfter is how long a name is kept for a label that no source has.
+	freedAfter = health.Renewal - together
+	// newProgrammeAfter is the outage after which a source inherits only the names that it has sound for.
+	newProgrammeAfter = time.Minute
+)
+
+// restate returns the names that an ingress is to state for its own sources. They are the ones that viewers are
+// served by, unless another statement is clearly older: its ingress then began the channel, unknown to the others.
+func (f *facts) restate(now time.Time) table {
+	statements := map[*Source]table{}
+	f.claims(func(s *Source, name string, b binding) {
+		overdue := !b.lacked.IsZero() && now.Sub(b.lacked) >= freedAfter || s.Standing != Present && now.Sub(s.Until) > newProgrammeAfter
+		if statements[s] == nil {
+			statements[s] = table{}
+		}
+		if !overdue || f.backs(name, b.Label) {
+			statements[s][name] = b
+		}
+	})
+	var stated, unstated []table
+	for _, s := range f.sources {
+		if statements[s] != nil {
+			stated = append(stated, statements[s])
+		} else if s.Standing != Former { // an ingress of protocol version 5 states nothing while all sources agree
+			own := f.withListed(table{})
+			own.admit(s)
+			unstated = append(unstated, own)
+		}
+	}
+	t := table{}
+	for _, other := range slices.Concat(stated, unstated) {
+		if len(t) == 0 || other.began(now).Add(together).Before(t.began(now)) {
+			t = other
+		}
+	}
+	for name, b := range f.complete(t) {
+		if b.lacked = cmp.Or(b.lacked, now); b.since.IsZero() || f.backs(name, b.Label) {
+			b.lacked = time.Time{}
+		}
+		t[name] = b
+	}
+	return t
+}
+
+// began returns when the first of the names was published.
+func (t table) began(now time.Time) time.Time {
+	for _, b := range t {
+		if !b.since.IsZero() && b.since.Before(now) {
+			now = b.since
+		}
+	}
+	return now
+}
+
+// Record returns the names for an ingress to put in its records.
+func (n *Names) Record(now time.Time) (names []health.Name) {
+	if n == nil {
+		return nil
+	}
+	for _, track := range slices.Sorted(maps.Keys(n.stated)) {
+		b := n.stated[track]
+		name := health.Name{Track: track, Language: b.Language, Role: b.Role, Main: b.main, Age: now.Sub(b.since).Round(time.Millisecond)}
+		name.Ambiguous = len(n.bound.Named(b.Label)) > 1
+		if !b.lacked.IsZero() {
+			name.Lacked = max(now.Sub(b.lacked).Round(time.Millisecond), time.Millisecond)
+		}
+		if !b.since.IsZero() {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Inherited reports whether some ingress has stated names for the channel.
+func (n *Names) Inherited() bool { return n != nil && n.inherited }
