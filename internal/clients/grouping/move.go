@@ -133,7 +133,7 @@ func (s *Source) recount(by time.Duration) {
 	for _, t := range s.tracks {
 		t.out.next = 0
 	}
-	if s.runs.cues, s.subtitles.showing = nil, nil; s.cues != nil {
+	if s.runs.cues, s.runs.adopted, s.subtitles.showing = nil, 0, nil; s.cues != nil {
 		s.cues.next = 0
 	}
 	s.Publisher.Recount()

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/scte35"
@@ -23,12 +24,27 @@ type runClock struct {
 	earliest time.Time     // the origin by the promptest sample since the last group began, if any
 	latest   time.Duration // timestamp
 	cues     scte35.Breaks // that groups restate
+	adopted  time.Duration // the splice of the latest that came from the channel's timeline
 }
 
 // note takes a cue that has been published.
 func (c *runClock) note(sent cue) {
-	const most = 32
-	c.cues.Add(media.TimeOf(sent.at, wrapRate), sent.Cue, sent.section, most)
+	c.cues.Add(media.TimeOf(sent.at, wrapRate), sent.Cue, sent.section, scte35.MaxRestated)
+}
+
+// adopt takes up the breaks that the channel's timeline has. This source may have started during one, or lost its cue.
+func (c *runClock) adopt(channel client.Timeline) {
+	if (channel.Reached-c.latest).Abs() > media.DefaultBudget || !channel.Live && (channel.Shift-c.run.Shift).Abs() > rounding {
+		return // its times are not this feed's
+	}
+	since := c.adopted
+	for at, section := range fmp4.Cues(channel.Breaks).All {
+		// Each counts once. A source that died in a break goes on stating it after its end has been forgotten.
+		if parsed, err := scte35.Parse(section); err == nil && at > since {
+			c.cues.Add(at, parsed, section, scte35.MaxRestated)
+			c.adopted = at
+		}
+	}
 }
 
 // observe takes a sample's timestamp as it comes from the encoder.
@@ -50,11 +66,13 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 		c.run.ID, c.run.Origin = 1+rand.Uint32N(math.MaxUint32), c.earliest
 	}
 	c.run.Shift, c.run.Cues, c.rank = c.times.shift(), "", c.times.rank
+	partner, _ := c.times.mesh.Timeline()
+	c.adopt(partner)
 	c.cues.Forget(c.latest - 7*max(c.run.Period, time.Second)) // an HLS playlist lasts six groups
 	for _, s := range c.cues {
 		c.run.Cues = c.run.Cues.With(s.At, s.Section)
 	}
-	if partner, _ := c.times.mesh.Timeline(); partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
+	if partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
 		c.run.Origin = partner.Origin
 	}
 	c.next, c.earliest = seq+1, time.Time{}

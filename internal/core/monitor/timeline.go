@@ -20,6 +20,8 @@ type marks struct {
 	head     *feed.Copy    // the group under way, whose frames come unannounced
 	scale    uint64
 	ended    wire.Life // that of the connection before
+	cues     fmp4.Cues // that the mark's group restates,
+	breaks   string    // and breaksOf those
 }
 
 // noteMark takes the latest groups of the present connection. The cache may still have higher ones, from the last.
@@ -60,6 +62,10 @@ func (k *track) setMark(c *feed.Copy) {
 	k.mark, k.markBorn = media.Mark{Seq: c.Seq, Timestamp: media.TimeOf(stamp, k.scale)}, c.Born
 	if run := fmp4.RunOf(payload); run.ID != 0 {
 		k.mark.Shift, k.mark.Origin, k.mark.Rank = run.Shift, run.Origin.UnixMilli(), fmp4.RankOf(payload)
+		if run.Cues != k.cues {
+			k.cues, k.breaks = run.Cues, breaksOf(run.Cues)
+		}
+		k.mark.Breaks = k.breaks
 	}
 	if was.Rank != (media.Rank{}) && was.Shift != k.mark.Shift {
 		k.source.hurry() // a partner that is starting must hear of it before its first group is whole
@@ -82,7 +88,7 @@ func (s *source) noteStop(now time.Time) bool {
 	}
 	k, m := s.tracks[i], s.tracks[i].mark
 	k.noteLast()
-	s.stop = stop{media.Timeline{Reached: m.Timestamp + now.Sub(k.markBorn), Last: k.last, Shift: m.Shift, At: m.Timestamp, Seq: m.Seq, Origin: m.Origin, Rank: m.Rank}, now}
+	s.stop = stop{media.Timeline{Reached: m.Timestamp + now.Sub(k.markBorn), Last: k.last, Shift: m.Shift, At: m.Timestamp, Seq: m.Seq, Origin: m.Origin, Rank: m.Rank, Breaks: m.Breaks}, now}
 	return true
 }
 

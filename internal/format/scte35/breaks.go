@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// MaxRestated is how many cues a group restates at most.
+const MaxRestated = 32
+
 // Placed is a cue with the time of its splice on the pictures' timeline.
 type Placed struct {
 	Cue
