@@ -21,7 +21,7 @@ var frameRates = map[string]grouping.FrameRate{"auto": grouping.AutoRate, "const
 func feedFlags(cmd *cobra.Command) func() (transmux.Config, time.Duration, error) {
 	flags := cmd.Flags()
 	group := flags.Duration("group", 2*time.Second, "how long a group lasts: the encoder's keyframe interval, or a multiple of it")
-	timeout := flags.Duration("input-timeout", 30*time.Second, "give up on input that has begun when it is this long overdue; 0 waits for ever")
+	timeout := flags.Duration("input-timeout", 30*time.Second, "fail the source when input that has begun is this long overdue; 0 waits for ever")
 	frameRate := flags.String("frame-rate", "auto", "constant drops each group with a gap in its pictures, variable takes gaps for the encoder's own, auto judges by the past")
 	return func() (cfg transmux.Config, silence time.Duration, err error) {
 		rate, isRate := frameRates[*frameRate]
