@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,6 +37,8 @@ func (e *engine) Furthest(channel string) (media.Seq, bool) {
 
 // Numbering implements port.Marks, from the sources' health records.
 func (e *engine) Numbering(channel, source string) (n port.Numbering) {
+	var own media.Mark
+	var others []health.Track
 	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route {
 		n.Timeline = c.Timeline(time.Now(), channel, source)
 		return c.RoutesOf(channel)
@@ -45,12 +48,20 @@ func (e *engine) Numbering(channel, source string) (n port.Numbering) {
 		if i := slices.IndexFunc(record.Tracks, func(t health.Track) bool { return t.Video }); i >= 0 {
 			video = record.Tracks[i]
 		}
-		switch none := (media.Mark{}); {
+		switch {
 		case route.Source == source:
-			n.Starting = n.Starting || record.Waiting || video.Starting
-		case video.Mark == none:
+			n.Starting, own = n.Starting || record.Waiting || video.Starting, cmp.Or(own, video.Mark)
+		case video.Mark == media.Mark{}:
 			n.Unmarked = n.Unmarked || !ok || video.Video && !video.Starting && !video.Stalled
-		case n.Highest == none || video.Count.Period > 0 && video.Mark.Lead(n.Highest, video.Count.Period) > 0:
+		default:
+			others = append(others, video)
+		}
+	}
+	for _, video := range others {
+		switch {
+		case video.Mark.GivesWayTo(own): // a publisher keeps a mark, and would go by this one once its source has moved
+			n.Unmarked = true
+		case n.Highest == media.Mark{} || video.Count.Period > 0 && video.Mark.Lead(n.Highest, video.Count.Period) > 0:
 			n.Highest = video.Mark
 		}
 	}

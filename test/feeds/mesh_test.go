@@ -43,10 +43,11 @@ type station struct {
 
 // site is a relay's machine.
 type site struct {
-	st    *station
-	name  string
-	host  *network.Host
-	relay *relay.Relay
+	st     *station
+	name   string
+	host   *network.Host
+	relay  *relay.Relay
+	client *network.Host // the latest
 }
 
 // onAir runs a story, which begins when a feed whose first timestamp is given has played to both receivers for 10 s.
@@ -169,7 +170,13 @@ func (m *site) cutOff() (heal func()) {
 	return func() { cut(-1) }
 }
 
+// slowAnswers delays what the relay sends to its latest client.
+func (m *site) slowAnswers(by time.Duration) {
+	m.st.net.Change(func() { m.client.Down = &network.Line{Delay: by} })
+}
+
 // mesh returns how a new client reaches the relay.
 func (m *site) mesh(who string) client.Mesh {
-	return client.Mesh{Relays: []string{"ws://" + m.address()}, Dial: m.st.addHost().Dial, Logger: m.st.log(who)}
+	m.client = m.st.addHost()
+	return client.Mesh{Relays: []string{"ws://" + m.address()}, Dial: m.client.Dial, Logger: m.st.log(who)}
 }

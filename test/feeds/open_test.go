@@ -29,3 +29,9 @@ func TestAKeyframeForcedLateInAGroupCostsNoMoreSoundThanPictures(t *testing.T) {
 		st.encoder.sinceKey = 0
 	})
 }
+
+func TestAFarStandbyThatIsAheadAtAHealIsNotPlayed(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `the viewer was renumbered`)
+	onAir(t, pal, usualStart, func(st *station) { st.healWithTheStandbyAhead(800*ms, 700*ms) })
+}

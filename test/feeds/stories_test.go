@@ -281,3 +281,22 @@ func TestViewersDoNotFailBackToAnotherFeed(t *testing.T) {
 		st.play(40 * s)
 	})
 }
+
+// healWithTheStandbyAhead has the standby's group whole before the main source's, and the standby hear of its partner only later.
+func (st *station) healWithTheStandbyAhead(answersTake, into time.Duration) {
+	st.backup.kill()
+	st.play(25 * s)
+	st.main.skew = 480 * ms
+	st.restartEncoder(2*s, usualStart, st.main) // so no partner has borne its numbers out
+	st.play(10 * s)
+	st.encoder.step(50 * s)
+	st.play(4 * s)
+	heal := st.rebootCutOff(st.backup)
+	st.backup.site.slowAnswers(answersTake)
+	st.play(12*s + into)
+	heal()
+}
+
+func TestAStandbyThatIsAheadAtAHealIsNotPlayed(t *testing.T) {
+	each(t, []time.Duration{200 * ms, 800 * ms, 1400 * ms}, func(st *station, into time.Duration) { st.healWithTheStandbyAhead(500*ms, into) })
+}

@@ -72,7 +72,9 @@ func (e *Edge) outvote(now time.Time, own *Clock) {
 		k.outvoted = k.outvoted || own.witnessed && k.Appeared.After(own.Appeared) || c.Report.Stray
 	}
 	for _, k := range e.clocks {
-		k.misaligned = k.misaligned || k != own && (k.outvoted && !k.witnessed && !own.wasLate || k.hurried)
+		// One that has the same pictures under higher numbers, through another shift, is about to give way.
+		shifted := k.feed.Shift-own.feed.Shift > outvoteLead && k.numberedAhead(own) > own.Period*5/4
+		k.misaligned = k.misaligned || k != own && (k.outvoted && !k.witnessed && !own.wasLate || k.hurried || shifted)
 	}
 }
 
