@@ -169,3 +169,23 @@ func TestAFailoverOutlastsARestartOfEveryRelay(t *testing.T) {
 	m.at("edge").Routes.Restore(m.now, saved)
 	m.joinLate().mustSee(30*time.Second, "backup")
 }
+
+func TestAFailureIsStatedThoughTheIngressHasFailedOverItself(t *testing.T) {
+	for name, fault := range map[string]func(*mesh, *encoder){
+		"a stall": func(_ *mesh, main *encoder) { main.stallFor(10 * time.Second) },
+		"a crash": func(m *mesh, main *encoder) {
+			main.leave(false)
+			m.run(15 * time.Second)
+			m.encodeNews("in1", "main", 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, main, _, _ := onAir(t, manual)
+			m.watch("in1", "news", "video")
+			m.run(10 * time.Second)
+			fault(m, main)
+			m.run(20 * time.Second)
+			m.joinLate().mustSee(20*time.Second, "backup")
+		})
+	}
+}

@@ -111,10 +111,12 @@ func (t *Table) Taken(channel string) string {
 	return k.Source
 }
 
-// Place returns the Route.Place of one of a channel's sources, which may be away.
+// Place returns the Route.Place that the mesh gives one of a channel's sources, which may be away. This relay's Stay has no part in it.
 func (t *Table) Place(channel, source string) uint64 {
 	if c := t.channels[channel]; c != nil {
-		return c.preferred.place(source)
+		shared := c.preferred
+		shared.stays = ""
+		return shared.place(source)
 	}
 	return 0
 }
