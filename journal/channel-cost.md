@@ -63,4 +63,4 @@ The observer now reads a digest, and lists only when that has changed. Listings 
 
 Joins, parked connections and admission are [as they were](quic-speed.md#what-is-left).
 
-One address can still fill the queue of handshakes for a purpose. A cure would let each address have only a few hellos in line for a turn, and predict the wait for each address. The early refusal on QUIC would need the address too.
+One address could [fill the queue of handshakes](bugs/one-address-fills-the-handshake-queue.md), which was fixed later.

@@ -95,7 +95,6 @@ No wrong or lost byte, reused nonce, amplification, lost wake-up or panic was fo
 ## What stays open
 
 - Past about 5,000 first packets a second for each loop, from forged addresses, honest newcomers are dropped with the junk. A few real addresses can no longer do that: `server/fair.go` keeps a reserve for those that ask seldom.
-- Whole hellos from one address can still fill the queue of handshakes for their purpose, as on TCP.
 - The budget of probes is shared too, so a stranger can put off the repair of others' last packets by some hundreds of milliseconds. (Read.)
 - Forged packets with a live ID each cost a decryption, at no limited rate.
 - An expired Retry token is ignored, where INVALID_TOKEN is advised. No BLOCKED frame is sent, and no GOAWAY before an idle HTTP/3 connection is closed.

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"crypto/tls"
 	"errors"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,7 @@ import (
 func TestAFullRelayRefusesNewcomersOnQUICWithoutBuildingConnections(t *testing.T) {
 	var full atomic.Bool
 	var built atomic.Int64
-	l, sessions := listen(t, transport.Config{TurnAway: func(p transport.Purpose) bool { return p == transport.Join && full.Load() }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	l, sessions := listen(t, transport.Config{TurnAway: func(p transport.Purpose, _ netip.Addr) bool { return p == transport.Join && full.Load() }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		built.Add(1)
 		return nil, nil
 	}}})
@@ -52,7 +53,7 @@ func TestAFullRelayPacesItsRefusalsOfOtherClients(t *testing.T) {
 	knownbug.Sometimes(t, "refusals a second") // a busy machine is slow enough by itself
 	const crowd, perSecond = 600, 1000
 	var refused atomic.Int64
-	l, _ := listen(t, transport.Config{TurnAway: func(p transport.Purpose) bool { return p != transport.Unstated }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	l, _ := listen(t, transport.Config{TurnAway: func(p transport.Purpose, _ netip.Addr) bool { return p != transport.Unstated }, TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		refused.Add(1)
 		return nil, transport.ErrBusy
 	}}})
@@ -75,7 +76,7 @@ func TestAFullRelayPacesItsRefusalsOfOtherClients(t *testing.T) {
 
 func TestEveryPurposeIsReadFromTheFirstPacket(t *testing.T) {
 	var read atomic.Uint32
-	l, _ := listen(t, transport.Config{TLS: &tls.Config{Certificates: testCertificates()}, TurnAway: func(p transport.Purpose) bool {
+	l, _ := listen(t, transport.Config{TLS: &tls.Config{Certificates: testCertificates()}, TurnAway: func(p transport.Purpose, _ netip.Addr) bool {
 		read.Store(uint32(p))
 		return true
 	}})
@@ -97,7 +98,7 @@ func TestEveryPurposeIsReadFromTheFirstPacket(t *testing.T) {
 func TestAClientThatWaitsForItsHandshakeIsNotRefusedWithThoseBehindIt(t *testing.T) {
 	var asked atomic.Int64
 	l, sessions := listen(t, transport.Config{
-		TurnAway: func(transport.Purpose) bool { return asked.Add(1) > 1 },
+		TurnAway: func(transport.Purpose, netip.Addr) bool { return asked.Add(1) > 1 },
 		TLS: &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			time.Sleep(700 * time.Millisecond)
 			return nil, nil
@@ -113,7 +114,7 @@ func TestAClientThatWaitsForItsHandshakeIsNotRefusedWithThoseBehindIt(t *testing
 
 func TestARelaysNameIsNotTakenForAPurpose(t *testing.T) {
 	var read atomic.Uint32
-	l, _ := listen(t, transport.Config{TLS: &tls.Config{Certificates: testCertificates()}, TurnAway: func(p transport.Purpose) bool {
+	l, _ := listen(t, transport.Config{TLS: &tls.Config{Certificates: testCertificates()}, TurnAway: func(p transport.Purpose, _ netip.Addr) bool {
 		read.Store(uint32(p))
 		return true
 	}})

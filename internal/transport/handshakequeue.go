@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -52,19 +53,22 @@ type HandshakeQueue struct {
 	// OnRefusal is called for each client that is refused, spares and peers aside.
 	OnRefusal func()
 
-	waiting atomic.Int64
-	queues  [len(policies)]turnQueue
+	waiting   atomic.Int64
+	queues    [len(policies)]turnQueue
+	addresses addressQueues
 }
 
 // Guard returns conf with its handshakes passing through h. Call it once.
 func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
+	cores := cmp.Or(h.Cores, runtime.GOMAXPROCS(0))
 	for i := range h.queues {
-		h.queues[i].turns = make(chan struct{}, cmp.Or(h.Cores, runtime.GOMAXPROCS(0)))
+		h.queues[i].turns = make(chan struct{}, cores)
 	}
+	h.addresses.places, h.addresses.all = placesForOne*cores, map[addressKey]*addressQueue{}
 	conf = conf.Clone()
 	conf.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		p := purposeOfHello(hello)
-		err := h.enter(hello.Context(), p, hello.Conn)
+		err := h.enter(hello.Context(), p, addressOfHello(hello), hello.Conn)
 		if errors.Is(err, ErrBusy) && p.isClient() {
 			h.OnRefusal()
 		}
@@ -74,15 +78,15 @@ func (h *HandshakeQueue) Guard(conf *tls.Config) *tls.Config {
 }
 
 // WouldRefuse reports whether a hello that came now would be refused at once.
-func (h *HandshakeQueue) WouldRefuse(p Purpose) bool {
-	q, t := &h.queues[p], &policies[p]
-	q.mu.Lock()
-	tooLong := q.outlasts(t.patience)
-	q.mu.Unlock()
-	return tooLong || h.waiting.Load() >= t.maxWaiting || p.watches() && h.Busy(p)
+func (h *HandshakeQueue) WouldRefuse(p Purpose, from netip.Addr) bool {
+	t, wait := &policies[p], h.queues[p].wait()
+	if own := h.addresses.find(p, from); own != nil {
+		wait += own.wait()
+	}
+	return wait > t.patience || p.watches() && h.Busy(p) || h.waiting.Load() >= t.maxWaiting && !h.MakeRoom(from)
 }
 
-func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) error {
+func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, from netip.Addr, conn net.Conn) error {
 	full := func() bool { return p.watches() && h.Busy(p) }
 	q, t := &h.queues[p], &policies[p]
 	waiting := &h.waiting
@@ -90,7 +94,16 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 		waiting = &q.own // or those who only claim to be relays could keep clients out
 	}
 	defer waiting.Add(-1)
-	if waiting.Add(1) > t.maxWaiting || full() || !q.await(ctx, t.patience, t.smoothing) {
+	if waiting.Add(1) > t.maxWaiting && (p >= Peer || !h.MakeRoom(from)) || full() {
+		return ErrBusy
+	}
+	own := h.addresses.join(p, from)
+	defer h.addresses.quit(own)
+	if !own.await(ctx, t.patience-q.wait(), t.smoothing) {
+		return ErrBusy
+	}
+	defer own.leave()
+	if !q.await(ctx, t.patience, t.smoothing) {
 		return ErrBusy
 	}
 	defer q.leave()
@@ -111,8 +124,9 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, conn net.Conn) er
 
 // turnQueue is first come, first served, and knows how fast it moves.
 type turnQueue struct {
-	turns chan struct{} // a place for each core
-	own   atomic.Int64  // those in it, for a purpose that is counted apart
+	turns  chan struct{} // a place for each that may be served at once
+	ousted chan struct{} // refuses the one that has waited longest
+	own    atomic.Int64  // those in it, for a purpose that is counted apart
 
 	mu      sync.Mutex
 	waiting int
@@ -132,7 +146,7 @@ func (q *turnQueue) await(ctx context.Context, patience time.Duration, smoothing
 	if q.waiting == 0 {
 		q.moved, q.step = time.Now(), 0
 	}
-	if q.outlasts(patience) {
+	if q.waitLocked() > patience {
 		q.mu.Unlock()
 		return false
 	}
@@ -145,6 +159,7 @@ func (q *turnQueue) await(ctx context.Context, patience time.Duration, smoothing
 	select {
 	case q.turns <- struct{}{}:
 		served = true
+	case <-q.ousted:
 	case <-ctx.Done():
 	}
 	q.mu.Lock()
@@ -160,9 +175,13 @@ func (q *turnQueue) await(ctx context.Context, patience time.Duration, smoothing
 	return served
 }
 
-// outlasts reports whether the wait would be longer than patience. The caller holds mu.
-func (q *turnQueue) outlasts(patience time.Duration) bool {
-	return time.Duration(q.waiting)*q.step > patience
+func (q *turnQueue) waitLocked() time.Duration { return time.Duration(q.waiting) * q.step }
+
+// wait is how long a newcomer would wait.
+func (q *turnQueue) wait() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.waitLocked()
 }
 
 func (q *turnQueue) leave() { <-q.turns }

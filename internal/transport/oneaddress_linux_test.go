@@ -8,12 +8,10 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/transport"
 )
 
 func TestOneAddressDoesNotFillTheHandshakeQueue(t *testing.T) {
-	knownbug.Always(t, `a client at another address waited for \S+, and got <nil>`)
 	formed := make(chan struct{})
 	var turns int
 	var mu sync.Mutex

@@ -3,6 +3,7 @@ package transport_test
 import (
 	"crypto/tls"
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 func TestARefusedHandshakeSaysWhenToComeBack(t *testing.T) {
 	const wait = 2500 * time.Millisecond
 	l, _ := listen(t, transport.Config{
-		TurnAway: func(transport.Purpose) bool { return true },
+		TurnAway: func(transport.Purpose, netip.Addr) bool { return true },
 		TLS:      &tls.Config{Certificates: testCertificates(), GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, transport.ErrBusy }},
 		Retry: func(p transport.Purpose) time.Duration {
 			return map[transport.Purpose]time.Duration{transport.Move: wait}[p]

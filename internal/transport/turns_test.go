@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -23,7 +24,7 @@ func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
 		for range 10_000 { // for 10 s, five times as many as it can take
 			all.Go(func() {
 				began := time.Now()
-				switch err := d.enter(t.Context(), Move, nil); {
+				switch err := d.enter(t.Context(), Move, netip.Addr{}, nil); {
 				case err == nil:
 					passed.Add(1)
 				case time.Since(began) == 0:
@@ -35,7 +36,7 @@ func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		began := time.Now()
-		if err := d.enter(t.Context(), Publish, nil); err != nil || time.Since(began) > 5*time.Millisecond {
+		if err := d.enter(t.Context(), Publish, netip.Addr{}, nil); err != nil || time.Since(began) > 5*time.Millisecond {
 			t.Errorf("a source waited %v: %v", time.Since(began), err)
 		}
 		all.Wait()
@@ -107,7 +108,7 @@ func TestEveryStockViewerOfARefusedCrowdGetsAHandshake(t *testing.T) {
 		var all sync.WaitGroup
 		for range 2000 {
 			all.Go(func() {
-				if h.enter(t.Context(), Unstated, nil) != nil {
+				if h.enter(t.Context(), Unstated, netip.Addr{}, nil) != nil {
 					refused.Add(1)
 				}
 			})
@@ -118,4 +119,35 @@ func TestEveryStockViewerOfARefusedCrowdGetsAHandshake(t *testing.T) {
 	if n := refused.Load(); n > 0 {
 		t.Errorf("%d were refused before it", n)
 	}
+}
+
+func TestAnAddressThatHasEveryPlaceGivesWayToOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &HandshakeQueue{Cores: 1, Busy: func(Purpose) bool { return false }, Pause: func(Purpose) time.Duration { return time.Millisecond }}
+		h.Guard(new(tls.Config))
+		flooder, other := netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("192.0.2.1")
+		var passed atomic.Int64
+		var flood sync.WaitGroup
+		for range policies[Publish].maxWaiting {
+			flooder = flooder.Next()
+			from := flooder
+			flood.Go(func() {
+				if h.enter(t.Context(), Publish, from, nil) == nil {
+					passed.Add(1)
+				}
+			})
+		}
+		if synctest.Wait(); !h.WouldRefuse(Join, flooder) {
+			t.Error("the flooder would get yet another place")
+		}
+		for _, p := range []Purpose{Publish, Join, Move, Unstated} {
+			began := time.Now()
+			if h.WouldRefuse(p, other) || h.enter(t.Context(), p, other, nil) != nil || time.Since(began) > 10*time.Millisecond {
+				t.Errorf("another address was refused for %q, or waited %v", p, time.Since(began))
+			}
+		}
+		if flood.Wait(); passed.Load() < policies[Publish].maxWaiting-8 {
+			t.Errorf("only %d of the crowd at one address got in", passed.Load())
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -102,7 +103,7 @@ func FuzzStreams(f *testing.F) {
 			defer far.Close()
 			relay, _ := server.New([]net.PacketConn{near}, server.Config{
 				TLS: conf, Limits: state.Limits{Data: 64 << 10, StreamData: 64 << 10, BidiStreams: mostSteps, UniStreams: mostSteps}, RetryAbove: 1, Unheard: new(atomic.Int64),
-				Screen: func([]string) server.Terms { return server.Terms{Idle: time.Minute, KeepAlive: patience} },
+				Screen: func([]string, netip.Addr) server.Terms { return server.Terms{Idle: time.Minute, KeepAlive: patience} },
 				Greet:  Greet, Serve: func(c *server.Conn) { Serve(c.Context(), c, http.HandlerFunc(serveAnything)) },
 			})
 			relay.Start()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -88,7 +89,7 @@ func TestStreamsCrossABadLineUnchangedAndACutOneNeverFinishes(t *testing.T) {
 			conf.NextProtos = []string{"echo"}
 			relay, _ := server.New([]net.PacketConn{near}, server.Config{
 				TLS: conf, Limits: state.Limits{Data: 64 << 10, StreamData: 48 << 10, BidiStreams: 8}, RetryAbove: 10, Unheard: new(atomic.Int64),
-				Screen: func([]string) server.Terms { return server.Terms{Idle: time.Hour, KeepAlive: time.Minute} },
+				Screen: func([]string, netip.Addr) server.Terms { return server.Terms{Idle: time.Hour, KeepAlive: time.Minute} },
 				Greet:  func(*server.Conn) {}, Serve: func(c *server.Conn) { c.Accept(nil, echo) },
 			})
 			relay.Start()

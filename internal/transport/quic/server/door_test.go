@@ -77,7 +77,7 @@ func withRig(t *testing.T, retryAbove int64, f func(*testing.T, *rig)) {
 		r.Server, _ = New([]net.PacketConn{near}, Config{
 			TLS: conf, Limits: state.Limits{Data: 100, StreamData: 100, UniStreams: 1}, Ledger: ledger.New(1<<30, 1), RetryAbove: retryAbove, Unheard: new(atomic.Int64), Greet: func(*Conn) {},
 			Serve: func(c *Conn) { c.Accept(func(mux.RecvStream) {}, func(mux.Stream) {}) },
-			Screen: func(protocols []string) Terms {
+			Screen: func(protocols []string, _ netip.Addr) Terms {
 				return Terms{Refused: len(protocols) > 1, Reason: "full", Idle: time.Minute, KeepAlive: 25 * time.Second}
 			},
 		})

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // An address is modest while it asks no more often than once in modestEvery, after modestBurst at once.
@@ -27,10 +29,7 @@ func newFairLimit(perSecond int) *fairLimit {
 }
 
 func (f *fairLimit) allow(now time.Duration, from netip.AddrPort) bool {
-	const oneSubscriber = 56 // bits of an IPv6 address
-	address := from.Addr().Unmap()
-	network, _ := address.Prefix(min(address.BitLen(), oneSubscriber))
-	hash, modest := maphash.Comparable(f.seed, network), false
+	hash, modest := maphash.Comparable(f.seed, socket.Subscriber(from.Addr())), false
 	for row := range f.paidUntil {
 		paid := &f.paidUntil[row][hash>>(16*row)%uint64(len(f.paidUntil[row]))]
 		if until := max(time.Duration(paid.Load()), now) + modestEvery; until <= now+modestBurst*modestEvery {

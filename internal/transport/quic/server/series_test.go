@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"net/url"
 	"slices"
 	"sync"
@@ -119,8 +120,10 @@ func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 		accepted := make(chan mux.Session, 1)
 		relay, _ := server.New([]net.PacketConn{near}, server.Config{
 			TLS: conf, Limits: state.Limits{Data: 8 << 20, StreamData: 4 << 20, BidiStreams: 100, UniStreams: 100}, RetryAbove: 10, Unheard: new(atomic.Int64),
-			Screen: func([]string) server.Terms { return server.Terms{Idle: 30 * time.Second, KeepAlive: time.Minute} },
-			Greet:  func(*server.Conn) {}, Serve: func(c *server.Conn) { accepted <- c },
+			Screen: func([]string, netip.Addr) server.Terms {
+				return server.Terms{Idle: 30 * time.Second, KeepAlive: time.Minute}
+			},
+			Greet: func(*server.Conn) {}, Serve: func(c *server.Conn) { accepted <- c },
 		})
 		relay.Start()
 		defer relay.Close()
