@@ -11,6 +11,7 @@ import (
 func (r *Relay) SetLineup(l *lineup.Lineup) {
 	r.engine.everyShard(func(s *core.Shard, _ time.Time) { s.SetLineup(l) })
 	r.engine.router.post(func(c *core.Router, _ time.Time) { c.Relist(l) })
+	r.sessions.ReviewBridges()
 }
 
 // Entry returns the entry by which a channel's viewers are served. It takes a shard's lock, so no Sink may call it.

@@ -7,4 +7,4 @@ Behind a queue of 100 kB it got 20, and then 4. On TLS it got 20 to 22, and besi
 
 **Cause.** It is not established. `Sender.yield` (internal/transport/bbr) cuts the rate for heavy loss, and the kernel's BBR mostly does not.
 
-**Open.** It has no test. A second `Sender` that hears of no loss, in the download's place, did not show it.
+**Open.** `TestGroupsKeepTimeBesideADownloadThatHeedsNoLoss` is expected to fail. Its download keeps one rate, which is harsher than the kernel's. With a queue of 15 kB and 4 Mbit/s, a real viewer got 3 groups of 22, against 17 on TLS. A second `Sender` that hears of no loss, in the download's place, did not show it.

@@ -68,3 +68,4 @@ Dropping the rule for the whole relay altogether froze 47 instead of 36 in six s
 Two seeds of twelve at the busy relay skip groups, against all twelve before. Those that were looked at skipped in their first 10 s, with no fault, as five seeds did before.
 
 **Tests.** `TestMoversOnANarrowLineSkipNothingAtABusyRelay` has lost its mark. `internal/session/send/narrow_test.go` has two more.
+`TestViewersOnPoorLinesAreUnharmed` has the freezes that are left, and is expected to fail.

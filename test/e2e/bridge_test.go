@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"errors"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,5 +53,17 @@ func TestAnyViewerMayHaveTheStandbysCopyOfABridgeOnly(t *testing.T) {
 	}
 	if _, _, err := first("edge", "nobody"); !errors.Is(err, client.ErrRefused) {
 		t.Errorf("avoiding a source that is not listed: %v", err)
+	}
+
+	bridge, _, err := first("edge", "main")
+	o.check(err)
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	o.rewrite(strings.Replace(string(file), ", bridge: "+synthetic.Track, "", 1))
+	for ctx := meshtest.Context(t); err == nil; {
+		_, err = bridge.Next(ctx)
+	}
+	if !errors.Is(err, client.ErrRefused) {
+		t.Errorf("once the line-up had lost the bridge: %v", err)
 	}
 }

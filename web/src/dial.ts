@@ -1,5 +1,6 @@
 import * as Moq from "@moq/net";
 import QMux from "@moq/qmux";
+import { accessRefused } from "./event.ts";
 import type { Failure } from "./move/event.ts";
 import { Code } from "./notice.ts";
 import { after } from "./timer.ts";
@@ -93,7 +94,8 @@ async function establish(url: URL, transport: WebTransport, signal: AbortSignal,
   signal.addEventListener("abort", abort);
   transport.closed.then(
     ({ closeCode, reason = "" }) => {
-      if (closeCode === unauthorized) onRefusal(lasting.test(reason) ? "rejected" : "lost", reason);
+      if (closeCode === unauthorized && lasting.test(reason)) onRefusal("rejected", reason);
+      else if (closeCode === unauthorized) onRefusal("lost", accessRefused + reason);
       if (closeCode === Code.overloaded) onRefusal("full", reason);
     },
     () => undefined, // It also fails `ready`, or ends the notices.

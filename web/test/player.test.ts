@@ -1,6 +1,7 @@
 // The player's decisions, in virtual time. Pictures come every 40 ms, and blocks of sound every 20.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { accessRefused } from "../src/event.ts";
 import { Resampler } from "../src/player/core/resampler.ts";
 import { knownBug } from "./known-bug.ts";
 import { Theatre } from "./theatre.ts";
@@ -366,6 +367,20 @@ test("a channel of sound alone plays, until its token is refused", async () => {
   theatre.signal("unauthorized");
   await theatre.run(30_000);
   assert.deepEqual([theatre.states, theatre.status?.problem?.code, theatre.subscriptions.size], [["loading", "playing", "error"], "unauthorized", 0]);
+  finish(theatre);
+});
+
+test("a missing token is named as the cause, until the channel plays", async () => {
+  const theatre = new Theatre();
+  theatre.silent.add("a");
+  await theatre.open().run(100);
+  theatre.signal("unavailable", `a: ${accessRefused}no token`);
+  await theatre.run(100);
+  assert.deepEqual(theatre.status?.problem, { code: "unauthorized", message: "The channel needs a valid token: no token." });
+  theatre.silent.clear();
+  theatre.publishCatalog();
+  await theatre.run(8000);
+  assert.deepEqual([theatre.status.state, theatre.status.problem], ["playing", undefined]);
   finish(theatre);
 });
 

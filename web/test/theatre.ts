@@ -128,8 +128,8 @@ export class Theatre {
     this.source = this.source === "a" ? "b" : "a";
   }
 
-  signal(type: Signal["type"]): void {
-    for (const { inbox } of this.subscriptions) inbox.push({ type, detail: "so says the relay" });
+  signal(type: Signal["type"], detail = "so says the relay"): void {
+    for (const { inbox } of this.subscriptions) inbox.push({ type, detail });
   }
 
   publishCatalog(): void {

@@ -41,6 +41,15 @@ func (h *Hub) checkBridge(channel, name string) error {
 	return nil
 }
 
+// ReviewBridges ends those that the line-up no longer offers.
+func (v *Viewer) ReviewBridges() {
+	for _, sub := range v.subscriptions() {
+		if v.hub.checkBridge(sub.Track().Channel, sub.Track().Name) != nil {
+			sub.Stop(lite.CodeUnauthorized)
+		}
+	}
+}
+
 // offerBridge names the bridge tracks of a subscription's channel, to a viewer who has stated its buffer.
 func (v *Viewer) offerBridge(sub *send.Subscription) {
 	if v.Buffer == 0 {

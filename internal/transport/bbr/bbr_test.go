@@ -21,6 +21,8 @@ type path struct {
 	marks       bool    // it marks packets that have queued for 5 ms
 	marking     float64 // the share that it marks at random
 	polices     bool    // buffer is a token bucket, and nothing waits
+	rival       float64 // the rate of another flow, which heeds no loss
+	owed        float64 // bytes that it has yet to send
 
 	sender     *Sender
 	dice       *rand.Rand
@@ -44,6 +46,7 @@ func (p *path) send(size int, period time.Duration) time.Duration {
 	}
 	began := p.now
 	for left := size / packet; left > 0 || len(p.flying) > 0; p.now += ms / 4 {
+		p.compete(ms / 4)
 		for ; len(p.flying) > 0 && p.flying[0].at <= p.now; p.flying = p.flying[1:] {
 			switch o := p.flying[0]; {
 			case o.lost:
@@ -64,6 +67,14 @@ func (p *path) send(size int, period time.Duration) time.Duration {
 	took := p.now - began
 	p.now = max(p.now, began+period)
 	return took
+}
+
+func (p *path) compete(during time.Duration) {
+	for p.owed += p.rival * during.Seconds(); p.owed >= packet; p.owed -= packet {
+		if p.free-p.now <= p.buffer {
+			p.free = max(p.free, p.now) + time.Duration(packet/p.rate*float64(time.Second))
+		}
+	}
 }
 
 func (p *path) transmit() {

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestGroupsKeepTimeBehindAShortQueueOrAPolicer(t *testing.T) {
@@ -114,6 +116,16 @@ func TestASpareWhoseFirstGroupMeetsAJamStartsUpAgain(t *testing.T) {
 		p.loss = 0.01
 		if took := p.send(group, 0); took > 2*time.Second {
 			t.Errorf("seed %d: a group took %v", seed, took)
+		}
+	}
+}
+
+func TestGroupsKeepTimeBesideADownloadThatHeedsNoLoss(t *testing.T) {
+	knownbug.Always(t, `group \d+ took`)
+	p := path{rate: 10 * mbit, rtt: 40 * ms, buffer: 12 * ms, rival: 9.5 * mbit}
+	for i := range 20 {
+		if took := p.send(group, 2*time.Second); took > 2*time.Second {
+			t.Fatalf("group %d took %v", i, took)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-import type { Group, Signal } from "../../event.ts";
+import { accessRefused, type Group, type Signal } from "../../event.ts";
 import type { Watch } from "../../watch.ts";
 import { type Catalog, parseCatalog, type Rendition } from "../media/catalog.ts";
 import { containers } from "../media/container.ts";
@@ -188,7 +188,7 @@ export class Player {
       status.state = "waiting";
     }
     // The reason for an error stands until the channel plays.
-    status.problem = run.problem ?? mediaProblem(run) ?? this.#languageProblem(run) ?? (status.state === "error" ? status.problem : undefined);
+    status.problem = tokenProblem(status) ?? run.problem ?? mediaProblem(run) ?? this.#languageProblem(run) ?? (status.state === "error" ? status.problem : undefined);
   }
 
   #languageProblem({ main }: Run): Problem | undefined {
@@ -209,4 +209,10 @@ function mediaProblem({ playback, programme }: Run): Problem | undefined {
     if (decoding !== undefined) return cannotPlay(kind, decoding);
   }
   return undefined;
+}
+
+/** The player keeps trying, since a relay may yet get the token's key. */
+function tokenProblem({ state, detail }: Status): Problem | undefined {
+  const reason = state === "unavailable" ? detail.split(accessRefused)[1] : undefined;
+  return reason === undefined ? undefined : { code: "unauthorized", message: `The channel needs a valid token: ${reason}.` };
 }

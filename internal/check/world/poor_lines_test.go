@@ -1,0 +1,35 @@
+package world_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/world"
+)
+
+func TestViewersOnPoorLinesAreUnharmed(t *testing.T) {
+	t.Parallel()
+	const scenario = `
+duration: 36s
+mesh:
+  relays: [in-a, in-b, a, b]
+  links: [{between: [a, in-a]}, {between: [b, in-a]}, {between: [a, in-b]}, {between: [b, in-b]}]
+channels: [{name: tv, %s, sources: [{at: [in-a]}, {at: [in-b], cost: 100}]}]
+viewers: [{name: v, count: 8, at: [a], join: 5s..9s, %s}]
+faults: [%s]
+`
+	const (
+		stall, pause = "{do: stall, sources: {}, at: 24s, position: 75%}", "{do: pause, relays: [a], at: 24s, position: 90%}"
+		fourTracks   = "tracks: [v, w, x, y], bitrate: 400kbit"
+	)
+	for _, c := range []struct {
+		name, channel, viewers, fault string
+		known                         harm
+	}{
+		{"stock-joiners", "bitrate: 1Mbit", "stock: 100%, line: {rate: 1300kbit, rtt: 80ms}", "", harm{breaches{p2: 8, p4: 16}, 8, 24}},
+		{"tracks-at-a-move", fourTracks, "fallback: [b], line: {rate: 5Mbit, rtt: 60ms}", pause, harm{glitches: 8}},
+		{"tracks-at-a-stall", fourTracks, "line: {rate: 5Mbit, rtt: 60ms}", stall, harm{glitches: 8}},
+	} {
+		sweep(t, c.name, world.Run{Scenario: saved(t, fmt.Sprintf(scenario, c.channel, c.viewers, c.fault))}, 1, withinKnownHarm, harmsNobody(c.known))
+	}
+}
