@@ -46,4 +46,6 @@ The second would need every pause to be held for up to 0.5 s, until the next tab
 **Since MPEG-TS is read natively** ([native-ingest](../native-ingest.md)), SRT's and RTP's numbers abort the group first-hand, whatever the count of packets and the frame rate.
 `TestALossCostsTheGroupsThatItTouchesAndNoOthers` in `transmux` loses each run of 1, 3, 7 and 16 packets in turn. What is above stays open for bare UDP, RTMP and ffmpeg.
 
+**With a partner,** viewers now get [its copy of a group that is in doubt](group-in-doubt-is-served-though-the-partner-has-it.md). What is above stays open for a lone source.
+
 **A line-up does not help.** A count of frames shows a missing picture, as `--frame-rate constant` does, and nothing that an operator can state shows bytes missing within one. P1 covers only the losses that the input could show.

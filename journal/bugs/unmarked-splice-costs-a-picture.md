@@ -28,15 +28,3 @@ Only a decoder could tell, so its group is dropped. A feed in another codec, suc
 | No `+discardcorrupt` | 1,000 | 12 |
 | `-err_detect explode` in its place, with `$RECODE` | 1,000 | 3, and the picture is encoded again |
 | `-max_packet_size 1000`, to have less in hand at the jump | ffmpeg crashed | |
-
-**Cost.** A receiver has two more processes. Where a picture fills its last packet and the table doesn't show the splice, the packets are those of a longer picture that lost its end.
-Only a decoder could tell, so its group is dropped. A feed in another codec, such as MPEG-2, is not mended.
-
-**What failed**, with ffmpeg 5.1 alone, on those segments and on 12 feeds that each lost seven packets from within a picture:
-
-| Change | Pictures of 1,000 at the splices | Damaged groups with all their pictures, of 12 |
-|---|---|---|
-| None | 982 | 0 |
-| No `+discardcorrupt` | 1,000 | 12 |
-| `-err_detect explode` in its place, with `$RECODE` | 1,000 | 3, and the picture is encoded again |
-| `-max_packet_size 1000`, to have less in hand at the jump | ffmpeg crashed | |

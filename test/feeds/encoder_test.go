@@ -66,7 +66,7 @@ func (e *encoder) send(next *fmp4.Sample) {
 	sample.Data = append([]byte{0, 0, 0, byte(1 + len(text)), 0x06}, text...)
 	next.DTS, next.Lost = next.DTS+int64(next.Duration), false
 	for _, r := range []*receiver{e.st.main, e.st.backup} {
-		if r.encoder == e && !e.off && !r.deaf {
+		if sample := sample; r.encoder == e && !e.off && !r.deaf && (r.loses == nil || !r.loses(&sample)) {
 			r.coming = append(r.coming, arrival{sample, e.st.now() + r.skew})
 		}
 	}
@@ -119,6 +119,7 @@ type receiver struct {
 	encoder *encoder
 	skew    time.Duration
 	deaf    bool
+	loses   func(*fmp4.Sample) bool // optional; it may also change a sample
 	coming  []arrival
 
 	source *grouping.Source // nil while it is down

@@ -11,23 +11,29 @@ import (
 
 var seeds = flag.Int("seeds", 6, "how many random stories to play")
 
-// Each story has three of the events that the other tests have, at any point of a group, and a failover each way after each.
-func TestRandomStories(t *testing.T) {
+func eachSeed(t *testing.T, run func(*testing.T, dice)) {
+	t.Helper()
 	t.Parallel()
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			d := dice{rand.New(rand.NewPCG(uint64(seed), 0))}
-			onAir(t, oneOf(d, pal, ntsc), oneOf(d, fromStart, usualStart+d.upTo(2*s), wrap-d.upTo(100*s)), func(st *station) {
-				oneOf(d, st.main, st.backup).skew = d.upTo(500 * ms)
-				for range 3 {
-					st.play(8*s + d.upTo(2*s))
-					d.event(st)
-					st.failOver()
-				}
-			})
+			run(t, dice{rand.New(rand.NewPCG(uint64(seed), 0))})
 		})
 	}
+}
+
+// Each story has three of the events that the other tests have, at any point of a group, and a failover each way after each.
+func TestRandomStories(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, oneOf(d, pal, ntsc), oneOf(d, fromStart, usualStart+d.upTo(2*s), wrap-d.upTo(100*s)), func(st *station) {
+			oneOf(d, st.main, st.backup).skew = d.upTo(500 * ms)
+			for range 3 {
+				st.play(8*s + d.upTo(2*s))
+				d.event(st)
+				st.failOver()
+			}
+		})
+	})
 }
 
 type dice struct{ *rand.Rand }

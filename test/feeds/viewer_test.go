@@ -13,6 +13,16 @@ import (
 // span is a part of the programme.
 type span struct{ from, to time.Duration }
 
+// group is one that the viewer has got.
+type group struct {
+	span   // from its first sample to its last
+	source string
+	made   []time.Duration // each sample
+}
+
+// frame is a little more than a sample lasts.
+const frame = 45 * ms
+
 // viewer watches the picture and the sound.
 type viewer struct {
 	st      *station
@@ -20,7 +30,7 @@ type viewer struct {
 	excused map[string][]span // by track
 
 	mu         sync.Mutex
-	got        map[string][]span // from each group's first sample to its last
+	got        map[string][]group
 	renumbered bool
 }
 
@@ -32,7 +42,7 @@ var overlaps = map[string]time.Duration{"audio": 40 * ms}
 func (st *station) newViewer(at *site) *viewer {
 	w, err := client.NewWatcher(client.WatcherConfig{Mesh: at.mesh("viewer")})
 	st.must(err)
-	v := &viewer{st: st, watcher: w, got: map[string][]span{}, excused: map[string][]span{}}
+	v := &viewer{st: st, watcher: w, got: map[string][]group{}, excused: map[string][]span{}}
 	v.excuse(0, 6*s)
 	for _, track := range tracks {
 		sub, err := w.Subscribe("tv", track, client.SubscribeOptions{})
@@ -63,7 +73,7 @@ func (v *viewer) note(track string, event client.Event) {
 			}
 		}
 		if len(made) > 0 {
-			v.got[track] = append(v.got[track], span{made[0], made[len(made)-1]})
+			v.got[track] = append(v.got[track], group{span{made[0], made[len(made)-1]}, e.Source, made})
 			v.st.log("viewer").Info("group", "track", track, "seq", e.Seq, "source", e.Source, "from", made[0], "to", made[len(made)-1], "age", e.Age)
 		}
 	}
@@ -82,7 +92,6 @@ func (v *viewer) excuseTrack(track string, from, to time.Duration) {
 
 // judge fails the test if the viewer was renumbered, or got anything twice, or lacks anything without an excuse.
 func (v *viewer) judge() {
-	const frame = 45 * ms
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	t := v.st.t
@@ -106,6 +115,34 @@ func (v *viewer) judge() {
 			reached = g.to
 		}
 		lacks(v.st.now() - 3*s)
+	}
+}
+
+// wantNoHoles fails the test unless every sample has come, from the first group to the latest.
+func (v *viewer) wantNoHoles() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for track, groups := range v.got {
+		last := groups[0].from
+		for _, g := range groups {
+			for _, at := range g.made {
+				if step := groups[0].made[1] - groups[0].made[0]; at-last > step*3/2 {
+					v.st.t.Errorf("%s has a hole from %v to %v", track, last.Round(ms), at.Round(ms))
+				}
+				last = at
+			}
+		}
+	}
+}
+
+// wantOnly fails the test unless one source has supplied all that follows a place in the programme.
+func (v *viewer) wantOnly(source string, from time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for track, groups := range v.got {
+		if i := slices.IndexFunc(groups, func(g group) bool { return g.from >= from && g.source != source }); i >= 0 {
+			v.st.t.Errorf("%s came from %s at %v", track, groups[i].source, groups[i].from.Round(ms))
+		}
 	}
 }
 

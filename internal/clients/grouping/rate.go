@@ -46,7 +46,7 @@ type rate struct {
 	varied   bool // it has been constant, and then not
 
 	signs
-	gapped int // groups in a row
+	gapped, suspected int // groups in a row
 }
 
 // signs are what the open group has shown.
@@ -54,6 +54,8 @@ type signs struct {
 	gap   bool // at a constant rate
 	pause bool // a step with room for another picture
 	skip  bool // in the codec's count or the feed's, which without a pause is the encoder's own doing or a splice
+
+	suspect bool // see suspects
 }
 
 // picture takes a track's next sample, and the length that its samples have had.
@@ -97,10 +99,24 @@ func (r *rate) add(at, group time.Duration) {
 
 func (r *rate) doubt() { r.varied, r.constant, r.gap = r.varied || r.constant, false, false }
 
+// suspects reports whether something may be lost beside the latest picture, so that a partner's copy of its group is better.
+// Edges fetch that copy, so what comes in every group is let pass as the feed's way.
+func (r *rate) suspects(s fmp4.Sample) bool {
+	steady := r.declared == AutoRate && (r.constant || !r.varied)
+	if r.suspect || !s.Break && (!steady || !r.pause && s.Length() <= r.usual*7/4) {
+		return false
+	}
+	r.suspect = true
+	return r.suspected < habit
+}
+
 // spoilt takes the end of a group, and reports whether it has lost pictures.
 func (r *rate) spoilt() bool {
 	if r.gapped++; !r.gap {
 		r.gapped = 0
+	}
+	if r.suspected++; !r.suspect {
+		r.suspected = 0
 	}
 	if r.gapped == habit {
 		r.doubt()

@@ -56,3 +56,23 @@ func TestAReceiverDropsTheGroupsThatItsFeedDamaged(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAnUnusualGapIsDoubted(t *testing.T) {
+	var lost [][2]float64
+	for _, at := range []float64{3, 9.96, 21, 23, 25, 27, 29, 33} {
+		lost = append(lost, [2]float64{at - 0.01, at + 0.03})
+	}
+	// A hole at a group's very end shows only after its last frame has gone.
+	for stretch, want := range map[bool][]uint64{true: {1, 4, 10, 11, 12, 16}, false: {1, 10, 11, 12, 16}} {
+		video, _ := fakeFeed{to: 37, lostVideo: lost, stretch: stretch}.cut(t)
+		var doubted []uint64
+		for i, g := range video.groups {
+			if slices.ContainsFunc(g, func(s fmp4.Sample) bool { return s.Doubted }) {
+				doubted = append(doubted, video.seqs[i]-video.seqs[0])
+			}
+		}
+		if !slices.Equal(doubted, want) {
+			t.Errorf("groups %v were doubted, want %v", doubted, want)
+		}
+	}
+}

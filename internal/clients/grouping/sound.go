@@ -62,7 +62,7 @@ func (f *filler) silence(from, to, block int64, longest time.Duration) (frames [
 	f.added = min(f.added+n*length, int64(longest.Seconds()*float64(f.track.Timescale)))
 	for i := range n {
 		start, end := from+hole*i/n, from+hole*(i+1)/n
-		frames = append(frames, fmp4.Sample{Track: f.track, DTS: start, Duration: uint32(end - start), Key: true, Data: frame})
+		frames = append(frames, fmp4.Sample{Track: f.track, DTS: start, Duration: uint32(end - start), Key: true, Doubted: true, Data: frame})
 	}
 	return frames, true
 }

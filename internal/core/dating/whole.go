@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -41,7 +42,17 @@ func (c *Feed) longer(theirs wire.Length, from *Feed, g *feed.Copy) bool {
 		slack = LateAllowance
 	}
 	outlasts := theirs.Reach+theirFrame-reach-ourFrame > slack
-	return more && (outlasts || g.Short) || outlasts && c.clocked() && from.clocked()
+	return more && outlasts || g.Short && theirs.Frames > undoubted(g) || outlasts && c.clocked() && from.clocked()
+}
+
+// undoubted counts the frames of a copy as a wire.Length does.
+func undoubted(g *feed.Copy) (n int) {
+	for _, f := range g.Frames {
+		if _, payload, _ := f.Split(); !fmp4.Doubted(payload) {
+			n++
+		}
+	}
+	return n
 }
 
 // clocked reports whether its source has a clock.

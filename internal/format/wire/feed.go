@@ -135,7 +135,7 @@ type Report struct {
 // Length is how much a source sent of one group. The zero value is none.
 type Length struct {
 	Seq    media.Seq
-	Frames int
+	Frames int           // less those that its publisher doubts; see fmp4.WithDoubt
 	Reach  time.Duration // from its first frame to its last; whole ms
 }
 
@@ -182,7 +182,7 @@ type End struct {
 	Tag    Tag
 	Frames int
 	Born   time.Time // final, and no later than Begin's
-	Short  bool      // markedly shorter than the source's other groups
+	Short  bool      // markedly shorter than the source's other groups, or doubted by its publisher
 }
 
 // Abort says that an open group will not be finished.
