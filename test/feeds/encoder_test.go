@@ -119,6 +119,7 @@ type receiver struct {
 	encoder *encoder
 	skew    time.Duration
 	deaf    bool
+	afresh  bool                    // its times count from its connection
 	loses   func(*fmp4.Sample) bool // optional; it may also change a sample
 	coming  []arrival
 
@@ -143,7 +144,7 @@ func (r *receiver) start() {
 	if r.clock, r.held = nil, nil; r.source != nil {
 		r.source.Close() // the relay ends its Publisher
 	}
-	r.source, err = grouping.NewSource(r.st.t.Context(), grouping.Config{Publisher: p, Group: r.encoder.group, Log: r.st.log(r.name)})
+	r.source, err = grouping.NewSource(r.st.t.Context(), grouping.Config{Publisher: p, Group: r.encoder.group, Afresh: r.afresh, Log: r.st.log(r.name)})
 	r.st.must(err)
 }
 

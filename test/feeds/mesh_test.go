@@ -53,6 +53,15 @@ type site struct {
 // onAir runs a story, which begins when a feed whose first timestamp is given has played to both receivers for 10 s.
 func onAir(t *testing.T, f format, first time.Duration, story func(*station)) {
 	t.Helper()
+	fromTheStart(t, f, first, func(st *station) {
+		st.play(10 * s)
+		story(st)
+	})
+}
+
+// fromTheStart runs a story that begins before the feed does.
+func fromTheStart(t *testing.T, f format, first time.Duration, story func(*station)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(context.Background())
 		st := &station{t: t, net: network.New(ctx, 1), lastAddr: netip.MustParseAddr("10.0.0.0")}
@@ -75,7 +84,6 @@ func onAir(t *testing.T, f format, first time.Duration, story func(*station)) {
 		defer st.backup.kill()
 		st.viewer = st.newViewer(st.sites[2])
 		defer st.viewer.watcher.Close()
-		st.play(10 * s)
 		story(st)
 		st.play(12 * s)
 		st.viewer.judge()

@@ -6,7 +6,7 @@ import (
 	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
-// The same holds for a pair on RTMP, whose timestamps count from each connection.
+// The same holds for two encoders on RTMP.
 func TestAFailoverBetweenEncodersThatShareNoClockSkipsNothing(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, `video lacks \d+\.96s to \d+\.6s`)

@@ -2,6 +2,7 @@ package grouping
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/client"
@@ -36,7 +37,7 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 		restarted = restarted || !l.continues(*own) || (own.Shift-partner.Shift).Abs() > rounding
 	}
 	switch {
-	case ahead.Abs() <= estimateError && (same.wraps == 0 || !l.afresh || !l.countsFromStart()):
+	case ahead.Abs() <= estimateError && !l.beganApart(partner, same) && (same.wraps == 0 || !l.afresh || !l.countsFromStart()):
 		return same, false
 	case ahead.Abs() < sameFeed && !restarted && !onTheClock: // one of the two gets the feed late
 		return same, false
@@ -44,6 +45,17 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 		return l.fallIn(partner), true
 	}
 	return l.offset, false // a partner that states no rank would not hold its own against an estimate
+}
+
+// recentKeys is enough to hold one that begins a group, whatever the scene cuts.
+const recentKeys = 16
+
+// beganApart reports whether the input counts from another start than a partner's: that one's offset would put none of its keyframes on a boundary.
+func (l *timeline) beganApart(partner client.Timeline, same offset) bool {
+	return l.afresh && l.countsFromStart() && partner.At != 0 && l.key != nil && !slices.ContainsFunc(l.keys, func(key time.Duration) bool {
+		apart := partner.At - key - same.total()
+		return (apart - apart.Round(l.group)).Abs() <= jitter
+	})
 }
 
 // predatesStep reports whether a partner's word is for a picture from before a step that this source has had while it waited.
