@@ -2,12 +2,20 @@
 
 **Found by** an independent test of the clients.
 
-**How it shows.** A player that changes relay meets gaps, a 404 or a false end.
+**How it showed.** A player that changed relay met gaps, a 404 or a false end.
 
-- An edge that was paused for 9 s lists gaps for groups that its neighbour lists.
-- Silence that one relay lists is 404 at a relay that had no players.
-- After a source returns with another period, a relay that missed the change ends the playlist, or numbers it differently.
+| Case | Cause | Fix |
+|---|---|---|
+| An edge that was paused for 9 s listed gaps for groups that its neighbour listed. | `keepPace` counted the relay's own pause, and the waiting request was read before the links. | No gap is listed for a budget after a pause, and no stand-in for 1 s. A group that still comes too late to be listed is served. |
+| Silence that one relay listed was 404 at a relay that had no players. | Nothing was filled in before a track's first group. | A track that has just started reaches back as far as another goes. It doesn't where it already had viewers, since its tap then lacks sound that exists. |
+| After a return with another period, a relay that had missed it ended the playlist, or numbered it differently. | The old playlist counted on from the change. | [Any relay cuts the groups to the period in the URL](../hls-periods.md). |
 
-**Cause.** A playlist depends on what its relay saw. `keepPace` counts the relay's own pause, nothing is filled in before a track's first group, and a sequel exists only where the change was seen.
+The new sweep then found three more. A starting relay listed gaps in the sound if that came before the picture. One that nobody had asked during a long silence left most of it out of an older player's playlist.
+And after two changes, a segment of the period between them was 404 for a player that had joined elsewhere.
 
-**Open.** No fix has been tried. Three tests in `internal/session/hls/agreement_test.go` are expected to fail.
+**Test.** `internal/session/hls/agreement_test.go`, and `TestRelaysAgreeWhateverTheirPasts`, which draws pauses, restarts, silences, joins and changes of period. `-seeds 600` fails on one seed.
+
+**Open.** That seed is `TestTwoPeriodsNeverShareASegmentsURL`. While timestamps are under a few minutes, two periods can use one number within a playlist's time, and a URL then has two meanings.
+The period in every segment's URL would mend it, but hls.js would stop between an older relay and a newer one, since a number would change its URL.
+
+**Cost.** After a pause, and at a starting relay whose sound has a true gap, a playlist can take 1 s longer. A host that pauses a relay every few seconds keeps it from listing gaps.

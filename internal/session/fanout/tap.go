@@ -52,6 +52,13 @@ func (t *Tap) Close() {
 	})
 }
 
+// Watched reports whether a track is being spliced already, so that a tap would get no more of its past than has been kept.
+func (h *Hub) Watched(channel, track string) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.tracks[Key{channel, track}] != nil
+}
+
 // Taps returns how many taps a track has.
 func (h *Hub) Taps(channel, track string) int {
 	h.mu.Lock()

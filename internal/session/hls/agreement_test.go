@@ -1,12 +1,14 @@
 package hls
 
 import (
+	"net/http"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -51,14 +53,13 @@ func returnWith(t *testing.T, length time.Duration) (own, other string) {
 
 func TestAPlaylistGoesOnWhenItsSourceReturnsWithSlightlyShorterGroups(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if own, _ := returnWith(t, 1920*time.Millisecond); !strings.Contains(own, "1000005") || !strings.Contains(own, "1000008") {
+		if own, _ := returnWith(t, 1920*time.Millisecond); !regexp.MustCompile(`1000005 1000006\w+ 1000007\w+$`).MatchString(own) {
 			t.Errorf("the playlist is %s", own)
 		}
 	})
 }
 
 func TestRelaysAgreeOnAPlaylistAfterAChangeOfPeriod(t *testing.T) {
-	knownbug.Always(t, `(?s)with groups of 3s one relay lists .* end\n.*with groups of 1s one relay lists`)
 	for _, length := range []time.Duration{3 * time.Second, time.Second} {
 		var own, other string
 		synctest.Test(t, func(t *testing.T) { own, other = returnWith(t, length) })
@@ -69,7 +70,6 @@ func TestRelaysAgreeOnAPlaylistAfterAChangeOfPeriod(t *testing.T) {
 }
 
 func TestARelayThatWasPausedListsTheGroupsThatCameMeanwhile(t *testing.T) {
-	knownbug.Always(t, `after the pause it lists [\d ]*gap`)
 	watched(t, func(t *testing.T, r *relay) {
 		var waiting []*media.Group
 		for seq := media.Seq(103); seq < 107; seq++ {
@@ -77,6 +77,7 @@ func TestARelayThatWasPausedListsTheGroupsThatCameMeanwhile(t *testing.T) {
 			g, _ := testGroup(seq, "a")
 			waiting = append(waiting, g)
 		}
+		r.woke = time.Now()
 		go r.get("video" + listSuffix) // it is read before the links are
 		time.Sleep(time.Millisecond)
 		for _, g := range waiting {
@@ -89,7 +90,6 @@ func TestARelayThatWasPausedListsTheGroupsThatCameMeanwhile(t *testing.T) {
 }
 
 func TestARelayThatStartsListsSilenceBeforeTheSoundReturned(t *testing.T) {
-	knownbug.Always(t, `it lists only 104 105 of the sound`)
 	synctest.Test(t, func(t *testing.T) {
 		r := carrying("main", runFrom(1, 106))
 		for seq := media.Seq(100); seq < 106; seq++ {
@@ -104,5 +104,58 @@ func TestARelayThatStartsListsSilenceBeforeTheSoundReturned(t *testing.T) {
 		if sound := r.outlineOf(t, "audio"); sound != r.outline(t) {
 			t.Errorf("it lists only %s of the sound", sound)
 		}
+	})
+}
+
+// lateStart returns a relay that has yet to be asked for groups 100 to 105, of which some had no sound.
+func lateStart(t *testing.T, mute ...media.Seq) *relay {
+	m := &mesh{t: t, steady: carrying("main", runFrom(1, 100)), next: 100}
+	for m.restart(); m.next < 106; {
+		if slices.Contains(mute, m.next) {
+			m.pass(1, "video")
+		} else {
+			m.pass(1, "video", "audio")
+		}
+	}
+	return m.other
+}
+
+func TestARelayThatIsAskedOnlyForSoundHasItsSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		equal(t, lateStart(t, 102, 103).outlineOf(t, "audio"), "100 101 102 103 104 105")
+		expect(t, lateStart(t, 100, 101, 102).get("audio.101.m4s"), http.StatusOK)
+	})
+}
+
+func TestSoundThatATapCannotReachIsNotTakenForSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := lateStart(t, 100, 101, 102, 103)
+		r.shared = "audio"
+		r.outline(t)
+		equal(t, r.outlineOf(t, "audio"), "104 105")
+	})
+}
+
+func TestAGroupThatCameTooLateToBeListedIsServed(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		time.Sleep(period)
+		late, whole := testGroup(103, "a")
+		time.Sleep(5 * time.Second)
+		equal(t, r.outline(t), "100 101 102 gap")
+		r.deliver(late)
+		equal(t, r.get("video.103.m4s").Body.String(), string(whole))
+	})
+}
+
+func TestMadeUpPeriodsTakeNoEditionFromOtherPlayers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := lateStart(t)
+		list := r.join(t, "video")
+		for i, length := range []time.Duration{minPeriod, 333 * time.Millisecond, time.Second, 4 * time.Second, 5 * time.Second} {
+			w := r.get("video.list.m3u8?from=" + variant{run: 9, period: length}.String())
+			equal(t, w.Code == http.StatusOK, i < maxRecut)
+		}
+		expect(t, r.get(list), http.StatusOK)
+		equal(t, r.join(t, "video"), list)
 	})
 }

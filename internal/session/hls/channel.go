@@ -15,7 +15,8 @@ import (
 
 // channel is what HLS holds of one channel: its catalog, and the tracks that players ask for.
 type channel struct {
-	memory *memory
+	memory      *memory
+	pausedSince func(time.Time) bool
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced at each change,
@@ -29,6 +30,8 @@ type channel struct {
 	origin time.Time  // the date of timestamp 0 by this relay's clock, for a source that states none
 	closed bool       // a playlist has said that the programme is over
 	past   []*edition // the oldest first
+	recut  []*edition // made for URLs that state another period
+	began  time.Time  // the birth of the group that began the present edition
 	size   int        // bytes counted in memory
 
 	sourceless bool      // the mesh had no source,
@@ -119,7 +122,7 @@ func (c *channel) deliver(t *track, g *media.Group) {
 		for at, section := range s.run.Cues.All {
 			c.cues.add(at, section)
 		}
-		for _, e := range c.past {
+		for _, e := range slices.Concat(c.past, c.recut) {
 			e.carryOn(t)
 		}
 		for c.account(); c.memory.held.Load() > c.memory.limit && t.evict(); {
@@ -142,13 +145,13 @@ func (c *channel) update(change func()) {
 func (c *channel) account() {
 	c.forgetPast()
 	size := 0
-	for _, e := range c.past {
+	for _, e := range slices.Concat(c.past, c.recut) {
 		for _, q := range e.sequels {
 			size += q.size
 		}
 	}
 	for _, t := range c.tracks {
-		size += t.size
+		size += t.size + t.late.size
 	}
 	c.memory.held.Add(int64(size - c.size))
 	c.size = size

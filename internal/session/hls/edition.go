@@ -32,6 +32,7 @@ type edition struct {
 // identity is how a URL names an edition.
 type identity struct {
 	after media.Seq // the number after the last group of the one before
+	count           // of its latest group
 	runs  []uint64  // whose groups it has, the latest last
 }
 
@@ -53,6 +54,7 @@ func (id identity) has(run uint64) bool {
 
 func (id *identity) noteRun(s *segment) {
 	const most = 16
+	id.count = countOf(s)
 	run := uint64(s.run.ID)
 	if run == 0 {
 		run = unstated + uint64(uint32(s.origin.Unix()))
@@ -79,7 +81,7 @@ func (c *channel) startEdition(now time.Time) {
 		}
 		c.past, c.after = append(c.past[max(0, len(c.past)+1-maxPast):], e), next
 	}
-	for _, e := range c.past {
+	for _, e := range slices.Concat(c.past, c.recut) {
 		e.refit()
 	}
 	c.cues, c.runs, c.closed, c.origin = nil, nil, false, time.Time{}
@@ -87,6 +89,17 @@ func (c *channel) startEdition(now time.Time) {
 
 // pastFor returns the past edition that a URL asks for, or nil for the present one.
 func (c *channel) pastFor(v variant) *edition {
+	switch e := c.remembered(v); {
+	case e != nil && !e.departs(v.period):
+		return e
+	case c.departs(v.period):
+		return c.recutFor(v.period)
+	}
+	return nil
+}
+
+// remembered is pastFor by the URL's names for an edition and a run.
+func (c *channel) remembered(v variant) *edition {
 	if c.forgetPast(); len(c.past) == 0 || c.named(v.after) {
 		return nil
 	}
@@ -104,7 +117,7 @@ func (c *channel) pastFor(v variant) *edition {
 // present returns what names the present edition.
 func (c *channel) present() (v variant) {
 	if len(c.runs) > 0 {
-		v.run = c.runs[len(c.runs)-1]
+		v.run, v.period = c.runs[len(c.runs)-1], c.period
 	}
 	if c.forgetPast(); len(c.past) > 0 {
 		v.after = c.after
@@ -113,13 +126,30 @@ func (c *channel) present() (v variant) {
 }
 
 func (c *channel) forgetPast() {
-	c.past = slices.DeleteFunc(c.past, func(e *edition) bool { return time.Since(e.asked) > idleAfter })
+	idle := func(e *edition) bool { return time.Since(e.asked) > idleAfter }
+	c.past, c.recut = slices.DeleteFunc(c.past, idle), slices.DeleteFunc(c.recut, idle)
 }
 
-// window returns a track's, or nil. It may be called on nil.
+// window returns a track's, or nil.
 func (e *edition) window(track string) *window {
-	if e == nil || e.sequels[track] == nil {
+	if e.sequels[track] == nil {
 		return nil
 	}
 	return &e.sequels[track].window
+}
+
+// windowFor returns the window that a URL asks for, which may be empty, and its edition unless that is the present one.
+func (t *track) windowFor(v variant) (*window, *edition) {
+	if e := t.channel.pastFor(v); e != nil {
+		if e.window(t.name) == nil && !e.ended && !t.empty() && t.channel.departs(e.period) {
+			e.begin(t)
+		}
+		if e.carryOn(t); e.window(t.name) != nil {
+			return e.window(t.name), e
+		}
+	}
+	if t.channel.departs(v.period) {
+		return &window{}, nil
+	}
+	return &t.window, nil
 }

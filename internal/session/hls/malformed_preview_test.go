@@ -3,7 +3,6 @@ package hls
 import (
 	"net/http"
 	"testing"
-
 )
 
 // A cache passes on whatever names a source, and relies on the relay to serve that only to operators.

@@ -44,6 +44,10 @@ func (t *track) keepPace(now time.Time) {
 		if s.gap() && t.overdue(now) <= forGap || now.Sub(s.came) < peerWait {
 			return
 		}
+		// After the relay's own pause, the groups may be waiting in its links, or for those to come back.
+		if paused := t.channel.pausedSince; paused(now.Add(-peerWait)) || s.gap() && paused(now.Add(-gapWait)) {
+			return
+		}
 		t.list(s)
 		if s.standIn && s.finished().Sub(t.came) >= minPeriod { // with odd timestamps, one peer can stand in for every number
 			t.reached, t.came = s.number, s.finished()
@@ -60,7 +64,7 @@ func (t *track) overdue(now time.Time) time.Duration {
 
 // wanting reports whether the track needs others to stand in for it, or soon will.
 func (t *track) wanting(now time.Time) bool {
-	return t.empty() && (t.stopped() || t.absent()) || !t.empty() && (!t.newest().own() || t.overdue(now) > 0)
+	return t.empty() && (t.stopped() || t.absent()) || !t.empty() && (!t.newest().own() || t.overdue(now) > 0 || t.mayFillGaps(now))
 }
 
 // absent reports whether no source lists the track.
@@ -177,15 +181,20 @@ func (t *track) pad(s *segment) {
 	if t.video || t.empty() || s.duration > t.period*9/10 {
 		return
 	}
-	if before := t.newest(); s.adjoins(before, t.longest()) {
-		if quiet := s.silence(before.end(), s.start); quiet != nil {
-			s.prepend(quiet)
-		}
-	}
+	t.padStart(s, t.newest())
 	if peer := t.peer(s); peer != nil && s.duration < t.period*9/10 {
 		if quiet := s.silence(s.end(), min(peer.end(), s.start+t.period)); quiet != nil {
 			quiet.prepend(s)
 			*s = *quiet
 		}
+	}
+}
+
+func (t *track) padStart(s, before *segment) {
+	if t.video || s.duration > t.period*9/10 || !s.adjoins(before, t.longest()) {
+		return
+	}
+	if quiet := s.silence(before.end(), s.start); quiet != nil {
+		s.prepend(quiet)
 	}
 }

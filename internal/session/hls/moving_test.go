@@ -162,7 +162,7 @@ func TestAPlayerMovesToARelayThatHasOnlySeenAStandbyWithoutItsTrack(t *testing.T
 		equal(t, witness.outlineOf(t, "audio"), cold.outlineOf(t, "audio"))
 		equal(t, cold.inits("audio")[0], witness.inits("audio")[len(witness.inits("audio"))-1])
 		cold.samples(t, "audio")
-		equal(t, strings.Contains(cold.get(indexFile).Body.String(), `LANGUAGE="en",CHANNELS="2",URI="audio.list.m3u8?from=r1_n96&lang=eng"`), true)
+		equal(t, strings.Contains(cold.get(indexFile).Body.String(), `LANGUAGE="en",CHANNELS="2",URI="audio.list.m3u8?from=r34359738368000001_n96&lang=eng"`), true)
 		expect(t, cold.get("audio1.list.m3u8"), http.StatusNotFound)
 	})
 }

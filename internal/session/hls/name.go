@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -27,6 +28,8 @@ type variant struct {
 	after media.Seq
 	// run is the source's when the player joined, by which a relay that has missed a change names the edition.
 	run uint64
+	// period is that run's, if it states one. It is written in the run's high bits, since an older relay would drop all of a variant with a new letter.
+	period time.Duration
 	// floor is a number that the track had passed by then.
 	floor media.Seq
 	// copied marks a segment that was made for a past edition. No other segment's URL has the run.
@@ -38,9 +41,12 @@ type variant struct {
 	timescale uint32
 }
 
+// runBits is how many a run takes, stated or not.
+const runBits = 34
+
 func (v variant) String() string {
 	var b []byte
-	for i, n := range [...]uint64{uint64(v.after), v.run, uint64(v.floor), uint64(v.timescale)} {
+	for i, n := range [...]uint64{uint64(v.after), v.run | uint64(v.period/time.Microsecond)<<runBits, uint64(v.floor), uint64(v.timescale)} {
 		if n > 0 {
 			b = strconv.AppendUint(append(b, '_', "ernt"[i]), n, 10)
 		}
@@ -61,7 +67,10 @@ func parseVariant(text string) (v variant, ok bool) {
 		case 'e':
 			v.after = media.Seq(n)
 		case 'r':
-			v.run = n
+			v.run = n & (1<<runBits - 1)
+			if period := time.Duration(n>>runBits) * time.Microsecond; period >= minPeriod && period <= budget {
+				v.period = period
+			}
 		case 'n':
 			v.floor = media.Seq(n)
 		case 't':
@@ -195,7 +204,7 @@ func (l links) segment(track string, s *segment) string {
 		suffix = packedSuffix
 	}
 	if l.floor, l.copied = 0, s.copied; !s.copied {
-		l.run = 0
+		l.run, l.period = 0, 0
 	}
 	if l.timescale == s.header.mp4.Timescale {
 		l.timescale = 0

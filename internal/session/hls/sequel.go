@@ -16,6 +16,7 @@ type sequel struct {
 	firm     bool      // they are a group's: a stand-in may have times from after a leap, and a number from before
 	pieces   media.Seq // that each segment is cut into, to fit the target duration
 	shift    time.Duration
+	cutter   cutter    // in place of pieces, where both periods are stated
 	taken    media.Seq // the latest present number
 }
 
@@ -35,13 +36,13 @@ func (e *edition) carryOn(t *track) {
 			return
 		case q.joined && s.number <= q.taken:
 		case s.gap() && !e.fitted, !s.own() && slices.ContainsFunc(t.segments[i:], s.givesWayTo): // a leap takes no time here
-		case !t.video && s.header.family != q.newest().header.family: // hls.js can change only the picture's codec
+		case !t.video && !q.empty() && s.header.family != q.newest().header.family: // hls.js can change only the picture's codec
 			e.ended = true
 		default:
-			e.fit(q, s, t.target)
+			e.fit(q, s, t)
 			e.ended = q.take(s) != nil
 			for _, c := range t.channel.cues {
-				if c.At >= s.shown() && c.At < s.shown()+2*s.duration {
+				if e.shift == 0 || c.At >= s.shown() && c.At < s.shown()+2*s.duration {
 					e.cues.add(c.At+e.shift, c.Section)
 				}
 			}
@@ -51,22 +52,46 @@ func (e *edition) carryOn(t *track) {
 
 // givesWayTo reports whether a gap or a stand-in may only fill a leap to the next group.
 func (s *segment) givesWayTo(next *segment) bool {
-	return next.own() && (s.gap() || next.number > s.number+2)
+	inPlace := (next.start - s.start - time.Duration(next.number-s.number)*next.period).Abs() < next.period
+	return next.own() && (s.gap() || next.number > s.number+2 && !inPlace)
 }
 
 // fit sets the shift and the numbers, at the first segment of an edition and at each leap.
-func (e *edition) fit(q *sequel, s *segment, target time.Duration) {
-	if shift := s.zero().Sub(e.origin); !e.fitted || (shift-e.shift).Abs() > maxSlip+e.grid/2 {
-		e.shift, e.fitted = shift.Round(e.grid), true
+func (e *edition) fit(q *sequel, s *segment, t *track) {
+	present := t.channel.count
+	if t.last != nil {
+		present = countOf(t.last)
 	}
-	pieces := media.Seq((target + q.target - 1) / q.target)
+	// A relay that missed the change shifts nothing, so this one doesn't where the times have gone on.
+	recut := present.departs(e.period)
+	goesOn := recut && (q.empty() || s.start+e.shift > q.newest().start)
+	if shift := s.zero().Sub(e.origin); !e.fitted && !goesOn || (shift-e.shift).Abs() > maxSlip+e.grid/2 {
+		e.shift = shift.Round(e.grid)
+	}
+	e.fitted = true
+	pieces := media.Seq((t.target + q.target - 1) / q.target)
 	if q.joined && q.shift == e.shift && q.pieces == pieces && (q.firm || !s.own()) {
 		return
 	}
+	q.joined, q.firm, q.shift, q.pieces, q.cutter = true, s.own(), e.shift, pieces, cutter{}
+	q.from, q.to = s.number, s.number
+	if recut {
+		q.cutter, q.firm = cutter{from: present.period, to: e.period}, true
+		begins := q.cutter.nominal(s.number, q.shift)
+		if q.from = media.Seq(begins / e.period); q.empty() && begins%e.period > 0 {
+			q.from++ // another relay may have the start of that one
+		}
+		q.to = q.from
+	}
+	if q.empty() {
+		return
+	}
 	newest := q.newest()
-	ahead := (s.start + e.shift - newest.start).Round(q.period) / q.period
-	q.joined, q.from, q.to = true, s.number, media.Seq(max(0, int64(newest.number)+int64(ahead)))
-	q.firm, q.shift, q.pieces = s.own(), e.shift, pieces
+	byClock := max(0, int64(newest.number)+int64((s.start+e.shift-newest.start).Round(q.period)/q.period))
+	stated := recut || e.shift == 0 && e.period > 0 && present.period > 0
+	if ahead := int64(q.to) - byClock; !stated || ahead < -nameSlack || ahead > maxListed/2 {
+		q.to = media.Seq(byClock)
+	}
 }
 
 func (q *sequel) take(s *segment) (err error) {
@@ -74,19 +99,36 @@ func (q *sequel) take(s *segment) (err error) {
 	if s, err = s.later(q.shift); err != nil {
 		return err
 	}
-	s.number, s.origin = q.to+(s.number-q.from)*q.pieces, q.newest().origin
-	s.copied = !s.gap() && (q.shift != 0 || s.number != q.taken || q.pieces > 1) // after a failback it is not
-	pieces := []*segment{s}
-	if each := s.duration / time.Duration(q.pieces); s.gap() {
-		s.number, s.start, s.duration = s.number+q.pieces-1, s.end()-each, each
-	} else if q.pieces > 1 {
-		pieces, err = s.split(q.target)
+	if s.origin = s.origin.Add(-q.shift); q.shift != 0 && !q.empty() {
+		s.origin = q.newest().origin
 	}
+	pieces, err := q.piecesOf(s)
 	for _, piece := range pieces {
-		if newest := q.newest(); piece.number > newest.number && piece.start > newest.start {
+		if q.empty() && !piece.gap() || !q.empty() && piece.number > q.newest().number && piece.start > q.newest().start {
 			q.fillBefore(piece, func(before *segment, lasts time.Duration) *segment { return before.gapAt(0, before.end(), lasts) })
 			q.append(piece)
 		}
 	}
 	return err
+}
+
+// piecesOf returns what a copy of a present segment adds here.
+func (q *sequel) piecesOf(s *segment) (pieces []*segment, err error) {
+	if q.cutter.to > 0 {
+		s.copied = !s.gap()
+		pieces, err = q.cutter.take(s, q.shift)
+		pieces = slices.DeleteFunc(pieces, func(piece *segment) bool { return piece.number < q.from })
+		for _, piece := range pieces {
+			piece.number, piece.duration = q.to+piece.number-q.from, min(piece.duration, q.longest())
+		}
+		return pieces, err
+	}
+	s.number = q.to + (s.number-q.from)*q.pieces
+	s.copied = !s.gap() && (q.shift != 0 || s.number != q.taken || q.pieces > 1) // after a failback it is not
+	if each := s.duration / time.Duration(q.pieces); s.gap() {
+		s.number, s.start, s.duration = s.number+q.pieces-1, s.end()-each, each
+	} else if q.pieces > 1 {
+		return s.split(q.target)
+	}
+	return []*segment{s}, nil
 }

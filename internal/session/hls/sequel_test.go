@@ -97,7 +97,7 @@ func playsUpToNow(t *testing.T, r *relay, lists []string) {
 			end = last.PTS() + last.Length()
 			equal(t, end-first.PTS() <= period, true)
 		}
-		equal(t, end, 100*period+time.Since(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)))
+		equal(t, end, 100*period+time.Since(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)).Truncate(period))
 	}
 }
 

@@ -100,7 +100,7 @@ func (t *table) enter(n name, a attempt) (*entry, error) {
 		if !t.edge.Live(n.channel) {
 			return nil, errUnknown
 		}
-		e = &entry{channel: &channel{memory: &t.memory, changed: make(chan struct{})}, path: n.channel, taps: map[string]*tap{}}
+		e = &entry{channel: &channel{memory: &t.memory, pausedSince: t.edge.PausedSince, changed: make(chan struct{})}, path: n.channel, taps: map[string]*tap{}}
 		if err := t.start(e, catalog.Track, e.deliverCatalog, e.signalCatalog); err != nil {
 			return nil, err
 		}
@@ -128,6 +128,9 @@ func (t *table) track(e *entry, name string) (*track, error) {
 		if tr, err = newTrack(e.channel, c, listed, name); err != nil {
 			return nil, err
 		}
+		if t.edge.Watched(e.path, name) {
+			tr.reach = time.Now().Add(-media.DefaultBudget)
+		}
 		e.update(func() { e.tracks, e.lineup = append(e.tracks, tr), listed })
 		deliver := func(g *media.Group) { e.deliver(tr, g) }
 		signal := func(c port.Condition, detail string) { e.update(func() { tr.signal(c, detail) }) }
@@ -151,7 +154,7 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 	if name == catalog.CueTrack || name == "" || len(name) > media.MaxName {
 		return nil, refusal{http.StatusNotImplemented, "the catalog has a track whose name is reserved or too long"}
 	}
-	t := &track{channel: c, name: name, since: time.Now()}
+	t := &track{channel: c, name: name, since: time.Now(), reach: time.Now().Add(-budget)}
 	r, ok := describeIn(list, name)
 	_, t.video = list.Video.Renditions[name]
 	var err error
@@ -215,6 +218,6 @@ func (t *table) expire(e *entry, name string) {
 	if delete(e.taps, name); len(e.taps) > 0 {
 		return
 	}
-	e.update(func() { e.past = nil })
+	e.update(func() { e.past, e.recut = nil, nil })
 	delete(t.channels, e.path)
 }

@@ -17,6 +17,10 @@ type Edge interface {
 	Live(channel string) bool
 	// CutOff reports whether the relay has lost sight of another, which may have a source.
 	CutOff() bool
+	// PausedSince reports whether the relay's process has stood still at any time since t.
+	PausedSince(t time.Time) bool
+	// Watched reports whether a track has viewers here already. A tap may then reach back only as far as their budget.
+	Watched(channel, track string) bool
 	// Tap starts calls to deliver with a track's whole groups, from the oldest within
 	// the budget, and to signal with its changes of condition. None comes after stop
 	// has returned.
@@ -41,6 +45,8 @@ type hubEdge struct {
 	*viewer.Hub
 	Mesh
 }
+
+func (e hubEdge) Watched(channel, track string) bool { return e.Tracks.Watched(channel, track) }
 
 func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
 	tap, err := e.Tracks.Tap(channel, track, budget)

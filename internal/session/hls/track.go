@@ -23,6 +23,7 @@ type track struct {
 	meter meter
 
 	since     time.Time // when it was first asked for, in this edition
+	reach     time.Time // the tap brings every group that was born since
 	signalled time.Time // when its condition last changed
 }
 
@@ -36,6 +37,7 @@ type listing struct {
 	last    *segment  // the latest group, whole, even if it came too late to be listed
 	reached media.Seq // the last number that that group, or a stand-in after it, covers,
 	came    time.Time // and when it came
+	late    window    // the latest of those that came too late, which another relay may have listed
 	rest    *segment  // the end of a long group, which may share a number with the next
 
 	// For a source that states no period.
@@ -82,8 +84,12 @@ func (t *track) add(s *segment, now time.Time) error {
 	}
 	if c.closed || !t.follows(s) {
 		c.startEdition(now)
+		c.began = s.born
 	}
 	if t.empty() {
+		if s.born.Add(s.duration / 2).Before(c.began) { // another track has brought the change first
+			return nil
+		}
 		t.filled = now
 	}
 	if held := t.find(func(other *segment) bool { return other.header.id == s.header.id }); held != nil {
@@ -132,6 +138,8 @@ func (t *track) follows(s *segment) bool {
 		return false
 	case s.header.family != t.newest().header.family:
 		return false
+	case t.last != nil && countOf(s).departs(countOf(t.last).period):
+		return false
 	case s.period > 0 && t.last != nil && t.last.period > s.period && s.number > t.newest().number+t.length(): // the same time has a higher number
 		return false
 	case s.period > 0:
@@ -171,7 +179,8 @@ const minPeriod = 5 * time.Millisecond
 // list appends a segment, after one for each number that is missing before it.
 func (t *track) list(s *segment) {
 	if !t.empty() && s.number <= t.newest().number {
-		return // its place went to a gap or a stand-in, which cannot be taken back
+		t.keepLate(s) // its place went to a gap or a stand-in, which cannot be taken back
+		return
 	}
 	t.fillBefore(s, t.missing)
 	if s.own() {
@@ -179,6 +188,15 @@ func (t *track) list(s *segment) {
 	}
 	t.append(s)
 	t.entries++
+	if !t.late.empty() && t.late.newest().number < t.segments[0].number {
+		t.late = window{}
+	}
+}
+
+func (t *track) keepLate(s *segment) {
+	if t.late.segments, t.late.size = append(t.late.segments, s), t.late.size+s.size; len(t.late.segments) > len(t.segments) {
+		t.late.evict()
+	}
 }
 
 func (t *track) listRest() {

@@ -34,7 +34,7 @@ func (c *channel) viewers() int {
 			fetches = &pictures
 		}
 		t.addFetches(fetches[:])
-		for _, e := range c.past {
+		for _, e := range slices.Concat(c.past, c.recut) {
 			e.window(t.name).addFetches(fetches[:])
 		}
 	}

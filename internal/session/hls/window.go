@@ -91,11 +91,7 @@ func (w *window) evict() bool {
 	return true
 }
 
-// find may be called on nil.
 func (w *window) find(match func(*segment) bool) *segment {
-	if w == nil {
-		return nil
-	}
 	if i := slices.IndexFunc(w.segments, match); i >= 0 {
 		return w.segments[i]
 	}

@@ -56,6 +56,9 @@ func (p *pauses) since(t time.Time) bool {
 	return woke != nil && woke.After(t)
 }
 
+// PausedSince reports whether the process has been paused at any time since t.
+func (s *Sender) PausedSince(t time.Time) bool { return s.pauses.since(t) }
+
 // JustWoke reports whether the process was paused until a moment ago.
 func (s *Sender) JustWoke() bool { return s.pauses.since(time.Now().Add(-time.Second)) }
 

@@ -1,0 +1,69 @@
+package hls
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A relay that begins to serve a channel gets each track's recent past in a burst, in no order. It must
+// come to the stand-ins that a relay which had the groups as they came has listed.
+
+// fillGaps replaces the gaps that no player has seen, where another track has come since.
+func (t *track) fillGaps(now time.Time) {
+	if !t.mayFillGaps(now) {
+		return
+	}
+	for i, gap := range t.segments[1:] {
+		if !gap.gap() {
+			continue
+		}
+		if s := t.missing(t.segments[i], gap.duration); !s.gap() && s.number == gap.number {
+			t.segments[i+1], t.size = s, t.size+s.size
+		}
+	}
+}
+
+func (t *track) mayFillGaps(now time.Time) bool {
+	return !t.served && now.Sub(t.filled) < budget && t.find(func(s *segment) bool { return s.gap() && s.duration > t.period/2 }) != nil
+}
+
+// reachBack puts stand-ins before the first group of a track that has just started, as far back as another track goes. A relay that
+// was serving the track has listed them. They are listed here too, unless a player has had the playlist without them.
+func (t *track) reachBack(now time.Time) {
+	for t.young(now) {
+		first := t.segments[0]
+		// Groups from before the tap's reach may exist.
+		if first.number < 2 || first.born.Add(-t.period).Before(t.reach) || first.born.Add(-t.period).Before(t.channel.began) {
+			return
+		}
+		s := t.missing(first.gapAt(first.number-2, first.start-t.period-max(0, t.period-first.duration), 0), t.period)
+		if s.gap() || s.number != first.number-1 {
+			return
+		}
+		if !t.served && t.first == first.number {
+			t.segments[0] = new(*first) // a request may be reading it
+			if t.padStart(t.segments[0], s); media.Seq(len(t.segments)) < t.length() {
+				t.first = s.number
+			}
+		}
+		t.segments, t.size = slices.Insert(t.segments, 0, s), 0
+		for _, held := range t.segments {
+			t.size += held.size
+		}
+	}
+}
+
+// young reports whether the track has started lately, and has dropped no segment.
+func (t *track) young(now time.Time) bool {
+	return !t.empty() && now.Sub(t.filled) < budget && len(t.segments) >= t.entries && media.Seq(len(t.segments)) < 2*t.length()
+}
+
+// startedAfter reports whether the track has just started, a little after the segment that n asks for.
+func (t *track) startedAfter(n name) bool {
+	t.channel.mu.Lock()
+	defer t.channel.mu.Unlock()
+	return t.young(time.Now()) && !n.copied && n.number < t.segments[0].number && t.segments[0].number-n.number <= t.length()
+}
+

@@ -1,0 +1,108 @@
+package hls
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A publisher numbers a group by its timestamp over its period. A player's URL states the period that it joined with, so after a
+// change any relay can cut and join the present groups into that player's segments, whether or not it saw the change.
+
+// maxRecut bounds the periods that one channel is cut into for URLs alone. Each holds a copy of the media.
+const maxRecut = 4
+
+// count is how a group was numbered.
+type count struct {
+	period time.Duration // 0 unless its publisher states one, and goes by it
+	number media.Seq
+	start  time.Duration
+}
+
+func countOf(s *segment) count {
+	c := count{number: s.number, start: s.start}
+	if s.period > 0 && s.period == s.run.Period.Truncate(time.Microsecond) && c.near(s.period) {
+		c.period = s.period
+	}
+	return c
+}
+
+// near reports whether some period would give about this number. Groups at 29.97 fps fall behind by one in a thousand.
+func (c count) near(period time.Duration) bool {
+	apart := int64(c.number) - int64(c.start/period)
+	return max(apart, -apart) <= maxListed/2
+}
+
+// departs reports whether the numbers are known not to be those of some period. A pair may state 2 s and 2.002 s for one count.
+func (c count) departs(period time.Duration) bool {
+	return period > 0 && c.period > 0 && ((c.period-period).Abs() > period/100 || !c.near(period))
+}
+
+// recutFor returns the edition for players of another period than the present one, or nil if there is no room for it.
+func (c *channel) recutFor(period time.Duration) *edition {
+	for _, e := range slices.Concat(c.past, c.recut) {
+		if e.period == period && !e.ended {
+			return e
+		}
+	}
+	i := slices.IndexFunc(c.recut, func(e *edition) bool { return e.period == period })
+	if i < 0 && len(c.recut) < maxRecut {
+		i, c.recut = len(c.recut), append(c.recut, &edition{identity: identity{count: count{period: period}}, sequels: map[string]*sequel{}, asked: time.Now()})
+	}
+	if i < 0 {
+		return nil
+	}
+	return c.recut[i]
+}
+
+// begin starts the sequel of a track that the edition has no segment of.
+func (e *edition) begin(t *track) {
+	q := &sequel{window: window{target: targetFor(e.period), period: e.period}}
+	if e.sequels[t.name] = q; e.grid == 0 {
+		e.origin, e.grid, e.fitted = t.newest().zero(), q.target, true
+	}
+}
+
+// cutter turns segments of one period into those of another. It goes by the times that their numbers
+// stand for, so where one period is a multiple of the other, no segment that could begin with a keyframe lacks one.
+type cutter struct {
+	from, to time.Duration
+	open     *segment // whose end is yet to come
+}
+
+func (c *cutter) nominal(number media.Seq, shift time.Duration) time.Duration {
+	return max(0, time.Duration(number)*c.from+shift)
+}
+
+// take returns the segments that s completes.
+func (c *cutter) take(s *segment, shift time.Duration) (done []*segment, err error) {
+	begins := c.nominal(s.number, shift)
+	into, next := begins%c.to, media.Seq((begins+c.from)/c.to)
+	s.number = media.Seq(begins / c.to)
+	pieces := []*segment{s}
+	switch {
+	case s.gap() && next == s.number:
+		pieces = nil
+	case s.gap():
+		pieces[0] = s.gapAt(next-1, s.start+time.Duration(next-1)*c.to-begins, c.to)
+	case into+c.from > c.to:
+		pieces, err = s.splitFrom(s.start-into, c.to, int64((into+c.from-1)/c.to))
+	}
+	for _, piece := range pieces {
+		switch open := c.open; {
+		case open == nil:
+		case open.number != piece.number:
+			done = append(done, open)
+		case piece.gap():
+			continue
+		case open.header.id == piece.header.id:
+			piece.prepend(open)
+		}
+		c.open = piece
+	}
+	if c.open != nil && c.open.number < next {
+		done, c.open = append(done, c.open), nil
+	}
+	return done, err
+}
