@@ -2,11 +2,14 @@
 
 **Found by** an independent test of the operator's tools.
 
-**How it shows.** With `public: [news]`, play `/hls/news/one/index.m3u8?jwt=TOKEN` with a token that allows the channel. Take `news` out of `public`, as at the end of a free preview.
+**How it showed.** With `public: [news]`, play `/hls/news/one/index.m3u8?jwt=TOKEN` with a token that allows the channel. Take `news` out of `public`, as at the end of a free preview.
 Within 2 s every playlist is answered with 401, and ffmpeg exits. `hitless watch` with the same token plays on. docs/settings.md says that a change to `public` applies to new connections.
 
-**Cause.** `Handler.permit` (internal/session/hls) drops the token for a public channel, so that caches can share the answer. The index's links then have none, and a player never loads the index again.
+**Cause.** `Handler.permit` (internal/session/hls) dropped the token for a public channel, so that caches can share the answer. The index's links then had none, and a player never loads the index again.
 
-**Open.** `TestAPlayerWithATokenGoesOnWhenItsChannelStopsBeingPublic` in `internal/session/hls` is expected to fail.
+**Fix.** A valid token in the index's URL goes into its links. Playlists and media of a public channel still ignore it, and stay public.
 
-**Tried.** Keeping a good token in the index's links mends it, but makes that index private, where hls.md and `TestTokens` say that a public channel's is public.
+**Test.** `TestAPlayerWithATokenGoesOnWhenItsChannelStopsBeingPublic` in `internal/session/hls`.
+
+**Cost.** That index is `private`. `TestTokens` had required it to be the same as one without a token, which no fix can meet. It now requires that of an invalid token.
+A segment that was listed before the change and is asked for after it still gets 401, until the player reloads its playlist.

@@ -12,20 +12,27 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// permit is how a request came to be allowed. It is zero for a public channel.
+// permit is how a request came to be allowed. It is zero for most requests for a public channel.
 type permit struct {
 	links        // has the token, if that was in the URL
 	bearer  bool // the token was in a header
 	expires time.Time
 }
 
-func (h *Handler) permit(r *http.Request, query url.Values, channel string) (permit, error) {
+func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, error) {
+	channel := n.channel
 	p := permit{links: links{token: query.Get("jwt"), source: query.Get("source")}}
 	if len(p.source) > media.MaxName {
 		return p, refusal{http.StatusNotFound, "no source has so long a name"}
 	}
 	// A public channel's answers are for everybody, so they must not depend on a token.
 	if grant, err := h.authorize(channel, ""); err == nil && p.source == "" && grant.CanWatch(channel) {
+		// But a player loads the index once, and needs its token in the links if the channel ceases to be public.
+		if n.kind == indexFile && p.token != "" {
+			if grant, err := h.authorize(channel, p.token); err == nil && grant.CanWatch(channel) {
+				return p, nil
+			}
+		}
 		return permit{}, nil
 	}
 	bearer, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 )
 
@@ -32,7 +31,6 @@ func TestTheIndexFollowsALanguageThatIsEditedInTheLineup(t *testing.T) {
 }
 
 func TestAPlayerWithATokenGoesOnWhenItsChannelStopsBeingPublic(t *testing.T) {
-	knownbug.Always(t, `a player that joined with a valid token got 401`)
 	onAir(t, func(t *testing.T, r *relay) {
 		mesh := auth.Mesh(t.TempDir())
 		equal(t, mesh.Init(), nil)

@@ -313,8 +313,10 @@ func TestTokens(t *testing.T) {
 		expect(t, r.get("video.101.m4s?jwt="+good), http.StatusUnauthorized)
 
 		r.authorize = must(auth.Load(auth.Options{Name: "edge", Dir: mesh.RelayDir("edge"), Public: []string{"news"}})).Authorize
-		for _, file := range []string{"index.m3u8", "video.list.m3u8"} {
-			w := r.get(file + "?jwt=" + token(auth.Scope{Watch: []string{""}}))
+		good = token(auth.Scope{Watch: []string{""}})
+		expect(t, r.get("index.m3u8?jwt="+good), http.StatusOK, "Cache-Control", "private, max-age=1")
+		for file, token := range map[string]string{"index.m3u8": "bad", "video.list.m3u8": good} {
+			w := r.get(file + "?jwt=" + token)
 			expect(t, w, http.StatusOK, "Cache-Control", "public, max-age=1")
 			equal(t, w.Body.String(), r.get(file).Body.String())
 		}

@@ -66,4 +66,3 @@ func (t *track) startedAfter(n name) bool {
 	defer t.channel.mu.Unlock()
 	return t.young(time.Now()) && !n.copied && n.number < t.segments[0].number && t.segments[0].number-n.number <= t.length()
 }
-

@@ -7,13 +7,14 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
-// maxOthers is enough for a rolling upgrade that meets a crash. Each lengthens the index by a copy of it.
+// maxOthers is enough for a rolling upgrade that meets a crash. Each lengthens the index by two copies of it.
 const maxOthers = 2
 
 // Steering gives a player that talks straight to this relay others to move to, as the pathways
@@ -56,13 +57,15 @@ type pathway struct {
 	links
 }
 
-// pathways returns this relay's first.
+// pathways goes round the relays twice, from this one to this one. hls.js bars a pathway for 5 minutes
+// once it has failed or listed a gap, and gives up at a failure of the last.
 func (l links) pathways() []pathway {
 	if l.folders == "" {
 		return []pathway{{links: l}}
 	}
 	var all []pathway
-	for l.folder = range strings.FieldsSeq(l.folders) {
+	folders := strings.Fields(l.folders)
+	for _, l.folder = range slices.Concat(folders, folders, folders[:1]) {
 		all = append(all, pathway{strconv.Itoa(len(all)), l})
 	}
 	return all

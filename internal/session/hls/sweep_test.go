@@ -194,7 +194,7 @@ func sweep(t *testing.T, random *rand.Rand) {
 		case 2: // the publisher starts again
 			run := &m.steady.stated
 			was, at := m.next, time.Duration(m.next)*run.Period+time.Duration(random.IntN(8))*time.Second
-			run.ID, run.Period = run.ID+1, []time.Duration{1000, 1900, 2000, 3000}[random.IntN(4)]*time.Millisecond
+			run.ID, run.Period = run.ID+1, time.Duration([]int{1000, 1900, 2000, 3000}[random.IntN(4)])*time.Millisecond
 			m.next = media.Seq(at/run.Period) + 1
 			m.falls = m.next < was
 			m.pass(lasting(10), "video", "audio")
