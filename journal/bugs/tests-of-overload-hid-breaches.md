@@ -6,7 +6,7 @@
 
 **Cause.** The counts vary with the seed, and the judge could not tell viewers whom a full site had turned away from the rest.
 
-**Fix.** The judge counts the breaches that befell viewers who were told `unavailable` in time, in a drill that is over capacity. Its verdict is unchanged. All four faults run, and the flood has its limit of 1% again. Each test bounds every promise and count (`world/harm_test.go`), and P1 and P5 must always hold.
+**Fix.** The judge counts the breaches that befell viewers who were told `unavailable` in time, in a drill that is over capacity. Its verdict is unchanged. All four faults run, and the flood has its limit of 1% again. Each test bounds every promise and count (`world/harm_test.go`), and P1, P3 and P5 must always hold.
 
 **Still open.** These are what the tests now show on seed 0, before and after the changes to admission. Any change to the code moves them as another seed would.
 
@@ -22,6 +22,6 @@
 | The same, through a tunnel | 56, 58 | 0, 0 | 0, 0 | 1,213, 1,198 |
 | A site is cut off | 188, 187 | 0, 0 | 0, 0 | 188, 186 |
 
-The two breaches of P3 that were read befell stock viewers on TCP, whose connections were aborted about 0.2 s after the stale group had come. The likely cause is that the kernel sends a lost end again while the relay's timer waits for a core. No fix was tried.
+The breaches of P3 [have since been fixed](slow-host-gives-stock-viewers-stale-groups.md).
 
 **Tests.** Those in `slow_host_test.go`, `tunnel_test.go`, `region_test.go` and `full_ports_test.go`, in `internal/check/world`.

@@ -123,6 +123,9 @@ func (c *Client) Expire(at time.Time) {
 	c.Expiry = at.Sub(c.rig.Start)
 }
 
+// ExpireFirmly does the same.
+func (c *Client) ExpireFirmly(at time.Time) { c.Expire(at) }
+
 // OpenUni implements transport.Session.
 func (c *Client) OpenUni(context.Context) (transport.SendStream, error) {
 	c.Mu.Lock()

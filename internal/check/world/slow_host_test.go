@@ -14,7 +14,7 @@ func TestARelayWhoseHostSlowsDownHarmsNobody(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	steep := harm{breaches{p2: 40, p3: 5, p4: 5}, 30, 90}
+	steep := harm{breaches{p2: 40, p4: 5}, 30, 90}
 	for name, c := range map[string]struct {
 		steal string
 		known harm
@@ -31,6 +31,6 @@ func TestARelayWhoseHostSlowsDownHarmsNobody(t *testing.T) {
 
 func TestARelayWhoseHostSuddenlyHalvesItHarmsNobody(t *testing.T) {
 	t.Parallel()
-	known := harm{breaches{p2: 40, p3: 5, p4: 5}, 40, 120}
+	known := harm{breaches{p2: 40, p4: 5}, 40, 120}
 	sweep(t, "halved-host", world.Run{Scenario: "testdata/halved-host.yaml"}, 1, withinKnownHarm, harmsNobody(known))
 }

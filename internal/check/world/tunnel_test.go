@@ -49,7 +49,7 @@ func TestTwiceWhatFitsDoesNotDarkenASite(t *testing.T) {
 		if r.Refusals < viewers || playingBy(r, ends-2) < viewers || playingBy(r, ends+10) < viewers*99/100 {
 			t.Fatal(r)
 		}
-		harmOf(r).expectNone(t, r, harm{breaches{p2: 60, p3: 3, p4: 5}, viewers / 100, 200})
+		harmOf(r).expectNone(t, r, harm{breaches{p2: 60, p4: 5}, viewers / 100, 200})
 	})
 }
 

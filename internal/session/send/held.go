@@ -78,7 +78,11 @@ func (s *Subscription) releaseEnd() {
 
 // expire carries out a cursor.Expire.
 func (s *Subscription) expire(at time.Time) {
-	if tcp := s.peer.tcp; tcp != nil {
+	switch tcp := s.peer.tcp; {
+	case tcp == nil:
+	case s.peer.Notices.Taken():
 		tcp.Expire(at)
+	default:
+		tcp.ExpireFirmly(at)
 	}
 }

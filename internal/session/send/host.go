@@ -12,6 +12,7 @@ import (
 type tcpSession interface {
 	SendWhole(head []byte, frames []media.Frame) bool
 	Expire(at time.Time)
+	ExpireFirmly(at time.Time)
 	Pad(size int, by time.Time) error
 	RestartBelow(rate float64) bool
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport/mux"
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // ackDelay is how long a peer may keep an acknowledgement back. Linux does for 40 ms.
@@ -15,7 +16,8 @@ const ackDelay = 50 * time.Millisecond
 type expiry struct {
 	offset uint64
 	at     time.Time
-	sent   bool // they were, and at is now when they must have been acknowledged
+	sent   bool      // they were, and at is now when they must have been acknowledged
+	firm   time.Time // when they were written, for ExpireFirmly
 }
 
 // expiries are those that the peer is not yet known to have met, by rising offset.
@@ -27,7 +29,21 @@ type expiries struct {
 
 // Expire aborts the connection unless all that has been written is sent by some time, and acknowledged a round trip later.
 // TCP has no other way to take back a group's end, and would deliver it however late. A peer that is not reading is left alone.
-func (s *Session) Expire(at time.Time) {
+func (s *Session) Expire(at time.Time) { s.expire(at, time.Time{}) }
+
+// ExpireFirmly is Expire for a peer that would play a stale group. TCP sends lost bytes again for as long as it is let, so they
+// must have been acknowledged by that time too, unless they are written too late for even an empty line to answer by then.
+func (s *Session) ExpireFirmly(at time.Time) { s.expire(at, time.Now()) }
+
+// ackedBy returns when bytes that were sent in time must have been acknowledged.
+func (x *expiry) ackedBy(reach socket.Reach) time.Time {
+	if x.firm.IsZero() {
+		return x.at.Add(reach.Trip + ackDelay)
+	}
+	return x.firm.Add(min(reach.Trip, 2*reach.LeastTrip) + ackDelay)
+}
+
+func (s *Session) expire(at, firm time.Time) {
 	// An end that has a long time left gives up an eighth of it at most, to share the last one's entry.
 	const shared = 8
 	s.mu.Lock()
@@ -36,11 +52,11 @@ func (s *Session) Expire(at time.Time) {
 	n := len(e.pending)
 	if n > 0 {
 		if last := &e.pending[n-1]; !last.sent && !at.Before(last.at) && at.Sub(last.at) < left/shared {
-			last.offset = offset
+			last.offset, last.firm = offset, firm
 			return
 		}
 	}
-	switch e.pending = append(e.pending, expiry{offset: offset, at: at}); {
+	switch e.pending = append(e.pending, expiry{offset: offset, at: at, firm: firm}); {
 	case e.timer == nil:
 		e.timer, e.due = s.timers.AfterFunc(left, s.checkExpiries), at
 	case n == 0 || at.Before(e.due):
@@ -58,13 +74,13 @@ func (s *Session) checkExpiries() {
 	})
 	for i := range e.pending {
 		x := &e.pending[i]
+		if !now.Before(x.at) && !x.sent && x.offset <= reach.Sent {
+			x.sent, x.at = true, x.ackedBy(reach)
+		}
 		if !now.Before(x.at) {
-			if x.sent || x.offset > reach.Sent {
-				s.end(&mux.SessionError{Lost: true, Reason: "the end of a group was held up until it was stale"})
-				s.sock.Abort()
-				return
-			}
-			x.sent, x.at = true, x.at.Add(reach.Trip+ackDelay)
+			s.end(&mux.SessionError{Lost: true, Reason: "the end of a group was held up until it was stale"})
+			s.sock.Abort()
+			return
 		}
 		if i == 0 || x.at.Before(e.due) {
 			e.due = x.at

@@ -78,3 +78,24 @@ func TestEachEndExpiresAtItsOwnTime(t *testing.T) {
 		t.Errorf("aborted after %v", got)
 	}
 }
+
+func TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct{ left, acked, want time.Duration }{
+		"lost":                       {700 * ms, time.Hour, 700 * ms},
+		"repaired in time":           {700 * ms, 600 * ms, 0},
+		"written at the last moment": {25 * ms, 100 * ms, 0},
+		"and lost then":              {25 * ms, time.Hour, 80*ms + ackDelay},
+	} {
+		got := abortedAfter(t, func(now time.Duration) socket.Info {
+			info := socket.Info{Bytes_acked: 1, Snd_wnd: 9000, Snd_mss: 1400, Min_rtt: 40_000, Rtt: 400_000, Rttvar: 250_000}
+			if now >= c.acked {
+				info.Bytes_acked = 1000
+			}
+			return info
+		}, func(s *Session) { s.ExpireFirmly(time.Now().Add(c.left)) })
+		if got != c.want {
+			t.Errorf("%s: aborted after %v, want %v", name, got, c.want)
+		}
+	}
+}

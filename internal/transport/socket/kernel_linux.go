@@ -146,7 +146,8 @@ func (c *Conn) Reach() Reach {
 	waiting := uint64(info.Notsent_bytes) + uint64(len(c.queued))
 	return Reach{
 		Sent: c.written - min(waiting, c.written), Acked: info.Bytes_acked,
-		Trip: time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond, Unread: info.Snd_wnd < info.Snd_mss,
+		Trip: time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond, LeastTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		Unread: info.Snd_wnd < info.Snd_mss,
 	}
 }
 

@@ -1,0 +1,16 @@
+# A slow host gives stock viewers stale groups
+
+**Found by** [the restored tests of overload](tests-of-overload-hid-breaches.md), in virtual time.
+
+**How it showed.** On a host that lost 68% of its speed, and in a flood of newcomers, stock viewers on TLS got groups up to 4.5 s old (P3). A site of four with 500 stock viewers showed it in both seeds, 12 times in one.
+
+**Cause.** An end that had been sent by its expiry had one more round trip to be acknowledged. That was the kernel's estimate, which a queue of *incoming* packets had swollen to 0.9 s. The end had been dropped, and TCP sent it again meanwhile.
+The first guess was that the relay's timer ran late. It was under 10 ms late.
+
+**Fix.** A stock viewer's end must be acknowledged by its expiry, or the connection is aborted (`qmux/expiry.go`). Six seeds of that site then had no stale group. Libraries check ages themselves, and keep the longer wait.
+
+**Cost.** A stock viewer whose acknowledgements are held up loses its connection, though the group may have come in time. In those two seeds 282 and 224 groups were skipped, against 186 and 197.
+
+**Left.** An end that is written at the last moment still gets two least round trips and 50 ms for its answer, and a repair in that time can be late. Writing no end so late was not tried: on a long line it would leave a short budget no group at all.
+
+**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`. No test of overload in `internal/check/world` lets a breach of P3 by any more.
