@@ -52,4 +52,6 @@ More viewers than fit, of 200 kbit/s each, come in 19 s, and then one edge is ki
 
 A site that keeps to the documented (n-1)/n of its capacity is refused nothing. One whose viewers can fall back on another site pays for room that it does not need, since a relay can't see their lists.
 
-A single edge admits 74 as before, unless [standbys lead or budgets are short](bugs/a-full-edge-is-late-with-its-second-copies.md), and the limits on cores have not changed.
+Two cases of the independent test put 120 and 132 viewers on a pair of edges, of which one alone carries about 85. They held at dcde4000, and now the excess is refused, even by an edge that is nearly idle. With a third edge both hold.
+
+A single edge admits 74 as before, unless [sources are skewed or budgets are short](bugs/a-full-edge-is-late-with-its-second-copies.md), and the limits on cores have not changed.

@@ -37,7 +37,7 @@ Viewers playing, of 3,600: the fewest at any time, and 10 s after the end.
 ## What is left
 
 - The survivors' own viewers still freeze or skip in the first seconds.
-- When all relays pause, about 20 viewers stay out for over 30 s. They are probably stock viewers whose one relay has filled with movers.
+- When all relays pause, about 20 viewers stay out for over 30 s. [One cause has been fixed](bugs/viewers-who-left-during-a-pause-keep-their-seats.md).
 - A refused handshake is still answered. On QUIC silence would cost more packets, as the client repeats its first. On TCP, dropping a SYN would drop peers' too.
 
 ## The pace follows the links and the host's drops

@@ -25,3 +25,7 @@ and 0 to 11% in four on TLS. Without [the second condition on a trial](passing-o
 **Tried since,** in [a patch](../overfilled-port.patch): after 22 s in which nobody has had a group, keep a third of the load, and let it grow back. That passes the marked test, but fails the one for newcomers beside a shared line.
 In the world it took one dark port of three to nine steady viewers. In the others, and in real drills, a stray group got through now and then, so it never acted. Those drills recovered by themselves, once each: after 60 s on TLS and 6 s on QUIC.
 A looser condition would let one office's slow line close a whole relay. It was not kept.
+
+**Tried with [dismissal](../keeping-admission.md).** All that a relay without `egress` had admitted was counted as growth, to be taken back once it did not fit. 60 viewers of 1 Mbit/s came to 20 Mbit/s in virtual time, once each.
+On TLS nothing changed: 1,188 groups were skipped. On QUIC it was 168 against 217, or 340 if any rate that was found could dismiss viewers. Neither was kept.
+Letting viewers who keep losing groups back off was not built, since a line that heals must play at once.

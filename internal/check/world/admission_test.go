@@ -1,6 +1,7 @@
 package world_test
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,13 +12,13 @@ import (
 
 // Each of these edges admits 74 viewers of 200 kbit/s.
 const smallEdges = `
-duration: 70s
+duration: %ds
 over_capacity: true
 mesh:
   machine: {egress: 20Mbit}
   port: 20Mbit
   public: true
-  regions: {count: 1, relays: %d, gateways: %[1]d, inside: {rtt: 2ms}}
+  regions: {count: 1, relays: %d, gateways: %[2]d, inside: {rtt: 2ms}}
   relays: [a, b]
   links: [%s]
 channels:
@@ -30,8 +31,9 @@ faults: [%s]
 
 // crowd is a scenario on small edges. Its lists are the insides of YAML maps.
 type crowd struct {
-	edges, skewMS          int
+	edges, skewMS, seconds int // it lasts for 70 by default
 	quiet, viewers, faults []string
+	edits                  []string // pairs of a text in the scenario, and what replaces it
 }
 
 func (c crowd) run(t *testing.T) world.Run {
@@ -46,8 +48,9 @@ func (c crowd) run(t *testing.T) world.Run {
 	for edge := range max(c.edges, 1) {
 		links = append(links, fmt.Sprintf("between: [a, r0-%d, b]", edge))
 	}
-	return world.Run{Scenario: saved(t, fmt.Sprintf(smallEdges, len(links), list("rtt: 20ms, ", links), c.skewMS,
-		list("", c.quiet), list("fallback: [r0], ", c.viewers), list("", c.faults)))}
+	text := fmt.Sprintf(smallEdges, cmp.Or(c.seconds, 70), len(links), list("rtt: 20ms, ", links), c.skewMS,
+		list("", c.quiet), list("fallback: [r0], ", c.viewers), list("", c.faults))
+	return world.Run{Scenario: saved(t, strings.NewReplacer(c.edits...).Replace(text))}
 }
 
 // inStep returns so many audiences of one, whose viewers all begin with the first of their channels.
@@ -158,6 +161,20 @@ func TestASmallEdgeThatMoversHaveFilledHandsSomeBack(t *testing.T) {
 		}
 		if whole(t, r); moves < 78-74 {
 			t.Fatalf("only %d moved back:\n%v", moves, r)
+		}
+	})
+}
+
+// Those on QUIC leave without a word that the relay could hear.
+func TestViewersWhoLeftDuringAPauseKeepNobodyOut(t *testing.T) {
+	t.Parallel()
+	pause := crowd{
+		edges: 3, seconds: 50, viewers: []string{"count: 150, at: [r0], channels: [news], join: 1s..8s, stock: 20%, quic: 30%"},
+		faults: []string{"do: pause, relays: [r0-0], at: 14s, for: 12s", "do: pause, relays: [r0-1, r0-2], at: 14s, for: 18s"},
+	}
+	sweep(t, "pause", pause.run(t), 1, "", func(t *testing.T, r *judge.Report) {
+		if h := harmOf(r); playingBy(r, 48) < 150 || h.p1+h.p3+h.p4+h.p5 > 0 {
+			t.Fatalf("%d play after 16 s:\n%v", playingBy(r, 48), r)
 		}
 	})
 }

@@ -1,10 +1,10 @@
 package world_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 const (
@@ -45,29 +45,72 @@ func TestAChannelsReturnHarmsNobodyElse(t *testing.T) {
 	sweep(t, "outage", outage.run(t), 1, "", unharmed)
 }
 
-// Admission allows for neither a standby's lag nor a slow source, and a viewer's slot is fixed when it joins.
+// brief is a crowd whose active source has a fault early on, at some percent of a group.
+func brief(skewMS int, fault string, position int, viewers ...string) crowd {
+	return crowd{seconds: 26, skewMS: skewMS, viewers: viewers, faults: []string{fmt.Sprintf("do: %s, sources: {role: active}, at: 16s, position: %d%%", fault, position)}}
+}
+
+// withoutEgress makes a crowd's edges find their ports, which are large enough for that.
+var withoutEgress = []string{"machine: {egress: 20Mbit}", "", "20Mbit", "200Mbit", "200kbit", "2Mbit"}
+
+func TestAnEdgeAllowsForAStandbyThatLags(t *testing.T) {
+	t.Parallel()
+	for kind, served := range map[string]int{"stock: 0%": 60, "stock: 50%": 38, "delivery: whole": 19} {
+		for position, fault := range map[int]string{1: "kill", 92: "stall", 99: "kill"} {
+			sweep(t, fmt.Sprint(kind, "/", position), brief(450, fault, position, full+", "+kind).run(t), 1, "", func(t *testing.T, r *judge.Report) {
+				t.Logf("%d were admitted", playingBy(r, 14))
+				if whole(t, r); playingBy(r, 14) < served || position == 1 && r.Froze > 0 {
+					t.Fatalf("%d were admitted, of at least %d, and %d froze", playingBy(r, 14), served, r.Froze)
+				}
+			})
+		}
+	}
+}
+
+func TestAnEdgeThatHasFoundItsPortAllowsForAStandbyThatLeads(t *testing.T) {
+	t.Parallel()
+	c := crowd{
+		seconds: 32, skewMS: -450, edits: withoutEgress, viewers: []string{"count: 74, at: [r0], channels: [news], join: 1s..14s"},
+		faults: []string{"do: kill, sources: {role: active}, at: 24s, position: 92%"},
+	}
+	sweep(t, "found", c.run(t), 1, "", func(t *testing.T, r *judge.Report) {
+		if whole(t, r); playingBy(r, 22) < 40 {
+			t.Fatalf("only %d were admitted", playingBy(r, 22))
+		}
+	})
+}
+
+// allPlayUnharmed is for a crowd that is just a full edge's.
+func allPlayUnharmed(t *testing.T, r *judge.Report) {
+	if unharmed(t, r); playingBy(r, 14) < 74 {
+		t.Fatalf("only %d were admitted", playingBy(r, 14))
+	}
+}
+
+func TestAFullEdgeLeavesASlowSourceInTime(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"slow, speed: 50%", "slow, speed: 80%", "slow, speed: 90%", "lag, by: 600ms"} {
+		for _, position := range []int{0, 40} {
+			sweep(t, fmt.Sprint(fault, "/", position), brief(0, fault, position, full).run(t), 1, "", allPlayUnharmed)
+		}
+	}
+}
+
+func TestADrainedEdgesViewersOutlastTheNextFailover(t *testing.T) {
+	t.Parallel()
+	c := crowd{edges: 2, viewers: []string{full}, faults: []string{"do: drain, relays: [r0-1], at: 14s", lateKill}}
+	sweep(t, "drain", c.run(t), 1, "", allPlayUnharmed)
+}
+
+// A viewer's slot is fixed when it joins.
 func TestAFullEdgeHarmsNobodyWhomItHasAdmitted(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		crowd
-		known harm
-	}{
+	markAll(t, map[string]knownHarm{
 		"joined during a still picture": {crowd{
 			quiet: []string{"during: 0s..12s, share: 20%"}, viewers: []string{"count: 37, at: [r0], channels: [sport], join: 1s..8s"}, faults: []string{lateKill},
 		}, harm{glitches: 25}},
-		"came from a drained edge": {crowd{edges: 2, viewers: []string{full}, faults: []string{"do: drain, relays: [r0-1], at: 14s", lateKill}}, harm{glitches: 40}},
-		"lagging standby": {crowd{
-			skewMS: 450, viewers: []string{full + ", delivery: whole"}, faults: []string{"do: kill, sources: {role: active}, at: 56s, position: 1%"},
-		}, harm{breaches{p2: 25}, 0, 25}},
 		"short budgets behind others": {crowd{
 			viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}, faults: []string{lateKill},
 		}, harm{skipped: 25, glitches: 25}},
-		"slow source": {crowd{viewers: []string{full}, faults: []string{"do: slow, speed: 80%, sources: {role: active}, at: 56s"}}, harm{breaches{p2: 60}, 25, 60}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.Always(t, withinKnownHarm)
-			harmsNobody(c.known)(t, run(t, c.run(t)))
-		})
-	}
+	})
 }

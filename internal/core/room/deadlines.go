@@ -3,16 +3,18 @@ package room
 import "time"
 
 // The limits leave second copies lastSlot. A short budget leaves a viewer less, and so does a standby that
-// leads, since a group's age runs from the earlier source. Only so many such copies fit.
+// leads, since a group's age runs from the earlier source. One that lags has its copy later. Only so many such copies fit.
 
 // Within returns how soon after a group is whole its second copy must start, if so much of the budget is left by then.
 // It is 0 if the limits allow for that already, or if groups are too long for the promise to resume.
-func Within(left, period time.Duration) time.Duration {
+func Within(left, lag, period time.Duration) time.Duration {
 	const (
 		lost  = 450 * time.Millisecond // to noticing a stall, and to the last mile
 		least = 300 * time.Millisecond // a budget that no stall leaves any time can still outlast a crash
 		path  = 175 * time.Millisecond // from the source, which the limits leave time for
+		stall = 250 * time.Millisecond // a standby may lag by this while a stall is being noticed
 	)
+	left -= max(lag-stall, 0)
 	if left+path-lost >= lastSlot || period > cycle*21/20 {
 		return 0
 	}
@@ -21,15 +23,41 @@ func Within(left, period time.Duration) time.Duration {
 
 // meetsDeadlines reports whether the port could start one more copy within a time, and every other within its own.
 func (r *Room) meetsDeadlines(within time.Duration) bool {
-	set, before := r.port().Load.Ceiling, 0.0
-	if set == 0 || within == 0 {
+	rate, before := r.port().Trusted(), 0.0
+	if rate == 0 || within == 0 {
 		return true
 	}
 	for i, copies := range r.deadlines {
 		by := time.Duration(i) * slotStep
-		if before += copies.bits; by >= within && before > set*by.Seconds() {
+		if before += copies.bits; by >= within && before > rate*by.Seconds() {
 			return false
 		}
 	}
 	return true
+}
+
+// lagWeight is how many times a group's end counts towards a burst that its standby begins late, or 0 if the
+// limits allow for that already. The promise to resume runs from the fault, so such a burst must be shorter by the lag.
+func (p Price) lagWeight() float64 {
+	const allowed = 100 * time.Millisecond
+	if p.Lag <= allowed || p.Period > cycle*21/20 {
+		return 0
+	}
+	limit := newcomerLimits.burst
+	weight := limit.Seconds() / (limit + max(cycle-p.Period, 0) - p.Lag).Seconds()
+	if p.AtEnd < p.Size {
+		return weight / 2 // that is the most that a last batch has
+	}
+	return weight
+}
+
+// outlastsLag reports whether the port could send that burst in time, with one more viewer in it.
+func (r *Room) outlastsLag(p Price) bool {
+	rate, weight := r.port().Trusted(), p.lagWeight()
+	if rate == 0 || weight == 0 {
+		return true
+	}
+	r.lagging.add(p, weight)
+	defer r.lagging.add(p, -weight)
+	return r.lagging.needs(newcomerLimits.burst).bits <= rate
 }

@@ -1,6 +1,9 @@
 package room
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// slotStep is the grain of the slots. Viewers of one track in one step are served
@@ -19,6 +22,30 @@ const (
 	// promised, less the way from the source, the last mile, and what a busy relay's timers are late by.
 	ResumeWithin = 2750 * time.Millisecond
 )
+
+// latestSlot is the last that suits a viewer. A mover who says how long its ends were held keeps that hold.
+func (p Price) latestSlot(mover bool) time.Duration {
+	latest := cmp.Or(p.Within, lastSlot)
+	switch {
+	case !mover || p.Untimed:
+		return latest
+	case p.Held > 0:
+		return min(latest, (p.Held + slack).Truncate(slotStep))
+	}
+	return min(latest, lastMoverSlot)
+}
+
+// SetNeighbours takes the number of relays whose viewers may move here.
+func (r *Room) SetNeighbours(n int) { r.neighbours = n }
+
+// ownShare is how much of the port the slots may count on. A player's timing can't be changed, so they
+// leave gaps for this relay's part of a neighbour's viewers, who will bring theirs.
+func (r *Room) ownShare() float64 {
+	if r.neighbours == 0 {
+		return 1
+	}
+	return float64(r.neighbours) / float64(r.neighbours+1)
+}
 
 // schedule holds the second copies that start in each step.
 type schedule [lastSlot/slotStep + 1]demand

@@ -2,6 +2,16 @@ package site
 
 import "cmp"
 
+// Neighbours returns how many other relays of the site have viewers, or may be given some.
+func (s *Site) Neighbours() (n int) {
+	for _, m := range s.heard.Load().members {
+		if m.Public || m.Viewers > 0 {
+			n++
+		}
+	}
+	return n
+}
+
 // Reserve returns the bit/s of this relay's port that the fullest neighbour's viewers would need if it died, once the others
 // were full. It reports false just after one has fallen silent, when the room that was kept is about to be taken.
 func (s *Site) Reserve() (rate float64, settled bool) {

@@ -179,3 +179,13 @@ func (s *Splicer) learnSkews(now time.Time, g *feed.Copy, born time.Time) {
 		c.skew = max(lead, c.skew-min(s.edge.Period/10, c.skew))
 	}
 }
+
+// standbyLag is media.Group.StandbyLag, for a group of c's.
+func (s *Splicer) standbyLag(c *candidate) (lag time.Duration) {
+	for _, other := range s.candidates {
+		if other.Source != c.Source && other.Live() {
+			lag = max(lag, s.edge.Trails(other.Feed)-s.edge.Trails(c.Feed))
+		}
+	}
+	return min(lag, media.MaxSkew)
+}

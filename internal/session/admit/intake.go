@@ -95,3 +95,8 @@ func (g *Gate) PortShares() (needed, free int) {
 func (g *Gate) Reserve(rate float64) {
 	g.Meter.Locked(func(r *room.Room, _ time.Time) { r.Reserve(rate) })
 }
+
+// SetNeighbours is room.Room.SetNeighbours.
+func (g *Gate) SetNeighbours(n int) {
+	g.Meter.Locked(func(r *room.Room, _ time.Time) { r.SetNeighbours(n) })
+}

@@ -28,6 +28,8 @@ type Prices struct {
 	classes map[tariff]*room.Class // this and the rest are guarded by Meter.mu
 	last    float64                // room.Cut.Last
 	age     time.Duration          // of a group when it is whole
+	lag     time.Duration          // media.Group.StandbyLag
+	skew    time.Duration          // and that, or what it will be after a failback
 }
 
 // NewPrices returns the Prices of a track that is being started.
@@ -43,7 +45,7 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
 	if by.budget > 0 {
-		p.Within = room.Within(by.budget-t.age, v.Period)
+		p.Within, p.Lag = room.Within(by.budget-t.age, t.lag, v.Period), t.skew
 	}
 	if g := v.Latest(); g != nil && by.gathering > 0 {
 		return earlyPrice(p, len(g.Frames), by.gathering)
@@ -81,6 +83,7 @@ func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
 func (t *Prices) noteAge(v *fanout.View) {
 	if g := v.Latest(); g != nil && (t.age == 0 || v.FailedAt.IsZero()) {
 		t.age = min(v.Due.Sub(g.Born)-v.Period, v.Period+media.MaxSkew)
+		t.lag, t.skew = g.StandbyLag, min(g.StandbyLag+g.Lag, media.MaxSkew)
 	}
 }
 

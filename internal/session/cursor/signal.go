@@ -102,8 +102,12 @@ func (t *Turn) untilSignal() time.Duration {
 
 // RelayToBlame reports whether the relay may itself be why the viewer has had no group since its last: it is
 // starved, was paused, or has been through a storm of requests.
-func (c *Cursor) RelayToBlame(host Host) bool {
-	return host.Starved() || host.PausedSince(c.served) || host.StormedSince(c.served)
+func (c *Cursor) RelayToBlame(host Host) bool { return c.RelayToBlameSince(host, c.served) }
+
+// RelayToBlameSince is RelayToBlame, but for trouble that was over by some time.
+func (c *Cursor) RelayToBlameSince(host Host, since time.Time) bool {
+	since = later(since, c.served)
+	return host.Starved() || host.PausedSince(since) || host.StormedSince(since)
 }
 
 // longestWait returns how long the viewer may get nothing from a track that flows. Where the relay is to blame, that says

@@ -35,7 +35,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	latest, calm := v.Latest(), v.FailedAt.IsZero() && v.Open.CutAt.IsZero()
 	slot := room.Turn(c.Slot, c.lineTime(v), !c.HoldsEnds)
 	if !c.HoldsEnds { // a player runs a fixed margin behind the earliest that a group has come
-		if expected, stated := c.expectedWait(v); stated { // movers share a few slots, and would take each other's places
+		if expected, stated := c.ExpectedWait(v); stated { // movers share a few slots, and would take each other's places
 			slot = room.Turn(min(expected, c.shortestWait), c.lineTime(v), true)
 		}
 		slot = min(slot, c.shortestWait)
@@ -79,8 +79,8 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 	return from, offset
 }
 
-// expectedWait is the wait that would bring the latest group as early as a mover says that any has come.
-func (c *Cursor) expectedWait(v *fanout.View) (wait time.Duration, stated bool) {
+// ExpectedWait is the wait that would bring the latest group as early as a mover says that any has come.
+func (c *Cursor) ExpectedWait(v *fanout.View) (wait time.Duration, stated bool) {
 	age, stated := c.Terms.Pace()
 	if g := v.Latest(); stated && g != nil && c.Notices {
 		return max(g.Born.Add(age).Sub(v.UsuallyWhole), 0).Truncate(waitGrain), true

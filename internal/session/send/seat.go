@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
@@ -76,6 +77,9 @@ func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
 	if s.delivery != fanout.Early {
 		s.seat.PriceBudget(s.cursor.Terms.MaxLatency)
 	}
+	if wait, stated := s.cursor.ExpectedWait(v); stated {
+		s.seat.Held = max(wait, 1)
+	}
 	patience, asked := s.seat.Ask(v, s.cursor.Terms.Start != 0, s.firstAsked.IsZero() && !s.cursor.HasAGroup(v, time.Now()), firstAsked)
 	if asked {
 		s.firstAsked = firstAsked
@@ -90,12 +94,13 @@ func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
 // noteUnread follows a group that was given up. One who has long taken none must ask for its seat again,
 // and one who has taken none in its seat, in the time that a move may take, gives way to newcomers.
 func (s *Subscription) noteUnread(v *fanout.View) {
+	const excused = media.DefaultBudget // after the relay's own trouble, in which the viewer may have left without a word
 	if !s.seat.Taken() {
 		return
 	}
 	s.seat.CountUnread(v.Rate)
 	switch served, failures := s.cursor.Served(); {
-	case failures < 2 || s.cursor.RelayToBlame((*host)(s)):
+	case failures < 2 || s.cursor.RelayToBlameSince((*host)(s), time.Now().Add(-excused)):
 	case !served.After(s.seat.TakenAt()) && time.Since(s.seat.TakenAt()) > room.ResumeWithin && s.peer.sender.Gate.Scant():
 		s.seat.Forfeit(!s.cursor.Joining())
 		s.roomBy = time.Now()
