@@ -1,0 +1,67 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// addWithOlderLinks starts a relay that sends only what protocol version 5 has.
+func (m *mesh) addWithOlderLinks(name string) {
+	m.add(name)
+	m.at(name).Node = core.New(core.Config{
+		Name: name, Incarnation: uint64(len(m.relays)) << 20, Directory: m.at(name), OnSwitch: func(status.Switch) {},
+		Send: func(peer string, msg wire.Message) bool {
+			if msg = wire.ForVersion(msg, 5); msg != nil {
+				_, isMedia := wire.FeedOf(msg)
+				m.flight = append(m.flight, parcel{name, peer, wire.Append(nil, msg, m.start), isMedia})
+			}
+			return true
+		},
+	})
+}
+
+// onAirOverOlderLinks is onAir under manual failback, where no failure gets past the main source's ingress.
+func onAirOverOlderLinks(t *testing.T) (m *mesh, main *encoder, viewer *screen) {
+	m = newMesh(t)
+	for _, name := range []string{"edge", "in1", "in2", "late"} {
+		m.addWithOlderLinks(name)
+	}
+	m.link("edge", "in1")
+	m.link("edge", "in2")
+	m.listNews(manual, "in1", "in2")
+	m.run(22 * time.Second)
+	main = m.encodeNews("in1", "main", 0)
+	m.encodeNews("in2", "backup", 5)
+	m.run(5 * time.Second)
+	viewer = m.watch("edge", "news", "video")
+	m.run(10 * time.Second)
+	return m, main, viewer
+}
+
+func TestATakenSourceThatFailsAtAnOlderIngressLosesItsPlace(t *testing.T) {
+	knownbug.Always(t, `has seen "main backup main", want "main backup"`)
+	m, main, viewer := onAirOverOlderLinks(t)
+	m.take("edge", "main")
+	m.run(6 * time.Second)
+	main.leave(false)
+	m.run(10 * time.Second)
+	m.encodeNews("in1", "main", 0)
+	viewer.mustSee(30*time.Second, "main backup")
+}
+
+func TestAManualFailoverReachesRelaysOfTheLastVersion(t *testing.T) {
+	knownbug.Always(t, `has seen "main", want "backup"`)
+	m, main, _ := onAirOverOlderLinks(t)
+	main.stallFor(10 * time.Second)
+	m.run(10 * time.Second)
+	if !slices.ContainsFunc(m.at("in1").Routes.Choices().Failures, func(f status.Failure) bool { return f.Source == "main" }) {
+		t.Fatal("the ingress stated no failure")
+	}
+	m.joinLate().mustSee(20*time.Second, "backup")
+}
