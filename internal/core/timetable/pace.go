@@ -21,6 +21,7 @@ const (
 type pace struct {
 	late     time.Duration // the latest frame
 	forgiven time.Duration // lateness that has become the source's usual
+	drift    drift
 
 	// The run of frames that are all about equally late. since is zero if there is none.
 	since     time.Time

@@ -107,8 +107,8 @@ func (t *Stamps) advance(now time.Time, stamp time.Duration, back, suspect bool)
 // arrive enters a frame that lies so far beyond the last.
 func (t *Stamps) arrive(now time.Time, rise time.Duration) {
 	waited := min(now.Sub(t.heard), time.Minute)
-	t.at, t.due, t.heard = t.at+rise, t.due.Add(rise+waited/drift), now
-	if t.due.After(now) {
+	t.at, t.due, t.heard = t.at+rise, t.due.Add(rise), now
+	if t.due = t.due.Add(t.drift.frame(now.Sub(t.due)-t.forgiven, waited)); t.due.After(now) {
 		t.due = now
 	}
 	t.frame(now.Sub(t.due), waited)

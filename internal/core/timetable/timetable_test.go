@@ -61,6 +61,8 @@ func TestDates(t *testing.T) {
 		"late for good":                       {period, 14, lateFrom4s, 5 * s},
 		"a day at 29.97 frames a second":      {2002 * time.Millisecond, 43200, onTime, 0},
 		"a day of a clock that is 0.05% slow": {period, 43200, func(due time.Duration) time.Duration { return due + due/2000 }, 43200 * time.Millisecond},
+		"a tenth slow for minutes":            {period, 90, from4s(func(due time.Duration) time.Duration { return due + due/10 }), 0},
+		"0.2 s late for minutes":              {period, 150, from4s(func(due time.Duration) time.Duration { return due + s/5 }), 0},
 		"late for good, and then caught up": {period, 30, func(due time.Duration) time.Duration {
 			if due < 40*s {
 				return lateFrom4s(due)
