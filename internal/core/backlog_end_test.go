@@ -153,7 +153,7 @@ func TestAStalledSourcesLastFewPicturesAreNotServedAsFresh(t *testing.T) {
 
 // It is the same as a slide that has just been put up, which may be the only one for minutes.
 func TestAStalledSourcesLastSinglePictureIsNotServedAsFresh(t *testing.T) {
-	knownbug.Always(t, `group 1012 was delivered at the age of`)
+	failsIfGuessed(t, `group 1012 was delivered at the age of`)
 	m, main := pair(t), stalledUntil(28300*time.Millisecond, 2*time.Second)
 	main.gap = 2 * time.Second
 	m.airVideo("in1", "main", 0, main)

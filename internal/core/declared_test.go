@@ -297,7 +297,7 @@ func TestTimestampsThatAreWronglyCalledTheMediasServeNoOldGroup(t *testing.T) {
 		plays bool
 	}{
 		"in ms": {scaled(0.001), true}, "all alike": {scaled(0), true}, "starting over": {stepAt(33500*time.Millisecond, -30*time.Second), true},
-		"at 90 kHz": {scaled(0.09), false}, "slow": {scaled(5.0 / 6), false}, "fast": {scaled(2), false}, "in 100 ns": {scaled(10), false},
+		"at 90 kHz": {scaled(0.09), true}, "slow": {scaled(5.0 / 6), false}, "fast": {scaled(2), false}, "in 100 ns": {scaled(10), false},
 	} {
 		for _, overruled := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, "/overruled=", overruled), func(t *testing.T) {

@@ -30,6 +30,7 @@ func TestWithMediaTime(t *testing.T) {
 		TestAStandbyThatHasStalledWithinAGroupDoesNotVouchForIt,
 		TestAStalledSourcesLastGroupIsNotServedForItsDeclaredPeriod,
 		TestAStalledSourcesLastFewPicturesAreNotServedAsFresh,
+		TestAStalledSourcesLastSinglePictureIsNotServedAsFresh,
 		TestTheBacklogOfASourceThatWasStalledWhenFirstHeardIsOld,
 		TestASlowBacklogWithoutTimestampsIsOldThoughNoGroupCameBefore,
 		TestABacklogWithoutTimestampsAtTenTimesItsPaceIsOldThoughNoGroupCameBefore,

@@ -40,3 +40,13 @@ The cost: a stock source that connects in mid-group, on an uplink of under 1.33 
 **What no line-up can close.** Without media time, a backlog at three times its pace is the same bytes at the same times as a live source whose stated period is three times too long, and that must play.
 Believing the line-up for 20 s dated every backlog from twice its pace, and kept such a source dark (`TestOnlyPicturesAndSoundWithNoClockAreRefused`).
 With media time, a slower backlog shades into a source that was late from its first frame, which no relay can see. Those cases are marked.
+
+**Narrowed since, with no line-up.** Where the age is in doubt, the ingress now waits for evidence.
+
+| Clock | What it does | Fixed | Cost |
+|---|---|---|---|
+| Media time | A group that ends while its source gains time waits 0.2 s, and is dropped if the gain goes on | From 1.1 times its pace, if it ends within a minute | A source whose timestamps run over 5% fast can be dark for its first minute, unless it has a period |
+| Only a period | While every group so far has come too soon, they are dropped for up to 10 s (`Hurried`) | One that ends in that time, such as 11 s at three times its pace | A source whose period is stated too long starts 10 s late, once at each ingress |
+
+The tests are `TestABacklogThatOpensATrackIsOldWithNoLineup`, and two more cases of `TestABacklogThatOpensAListedTrackIsOld`.
+What is left has a twin that must play: a longer backlog is a wrong timescale or period, and one within 5% of its pace is a source that is late for good.

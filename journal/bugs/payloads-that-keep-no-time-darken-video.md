@@ -21,3 +21,15 @@ the dark screen needed no fault and the stock publisher, where this needs a sour
 
 **Since each track has [one clock](../one-clock.md).** The trial of the payloads is gone, since it left the first groups and all sound without a clock. The catalog is believed at once. Timestamps that no frames could have are still set aside, but ones that run evenly slow or fast are believed: no player could show them either. `timestamps=none` in the URL, or `timestamps: none` in the line-up, overrules the catalog: `TestTheLineupCanSayThatASourcesTimestampsAreNotTheMedias`. Without that the marked test stays.
 `TestTimestampsThatAreWronglyCalledTheMediasServeNoOldGroup` has each kind of wrong payload, with and without that.
+
+**Wrong timescales play again, where anything shows them.** An independent check found that four of those kinds, which ae1f77f5 played, were dark. Until timestamps have once kept to their arrivals, `clock/rate.go` now looks for one of three proofs.
+The subscription then goes by times of arrival, and raises `contradicted`.
+
+| Proof | Plays |
+|---|---|
+| Pictures under 4 ms apart, which come at under half that pace, as with 90 kHz ticks | With no loss |
+| Three groups in a row arrive a declared period apart, though their timestamps differ from it | Within 16 s |
+| Every group for a minute has come over 5% too soon | Within 76 s |
+
+The test is `TestASourceWithTheWrongTimescalePlays`. One case is marked: timestamps a sixth slow, with no period, are also those of an encoder that can't keep up, whose groups are stale.
+Setting the timestamps aside group by group was tried first. The guesses still read them, and a backlog won them their credit back, which served groups 6 s old.

@@ -29,3 +29,7 @@ It is served, since dropping it would leave every first viewer of slides or capt
 **Tried.** Dropping the group at the ingress in a pair too, or taking no word from a source that is within it. With no fault, joiners then started on the standby and changed source (`TestAJoinerStartsOnTheCheaperSourceHoweverItBatches`).
 
 **Since each track has [one clock](../one-clock.md).** A track with a period never rests, so its single picture is dropped too: `TestAStalledSourcesLastSinglePictureIsNotServedIfItsTrackHasAPeriod`. With no period it stays open, and so does any group of up to 0.5 s.
+
+**Closed since, for all pictures and sound with a clock.** A single picture or a brief group waits 0.5 s for another frame, and is dropped without one. Whatever ends that wait opens a burst again, since a stall can end just then.
+The tests are `TestAStalledSourcesLastBriefGroupIsNotServedAsFresh`, and `TestAStalledSourcesLastSinglePictureIsNotServedAsFresh` within `TestWithMediaTime`.
+The cost: a stock source of slides loses the one that it already had when it was asked. The Go library loses none. With no clock the mark stays.

@@ -16,11 +16,13 @@ const (
 	burstGap, longestHiccup = 40 * time.Millisecond, 200 * time.Millisecond
 	// longestBacklog bounds the wait for a burst's end.
 	longestBacklog = 10 * time.Second
+	// longestCatchUp is how long a source may go on gaining time before its timestamps are taken to run fast.
+	longestCatchUp = time.Minute
 	// leastGain is more than a live frame comes sooner than the one before it leads one to expect.
 	leastGain = 10 * time.Millisecond
 	// leastCatchUp is more than jitter lets a live source gain in a run of such steps.
 	leastCatchUp = 100 * time.Millisecond
-	// minSilence is more than lies between the frames of a source that runs, and briefGroup is less than makes a group worth doubting.
+	// minSilence is more than lies between the frames of a source that runs, and a briefGroup is too short to show that by itself.
 	minSilence, briefGroup = 500 * time.Millisecond, 500 * time.Millisecond
 	// wakeWindow is how long a relay may take to read what waited while it was paused.
 	wakeWindow = 500 * time.Millisecond
@@ -63,8 +65,11 @@ func (o *opening) frame(now time.Time, g *Group, rise time.Duration) {
 		o.stalled = true
 		o.open(now)
 	default:
+		if o.silent() && !o.due.IsZero() && waited > burstGap {
+			o.await(now) // a stall may end just when a frame is due
+		}
 		// The frames of a live batch gain only what the wait for it lost.
-		if o.ahead += rise - waited; o.ahead > o.gained+leastGain {
+		if o.ahead += rise - waited; o.ahead >= o.gained+leastGain {
 			o.gain(now)
 		}
 	}
@@ -90,10 +95,30 @@ func (o *opening) gain(now time.Time) {
 }
 
 // catchingUp reports whether the source is in an opening backlog that is too slow or too long to wait for. Nothing then says how old its
-// groups are. Without the operator's period, it may only be a source whose timestamps run fast.
+// groups are.
 func (t *Track) catchingUp(now time.Time) bool {
 	o := &t.opening
-	return t.word.Firm && t.claims.believed() && !o.counted && !o.paced && o.caughtUp > leastCatchUp && now.Sub(o.gainedAt) < longestHiccup
+	return !o.counted && !o.paced && o.caughtUp > leastCatchUp && now.Sub(o.gainedAt) < longestHiccup &&
+		(t.knowsPace() || now.Sub(o.settles) < longestCatchUp)
+}
+
+// knowsPace reports whether the operator's period bears the timestamps out. Otherwise they may only run fast.
+func (t *Track) knowsPace() bool { return t.word.Firm && t.claims.believed() }
+
+// awaitsPace reports whether g ended while its source was gaining time, and it is too soon to say whether that was only a batch.
+func (t *Track) awaitsPace(now time.Time, g *Group) bool {
+	return g.kind == Stamps && !t.knowsPace() && t.catchingUp(now) && now.Sub(g.Ended) < longestHiccup
+}
+
+// Hurried reports whether every group so far has come sooner than the declared period allows, with no media time to say why.
+// That is a backlog if it ends, and a wrong period if it doesn't. Until then nothing dates the groups.
+func (t *Track) Hurried(now time.Time) bool {
+	c := &t.claims
+	if c.period >= 0 || t.stamped() || c.unhurried || c.turn <= 0 {
+		return false
+	}
+	t.outlasted = t.outlasted || now.Sub(c.since) >= longestBacklog
+	return !t.outlasted
 }
 
 func (o *opening) open(now time.Time) {
@@ -148,16 +173,19 @@ func (o *opening) undated(g *Group) bool {
 }
 
 // doubt takes a group that has ended. One that was whole in the opening burst is dropped unless a frame follows when it is due.
-// Captions and brief sounds are sent and then rest, so they are left alone, and an edge has a partner's numbers to go by.
+// Captions are sent and then rest, so they are left alone, and an edge has a partner's numbers to go by.
 func (t *Track) doubt(g *Group, alone bool) {
 	o, length, frame := &t.opening, g.played(), g.frame()
 	if t.claims.believed() { // it never rests, so a new group is soon to be had
 		length, frame = t.claims.Period, max(frame, t.claims.Period/time.Duration(max(g.Frames, 1)))
 	}
-	if !o.unheard() || length <= briefGroup || g.Frames <= fewFrames && !t.word.Video && !t.claims.believed() {
+	brief, flows := length <= briefGroup, t.word.Video || t.word.Sound || t.claims.believed()
+	if !o.unheard() || brief && t.word.DatesOld || (brief || g.Frames <= fewFrames) && !flows {
 		return
 	}
-	if g.Frames == 1 {
+	if brief {
+		frame = minSilence
+	} else if g.Frames == 1 {
 		frame = 0 // by the time of the next, it would be too old anyway
 	}
 	o.due = o.settles.Add(frame + seamSlack)
