@@ -110,10 +110,12 @@ func TestTheFirstViewerOfASourceWithNoPeriodStartsWell(t *testing.T) {
 	}{
 		"of two frames a group":    {Crowded(83005679), `P3 at .*at the age of 4\.\d+s`},
 		"behind a slow link":       {Near(saved(t, "first-viewer-while-a-slow-link-returns"), 0), `P2 at .*was skipped`},
-		"as a slow route comes up": {Near(saved(t, "slow-route-opens-at-the-last-chance"), 0), `P4 at .*unavailable was signalled`},
+		"as a slow route comes up": {Near(saved(t, "slow-route-opens-at-the-last-chance"), 0), ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			knownbug.Always(t, c.breach)
+			if c.breach != "" {
+				knownbug.Always(t, c.breach)
+			}
 			if r, err := Run("scenario", Stamped(c.draft).String(), nil); err != nil || r.Breach != nil {
 				t.Error(err, r.Breach)
 			}

@@ -52,6 +52,9 @@ type Clock struct {
 	hurried    bool // its ingress has taken a backlog's pace for its period
 	wasLate    bool // it has been known to trail the live edge by more than skew
 	sighted    bool // it has been seen to keep time, within the allowed skew of the live edge
+
+	outlived []string      // the sources that have left it their lead,
+	trailed  time.Duration // and the greatest of those
 }
 
 // Hear sets c's clock by its Report.
@@ -66,6 +69,9 @@ func (e *Edge) Hear(now time.Time, c *Feed) {
 			afresh := recounted || timetable.Young(r.Head, k.Period) && r.Head <= max(k.Seq, 1)
 			return k.Source.Name == source.Name && (k.Seq <= 1 || afresh && e.offset(k, Mark{r.Head, r.Born}) <= farAtStart)
 		})
+		for _, k := range e.clocks { // a new life may have another lead
+			k.outlived = slices.DeleteFunc(k.outlived, func(name string) bool { return name == source.Name })
+		}
 		if len(e.clocks) == maxClocks {
 			e.clocks = slices.Delete(e.clocks, 0, 1)
 		}

@@ -21,6 +21,11 @@ const (
 
 // align forgets old counts, and decides whose numbers count.
 func (e *Edge) align(now time.Time) {
+	for _, k := range e.clocks {
+		if e.expired(now, k) {
+			e.bequeath(k)
+		}
+	}
 	e.clocks = slices.DeleteFunc(e.clocks, func(k *Clock) bool { return e.expired(now, k) || e.reinstate(now, k) })
 	if e.Events() {
 		return // their channel's media decides

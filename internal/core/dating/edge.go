@@ -107,7 +107,7 @@ func (e *Edge) Date(c *Feed, g *feed.Copy) (born time.Time, doubt time.Duration)
 func (e *Edge) Group(c *Feed, g *feed.Copy) *media.Group {
 	born, doubt := e.Date(c, g)
 	return &media.Group{
-		Seq: g.Seq, Born: born.Add(-e.Cover), Doubt: doubt, Slip: e.slipped(g.Seq, born),
+		Seq: g.Seq, Born: born.Add(-e.Cover), Doubt: doubt, Slip: e.slipped(g.Seq, born), Lead: e.Lead(c, g.Seq, born),
 		Source: c.Source.Name, Lag: e.ownBirth(c, g).Sub(born), Frames: slices.Clip(g.Frames), Size: g.Size,
 		Overtaken: c.Finished(g.Seq + 1), Stride: e.Stride,
 	}

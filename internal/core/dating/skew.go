@@ -43,9 +43,24 @@ func (e *Edge) leadUnknown(now time.Time) bool {
 		}
 	}
 	unsighted := func(name string) bool {
-		return !slices.ContainsFunc(e.clocks, func(k *Clock) bool { return k.sighted && !k.misaligned && k.Source.Name == name })
+		return !slices.ContainsFunc(e.clocks, func(k *Clock) bool {
+			return k.sighted && !k.misaligned && (k.Source.Name == name || slices.Contains(k.outlived, name))
+		})
 	}
 	return e.anySource(unsighted)
+}
+
+// bequeath leaves the lead of a source that no longer tells the time with those that were seen beside it. That takes
+// declared periods: any other count's error grows with each group.
+func (e *Edge) bequeath(gone *Clock) {
+	measured := func(k *Clock) bool { return k.sighted && k.Declared && !k.Unstamped && !k.misaligned }
+	for _, k := range e.clocks {
+		if k.Source.Name != gone.Source.Name && measured(k) && measured(gone) && gone.slip < LagStep {
+			if k.trailed = max(k.trailed, e.behind(k)+gone.trailed); !slices.Contains(k.outlived, gone.Source.Name) {
+				k.outlived = append(k.outlived, gone.Source.Name)
+			}
+		}
+	}
 }
 
 // anySource asks of each source that the channel has, has had or should have. One that
@@ -106,6 +121,15 @@ func (e *Edge) slipped(seq media.Seq, born time.Time) time.Duration {
 		}
 	}
 	return slip
+}
+
+// Lead returns how much earlier than born a group of c's began at a source that has gone, if this edge saw them both.
+// The slip bounds that, since it falls when c's source catches up.
+func (e *Edge) Lead(c *Feed, seq media.Seq, born time.Time) time.Duration {
+	if c.Clock == nil || len(c.Clock.outlived) == 0 {
+		return 0
+	}
+	return min(c.Clock.trailed, e.slipped(seq, born))
 }
 
 // notePartners finds out whether the track has ever had two sources.

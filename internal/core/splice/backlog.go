@@ -70,7 +70,7 @@ func (s *Splicer) noteBacklogs(now time.Time) {
 
 // bringsThroughQueue reports whether a fresh group is coming by a route whose reports wait behind its frames, and so say little.
 func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
-	return c.queues() && !c.longSilent(now) && s.offered(now, c, false) != nil
+	return c.queues() && !c.longSilent(now) && (s.offered(now, c, false) != nil || c.Report.Backlog.Shed) // a link sheds only for a group that fits
 }
 
 // getsNoRoom reports whether c crosses a link that another route is filling. It would bring nothing or hold that one up, and

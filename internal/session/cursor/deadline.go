@@ -63,7 +63,7 @@ func (t *Turn) margin(doubt, takes time.Duration) time.Duration {
 func (t *Turn) doubtAbout(g *media.Group) time.Duration {
 	const onTime = 500 * time.Millisecond
 	const retransmission = 250 * time.Millisecond // Linux's least timeout, and a round trip
-	doubt := t.margin(g.Slip, 0)
+	doubt := max(g.Lead, t.margin(g.Slip, 0))
 	if t.now.Sub(g.Born) < cmp.Or(t.View.Period, usualPeriod)+onTime {
 		return doubt
 	}

@@ -1,0 +1,86 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// outlive has the earlier source die at 32 s, and the standby come late from 70 s on. The viewer joins before that death, or after.
+func outlive(t *testing.T, sawBoth bool, budget, skew, late time.Duration) (s *screen, p programme) {
+	m, p := pair(t), cutBy(func(int) int { return 50 })
+	p.declared = byLibrary
+	main := m.airVideo("in1", "main", 0, p)
+	p.sent = func(at time.Duration) time.Duration { return stepAt(70*time.Second, late)(at) + skew }
+	if m.airVideo("in2", "backup", 100, p); sawBoth {
+		s = m.view("video", budget)
+	}
+	m.run(10 * time.Second)
+	main.leave(false)
+	if m.run(5 * time.Second); !sawBoth {
+		s = m.view("video", budget)
+	}
+	m.run(88*time.Second - m.clock())
+	return s, p
+}
+
+// The standby's groups are 3.7 s old by its own time.
+func TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget(t *testing.T) {
+	for _, skew := range []time.Duration{0, 200 * time.Millisecond, 450 * time.Millisecond} {
+		for _, sawBoth := range []bool{true, false} {
+			t.Run(fmt.Sprintf("skew %v/saw both=%v", skew, sawBoth), func(t *testing.T) {
+				fresh := skew < 300*time.Millisecond
+				if fresh && !sawBoth {
+					knownbug.Always(t, `groups came and \d+ were skipped`)
+				}
+				s, p := outlive(t, sawBoth, media.DefaultBudget, skew, 1700*time.Millisecond)
+				if fresh {
+					s.wantUnbroken(t, 0)
+				}
+				s.wantWithinBudget(t, p)
+			})
+		}
+	}
+}
+
+// The standby trails by 0.45 s, and from 70 s on by 0.3 s more. The budget has room for the first, and not for both.
+func TestAShortBudgetHoldsLongAfterTheEarlierSourceHasGone(t *testing.T) {
+	const budget = 2600 * time.Millisecond
+	for _, sawBoth := range []bool{true, false} {
+		t.Run(fmt.Sprint("saw both=", sawBoth), func(t *testing.T) {
+			if !sawBoth {
+				knownbug.Always(t, `came at the age of 2\.7`)
+			}
+			s, p := outlive(t, sawBoth, budget, 450*time.Millisecond, 300*time.Millisecond)
+			if s.wantNoOlderThan(t, p, budget); len(s.groups) < 15 {
+				t.Errorf("only %d groups came", len(s.groups))
+			}
+		})
+	}
+}
+
+// A library drops what its application is slow to read by these dates.
+func TestASlowSourceKeepsItsLeadOverTheStandby(t *testing.T) {
+	for name, p := range map[string]programme{"library": {declared: byLibrary}, "URL": {declared: byURL}, "media time": {captured: true}} {
+		for _, slower := range []time.Duration{10, 19, 40} {
+			t.Run(fmt.Sprintf("%s/by one part in %d", name, slower), func(t *testing.T) {
+				m, p := pair(t), p
+				p.sent = func(at time.Duration) time.Duration { return at + max(at-30*time.Second, 0)/slower }
+				m.airVideo("in1", "main", 0, p)
+				p.sent = stepAt(0, 300*time.Millisecond)
+				m.airVideo("in2", "backup", 100, p)
+				s := m.view("video", media.DefaultBudget)
+				m.run(100 * time.Second)
+				s.wantUnbroken(t, 0)
+				for _, g := range s.groups {
+					if young := g.Born.Sub(m.start) - g.Slip - time.Duration(g.Seq-1000)*2*time.Second; young > 0 {
+						t.Fatalf("group %d of %s is dated %v too young", g.Seq, g.Source, young)
+					}
+				}
+			})
+		}
+	}
+}

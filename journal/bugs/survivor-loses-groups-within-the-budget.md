@@ -1,0 +1,20 @@
+# An edge forgot the lead of a source that had gone (open in part)
+
+**Found by** a review of the breaches that the documents called unavoidable, and by seed 9100001377 of `-narrow`.
+
+**How it showed.** Both showed from 20 s after one source of a pair had died.
+
+- The two had been level. The survivor's groups were dropped once they were 1.5 s late, so a source of whole groups behind a narrow link was dark for good.
+- The survivor had trailed by 0.45 s. A viewer with a budget of 2.6 s got groups 2.7 s old.
+
+**Cause.** The dead source's count expired, and the lead that the edge had measured went with it. In its place came a doubt of 0.5 s, of which a short budget is spared some.
+
+**Fix.** A count that expires leaves its lead with those that were seen beside it (`bequeath` in `dating/skew.go`). There is then no doubt, and the lead counts in full against every budget. That ends if either source starts a new life.
+
+**Tests.** `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` and `TestAShortBudgetHoldsLongAfterTheEarlierSourceHasGone` in `internal/core`.
+
+**Cost.** A viewer whose budget is less than a group and that lead now stays `unavailable`. It used to be served stale groups after 20 s.
+
+**Still open.** It takes an edge that watched both, and sources with periods and timestamps. Those cases of both tests are marked in which no edge did.
+No relay can decide them: a survivor that was level and one that trailed by 0.5 s send the same, and a group that is 1.7 s late must be served in one history and dropped in the other.
+An edge that comes after another has watched could be told through the ingress. That needs a new field in requests and reports, and was not built.
