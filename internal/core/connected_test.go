@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 )
 
 // The events take a change of a route's Connected for a restart of its source.
 func TestALinkThatIsMadeAgainIsNoNewConnectionOfASource(t *testing.T) {
-	knownbug.Always(t, `main seems to have connected again`)
 	m, _, _, _ := onAir(t, lineup.Entry{})
 	before := m.at("edge").RoutesOf("news")[0]
 	m.unlink("edge", "in1")

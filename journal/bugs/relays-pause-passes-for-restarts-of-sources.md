@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the operator's tools.
 
-**Open.**
-
-**How it shows.** Pause a relay for 3 s. Its events tell of the pause, and 3 s later say of each source at another relay that it "has gone" and "has connected". None did.
+**How it showed.** Pause a relay for 3 s. Its events tell of the pause, and 3 s later say of each source at another relay that it "has gone" and "has connected". None did.
 
 **Cause.** The fix for [missed restarts](events-miss-or-invent-changes.md) compares each source's time of connection. For a source at another relay, that is when this relay learnt of it, which it does again when its links return.
 
-**Test.** `TestALinkThatIsMadeAgainIsNoNewConnectionOfASource`, in `internal/core`, is expected to fail.
+**Fix.** The time comes from the source's word, which its ingress wrote, and which outlasts a lost link.
+
+**Test.** `TestALinkThatIsMadeAgainIsNoNewConnectionOfASource`, in `internal/core`.
+
+**Cost.** None that is known.

@@ -4,12 +4,9 @@ import (
 	"os"
 	"slices"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheRunbooksRestoreKeepsARelaysLaterCertificate(t *testing.T) {
-	knownbug.Always(t, `lon's restored certificate lacks edge\.example\.com`)
 	o := operate(t, "", "lon,fra")
 	o.shell(o.recipes("Backup and restore")[0])
 	o.run("certs", "lon", "--host", "edge.example.com")

@@ -86,6 +86,9 @@ func (c Client) Take(ctx context.Context, token string, take report.TakeRequest)
 	if refusal, ok := errors.AsType[*Refusal](err); err != nil && (!ok || !strings.HasPrefix(refusal.Status, "404")) {
 		return result, err
 	}
+	if made := time.UnixMilli(int64(latest.Version)); made.After(asked) && !made.After(time.Now()) {
+		latest = status.Take{} // it was made during that wait, so it is to win
+	}
 	take.Stamp = status.Stamp(asked, latest)
 	body, _ := json.Marshal(take) // it has only text and a flag
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+c.Addr+"/take", bytes.NewReader(body))

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/adminclient"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
@@ -34,7 +33,6 @@ func (s *stalledTunnel) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestATakeWhoseReadingWasHeldUpGivesWayToALaterOne(t *testing.T) {
-	knownbug.Always(t, `the earlier take's stamp is 1 above the later one's`)
 	synctest.Test(t, func(t *testing.T) {
 		tunnel := &stalledTunnel{}
 		c := adminclient.Client{Addr: "localhost:4480", Web: &http.Client{Transport: tunnel}}

@@ -55,7 +55,9 @@ func (t *Table) arrive(r *record, idle time.Duration, worded bool) {
 	delete(t.coming, r.sourceKey)
 	w, known := t.words.of(r.sourceKey)
 	if known && (worded || w.life == r.ingress.id && w.Fate == Live && !w.Replaced) {
-		w.Present = true
+		if w.Present = true; w.life == r.ingress.id && r.ingress != t.self {
+			r.connected = w.connected // it may only have been out of reach
+		}
 		t.store(r.channel, w)
 		return
 	}

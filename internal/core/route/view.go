@@ -205,7 +205,7 @@ func (t *Table) Partnered(channel, source string) bool {
 	return c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.source != source })
 }
 
-// Connected returns when this relay learnt of a source's latest connection. Only its ingress learns of each one of a source that flaps.
+// Connected returns about when a source last connected. Only its ingress learns of each one of a source that flaps.
 func (t *Table) Connected(r Route) time.Time {
 	for _, n := range t.byName[r.Ingress()] {
 		if listed := n.records.all[sourceKey{r.Channel, r.Source}]; listed != nil {

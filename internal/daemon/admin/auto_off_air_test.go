@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
@@ -21,7 +20,6 @@ func (untaken) Take(_ context.Context, k status.Take) (status.Receipts, error) {
 }
 
 func TestAutoEndsAFailoverWhileNoSourceIsConnected(t *testing.T) {
-	knownbug.Always(t, `this relay knows no source of news`)
 	manual := lineup.New(lineup.Unstated, lineup.Rule{Match: pattern.Subtree("news"), Entry: lineup.Entry{Manual: true}})
 	s := server{
 		relay: fakeRelay{ready: true, finished: []string{"news"}}, controls: Controls{Taker: untaken{}},

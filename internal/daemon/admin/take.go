@@ -86,7 +86,7 @@ func (s *server) take(ctx context.Context, req report.TakeRequest, holder string
 	switch c := describeChannel(req.Channel, f, p.Lineup, now); {
 	case take.Version > max(maxStamp, latest.Version+1):
 		err = errors.New("the stamp must be in milliseconds since 1970")
-	case len(c.Up) == 0 && (!req.Auto || latest.Source == ""):
+	case len(c.Up) == 0 && (!req.Auto || latest.Source == "" && !p.Lineup.Find(req.Channel).Manual):
 		err = fmt.Errorf("this relay knows no source of %s", req.Channel)
 	case !req.Auto:
 		result.Warnings, err = vetTake(c, f.routes, req.Source, now)

@@ -38,9 +38,9 @@ func (t *Turn) awaitsNewest() (until time.Time) {
 
 // joinAt returns the groups from a joiner's first on. That is the newest, but one who was waiting
 // for a track that keeps no time, such as captions, must not miss the start of a burst.
-// Every fresh cue is wanted, since the joiner gets its pictures.
+// Every fresh cue is wanted, since the joiner gets its pictures. After the end, whoever asks again has had them.
 func (t *Turn) joinAt(groups []*media.Group) []*media.Group {
-	if t.View.Cues {
+	if t.View.Cues && t.View.Condition != port.Ended {
 		return groups
 	}
 	i := len(groups) - 1

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -14,7 +13,6 @@ import (
 
 // The Go library of dcde4000 asks again after an end, with no start, and takes any cue but the last for a new count.
 func TestARequestJustAfterTheEndGetsNoEarlierCue(t *testing.T) {
-	knownbug.Always(t, `900:fin@1s`)
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink := r.Sink(catalog.CueTrack)
 		sink.Deliver(hubtest.Open(sink, 900, 1))

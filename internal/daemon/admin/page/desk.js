@@ -46,7 +46,9 @@ async function take(source) {
     const [now, signal] = [Date.now(), AbortSignal.timeout(10_000)];
     /** @type {unknown} */
     const latest = await (await ask(`take?channel=${encodeURIComponent(asked)}`, { signal, cache: "no-store" })).json();
-    const stamp = Math.max(now, /** @type {{version: number}} */ (latest).version + 1); // as status.Stamp does
+    const { version } = /** @type {{version: number}} */ (latest);
+    const madeMeanwhile = version > now && version <= Date.now();
+    const stamp = madeMeanwhile ? now : Math.max(now, version + 1); // as hitless take does
     const response = await ask("take", { method: "POST", body: JSON.stringify({ channel: asked, source, auto: !source, stamp }), signal });
     /** @type {unknown} */
     const body = await response.json();
