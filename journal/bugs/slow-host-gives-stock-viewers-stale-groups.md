@@ -11,6 +11,9 @@ The first guess was that the relay's timer ran late. It was under 10 ms late.
 
 **Cost.** A stock viewer whose acknowledgements are held up loses its connection, though the group may have come in time. In those two seeds 282 and 224 groups were skipped, against 186 and 197.
 
-**Left.** An end that is written at the last moment still gets two least round trips and 50 ms for its answer, and a repair in that time can be late. Writing no end so late was not tried: on a long line it would leave a short budget no group at all.
+**The last moment.** An end that is written just before its expiry still gets two least round trips and 50 ms for its answer. Behind a card that dropped packets, on lines of 80 ms, repairs in that time were up to 79 ms late, in eight seeds of eight.
+So on a connection that has lost a packet, such an end is not written, and the group is skipped. Doing that on every line was tried first, and failed four tests of slow lines that lose nothing.
 
-**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`. No test of overload in `internal/check/world` lets a breach of P3 by any more.
+**Left.** A group can still be a round trip late if its end is the first packet that the connection loses, or if the budget is too short to spare that time.
+
+**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`. No test of overload there lets a breach of P3 by any more.

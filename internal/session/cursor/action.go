@@ -74,10 +74,12 @@ type Action struct {
 	// so that little is left on the line for a signal to wait behind.
 	InParts bool
 	At      time.Time // for Write and Pad, the deadline
-	Frames  []media.Frame
-	Size    int
-	Code    lite.Code
-	Text    string
+	// Repair is how much sooner a ConfirmAndEnd must end on a line that loses packets.
+	Repair time.Duration
+	Frames []media.Frame
+	Size   int
+	Code   lite.Code
+	Text   string
 }
 
 // Outcome is what became of a Write or a Pad.
