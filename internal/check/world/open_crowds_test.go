@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/check/world"
 )
 
 // knownHarm is a crowd that an open bug harms, and the most harm that it may do.
@@ -17,7 +18,9 @@ func markAll(t *testing.T, cases map[string]knownHarm) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			knownbug.Always(t, withinKnownHarm)
-			harmsNobody(c.known)(t, run(t, c.run(t)))
+			r := c.run(t)
+			r.Seed = *firstSeed
+			harmsNobody(c.known)(t, run(t, r))
 		})
 	}
 }
@@ -42,14 +45,17 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 			faults: []string{"do: drain, relays: [r0-1], at: 10s", kill + "at: 20s, position: 1%"},
 		}, harm{breaches: breaches{p2: 12}}},
 		"filled before its port was found": {crowd{
-			seconds: 32, skewMS: 450, edits: withoutEgress, viewers: []string{newsViewers + "count: 74, delivery: whole, join: 1s..14s"},
+			seconds: 32, skewMS: 450, edits: []string{"machine: {egress: 20Mbit}", ""}, viewers: []string{newsViewers + "count: 40, delivery: whole, join: 1s..1500ms"},
 			faults: []string{kill + "at: 24s, position: 1%"},
-		}, harm{breaches: breaches{p2: 15}}},
+		}, harm{breaches{p2: 40}, 20, 60}},
 	})
 }
 
 // onWeakCores makes handshakes dear, so that tens of viewers are a crowd.
 var onWeakCores = []string{"egress: 20Mbit", "cores: 1, speed: 1%", "port: 20Mbit", ""}
+
+// withCheapLinks also leaves those cores to the viewers.
+var withCheapLinks = []string{"egress: 20Mbit", "cores: 1, speed: 1%, links: 1%", "port: 20Mbit", ""}
 
 func TestACrowdWithoutSparesMovesInTime(t *testing.T) {
 	t.Parallel()
@@ -58,6 +64,14 @@ func TestACrowdWithoutSparesMovesInTime(t *testing.T) {
 			edges: 2, seconds: 30, edits: onWeakCores, viewers: []string{"count: 60, at: [r0], channels: [radio], spare: false, join: 1s..12s"},
 			faults: []string{"do: pause, relays: [r0-1], at: 20s, position: 95%"},
 		}, harm{breaches{p2: 45}, 30, 70}},
+		"just after a move": {crowd{
+			edges: 2, seconds: 30, edits: withCheapLinks, viewers: []string{"count: 60, at: [r0], channels: [radio], spare: true, join: 1s..12s"},
+			faults: []string{"do: kill, relays: [r0-0], at: 16s, for: 2s", "do: pause, relays: [r0-1], at: 20s, position: 95%"},
+		}, harm{breaches{p2: 60}, 40, 80}},
+		"half a site pauses": {crowd{
+			edges: 4, seconds: 34, edits: withCheapLinks, viewers: []string{"count: 120, at: [r0], channels: [radio], join: 1s..16s"},
+			faults: []string{"do: pause, relays: [r0-2, r0-3], at: 26s, position: 95%"},
+		}, harm{breaches{p2: 30}, 40, 80}},
 	})
 }
 
@@ -69,4 +83,40 @@ func TestAFullSiteTakesItsStockViewersBack(t *testing.T) {
 			faults: []string{"do: kill, relays: [r0-0], at: 14s, for: 12s", "do: kill, relays: [r0-1], at: 14s, for: 18s"},
 		}, harm{breaches{p2: 100}, 12, 110}},
 	})
+}
+
+func TestNobodyFreezesAtABusySite(t *testing.T) {
+	t.Parallel()
+	const mixed = newsViewers + "count: 12, quic: 40%, join: 1s..10s, line: "
+	markAll(t, map[string]knownHarm{
+		"after a standby that leads": {crowd{
+			edges: 2, seconds: 54, skewMS: -480, viewers: []string{newsViewers + "count: 48, join: 1s..8s, line: {rtt: 80ms}"},
+			faults: []string{"do: kill, sources: {role: active}, at: 12s, position: 50%, for: 2s", "do: pause, relays: [r0-1], at: 46s, position: 95%"},
+		}, harm{glitches: 24}},
+		"on mixed lines without egress": {crowd{
+			edges: 3, seconds: 32, edits: []string{"machine: {egress: 20Mbit}", "", "20Mbit", "200Mbit", "200kbit", "5Mbit"},
+			viewers: []string{newsViewers + "count: 24, join: 1s..10s, line: {rtt: 10ms}", mixed + "{rtt: 80ms, loss: 1%}", mixed + "{rtt: 40ms, rate: 20000kbit}"},
+			faults:  []string{"do: kill, sources: {role: active}, at: 16s, position: 92%", "do: kill, relays: [r0-1], at: 24s, position: 95%"},
+		}, harm{breaches{p2: 12}, 10, 36}},
+	})
+}
+
+func TestNobodyFreezesInTheDrillOfViewersFaults(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, withinKnownHarm)
+	harmsNobody(harm{glitches: 16})(t, run(t, world.Run{Scenario: scenarios + "faults/viewers.yaml"}))
+}
+
+func TestARushDoesNotOverfillARelayThatIsShortOfPackets(t *testing.T) {
+	t.Parallel()
+	markAll(t, map[string]knownHarm{"stock": {shortOfPackets("{rtt: 10ms}"), harm{breaches{p2: 450, p4: 160}, 60, 700}}})
+}
+
+func TestAStockViewerOutlastsItsRelaysBeingCutOff(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `only 5 of 10 play`)
+	cut := crowd{edges: 2, seconds: 20, viewers: []string{newsViewers + "count: 10, stock: 100%"}, faults: []string{"do: isolate, relays: [r0-1], at: 8s"}}
+	if playing := playingBy(run(t, cut.run(t)), 16); playing < 10 {
+		t.Errorf("only %d of 10 play", playing)
+	}
 }

@@ -125,3 +125,13 @@ func TestASmallPortThatIsOverratedByHalfIsNotOverfilled(t *testing.T) {
 		t.Errorf("it is %.2f full", w.use())
 	}
 }
+
+func TestALineThatAnAudienceSharedKeepsNoLaterCrowdOut(t *testing.T) {
+	knownbug.Always(t, `\d+ of 30 were refused`)
+	w := filledOnce(22e6, 0)
+	w.port = 1e9
+	w.offer(30, viewer{}, 5*time.Second)
+	if w.run(20 * time.Second); w.refused > 0 {
+		t.Errorf("%d of 30 were refused", w.refused)
+	}
+}

@@ -1,0 +1,41 @@
+package admit_test
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/site"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/fanout"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestAMoverWhomAFullSiteRefusesAsksAgainInTime(t *testing.T) {
+	knownbug.Always(t, `it must stay away for [3-6]\.\d+s`)
+	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(280 * hubtest.Bitrate), Cores: 2}, func(r *hubtest.Rig) {
+		sink := r.Sink("video")
+		hubtest.Play(sink, 0, 0)
+		for range 240 {
+			r.WatchAhead(0, lite.Terms{})
+		}
+		hubtest.Play(sink, 1, 6)
+		r.Hub.SetShortage(site.OfAll)
+		if wait := r.Hub.Retry(true); wait > fanout.ResumePromise {
+			r.Errorf("it must stay away for %v", wait)
+		}
+	})
+}
+
+func TestASuddenCrowdOfHLSPlayersIsLimited(t *testing.T) {
+	knownbug.Always(t, `1000 got in`)
+	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(10 * hubtest.Bitrate), Cores: 1}, func(r *hubtest.Rig) {
+		in := 0
+		for in < 1000 && r.Hub.AdmitPlayer() {
+			in++
+		}
+		if in == 1000 {
+			r.Errorf("%d got in, at a port for 10", in)
+		}
+	})
+}
