@@ -7,3 +7,5 @@
 **Cause.** A relay applies its revocations only to its own connections. A source's record does not name its token, and routes and takes that come through a listed relay are believed.
 
 **Open.** No fix has been tried. `TestOneRelayWithAnOldMeshFileUndoesNoRevocationForTheRest`, in `test/e2e`, is expected to fail.
+
+**What a fix must allow for.** "My file lacks that relay" is true both of a relay that was removed and, at the restored one, of a relay that was added. Ignoring an unlisted relay's takes would also lose those that it made before its removal, at any relay that starts with an empty disk. A source's health record could name its token, but comes up to 2 s after its route.
