@@ -1,0 +1,108 @@
+package route_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+func (m mesh) exitCleanly(source string) {
+	s := m.source(source)
+	m.at(s.Host.Name).Finish(m.Now(), s.Channel, s.Name)
+	m.Withdraw(s)
+}
+
+// whileApart does something while the link between two relays is down.
+func (m mesh) whileApart(a, b string, do func()) {
+	link := m.Host(a).LinkTo(b)
+	link.Cut(m.Host(a))
+	link.Cut(m.Host(b))
+	m.Run(3 * time.Second)
+	do()
+	m.Run(3 * time.Second)
+	link.Heal(m.Host(a))
+	link.Heal(m.Host(b))
+	m.Run(10 * time.Second)
+}
+
+func TestACrashIsALossThoughANamesakeHasJustFinished(t *testing.T) {
+	knownbug.Always(t, "the crash passes for a finish")
+	m := start(t, "a-e-b", "main@a")
+	m.Publish(m.source("main@b"))
+	m.Run(5 * time.Second)
+	m.exitCleanly("main@b")
+	for i := range 10 { // it is plainly alive
+		m.at("a").SetHealth(m.Now(), "c", "main", fmt.Sprint("record ", i))
+		m.Run(3 * time.Second)
+	}
+	m.Withdraw(m.source("main@a"))
+	if m.Run(3 * time.Second); !m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the crash passes for a finish: %+v", m.at("e").Words("c"))
+	}
+}
+
+func TestAFinishOutranksTheEarlierLossOfACopyBeyondACut(t *testing.T) {
+	knownbug.Always(t, "the finish counts as a loss")
+	m := start(t, "a-e-b", "main@a")
+	m.whileApart("e", "b", func() {
+		m.Publish(m.source("main@b"))
+		m.Run(4 * time.Second)
+		m.Withdraw(m.source("main@b"))
+		m.Run(5 * time.Second)
+		m.exitCleanly("main@a")
+	})
+	if m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the finish counts as a loss: %+v", m.at("e").Words("c"))
+	}
+}
+
+func TestARelayThatWakesDoesNotMakeALastRecordYounger(t *testing.T) {
+	knownbug.Always(t, `the record has become [\d.]+s younger`)
+	m := start(t, "a-b", "main@a")
+	m.at("a").SetHealth(m.Now(), "c", "main", "its last record")
+	made := m.Now()
+	m.Run(2 * time.Second)
+	m.Host("b").Pause()
+	m.at("a").SetHealth(m.Now(), "c", "main", "")
+	m.Withdraw(m.source("main@a"))
+	m.Run(6 * time.Second)
+	m.Host("b").Wake()
+	m.Run(5 * time.Second)
+	if by := m.at("a").Words("c")[0].Health.Made.Sub(made); by > time.Second {
+		t.Errorf("the record has become %v younger at its own ingress", by)
+	}
+}
+
+func TestAFinishOutranksADampedCopyThatHadAlreadyLeft(t *testing.T) {
+	knownbug.Always(t, "the damped copy's loss stands")
+	m := start(t, "a-e-b", "main@a")
+	for range 3 {
+		m.Publish(m.source("main@b"))
+		m.Run(8 * time.Second)
+		m.Withdraw(m.source("main@b"))
+		m.Run(4 * time.Second)
+	}
+	m.exitCleanly("main@a")
+	if m.Run(30 * time.Second); m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the damped copy's loss stands: %+v", m.at("e").Words("c"))
+	}
+}
+
+func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
+	knownbug.Always(t, "the earlier finish stands")
+	m := start(t, "a-e", "main@a")
+	m.exitCleanly("main@a")
+	m.Run(time.Second)
+	m.whileApart("a", "e", func() {
+		m.Publish(m.source("main@a"))
+		m.Run(10 * time.Second)
+		m.Sources = nil
+		m.Host("a").Crash()
+	})
+	m.Host("a").Start()
+	if m.Run(5 * time.Second); !m.at("a").FinishedAt("c").IsZero() {
+		t.Errorf("the earlier finish stands: %+v", m.at("a").Words("c"))
+	}
+}
