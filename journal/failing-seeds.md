@@ -88,7 +88,7 @@ Six sweeps of 50,400 seeds from 7,100,000,000 failed on three seeds. 7100029800 
 
 ## The sweep at a0d9eab6
 
-Six sweeps of 101,200 seeds from 7,200,000,000 had four failures, on three seeds. 80fb27ac fails the same seeds. None is traced, and none has a marked test.
+Six sweeps of 101,200 seeds from 7,200,000,000 had four failures, on three seeds. 80fb27ac fails the same seeds. The [first](bugs/old-word-of-a-backlog-keeps-a-detour-idle.md) and the [second](bugs/whole-group-is-passed-over-until-playback-is-late.md) have since been mended.
 
 | Seed | Sweep | Breach |
 |---|---|---|

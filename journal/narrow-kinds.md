@@ -92,3 +92,20 @@ Links below a long backlog send no marks, which [lets a busier gateway recover](
 | One detour a round in place of one for each source | No gain |
 
 Not tried: shedding at the sender, which knows all that is queued; and one figure for each link's width, in place of each feed's own estimate. Tracks that take turns by the group mislead those estimates.
+
+## A later sorting
+
+From seed 9100000000, 19 of 3,000 seeds of `-narrow` failed, and 4 of 9,000 of `-floor`. All were shrunk, and eight were traced.
+
+| Seeds | Kind | Outcome |
+|---|---|---|
+| 2 | A level survivor of whole groups goes dark 20 s after its partner | [Mended](bugs/survivor-loses-groups-within-the-budget.md). One of the two seeds still fails unshrunk. |
+| 1, at the floor | `unavailable` just after a shed group | [Mended](bugs/unavailable-just-before-the-group-after-a-shed-one.md) |
+| 11 | Other sources of whole groups, on under two copies | Four are a lone source whose link narrows, which is arithmetic. So is the one that was traced: part of a batch came, and the other copy could not cross in time once that showed. |
+| 3, at the floor | A pair with a source of whole groups, on about two copies | In the one that was traced, the batch is sent 2.14 s after the fault and needs 0.96 s. |
+| 3 | Two tracks start or resume on 1.1 copies | A bug. The first track's cached groups cross first, so the second learns late what to forgo, and loses a later group. |
+| 3 | Two tracks fail over on under 1.3 copies | One is 16 ms late by a clock that a change of price started. Another is a bug: one track's copy goes first, and the other's stays spare and gets no room. |
+
+For that last one, a hedge was made primary once its rival was long silent and another track had changed to its source. Of 200 seeds near it, 135 failed in place of 161, which is not worth a rule.
+
+`-narrow` now fails 18 of those seeds, and skips 44 groups in place of 50. `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` marks one of each open kind.

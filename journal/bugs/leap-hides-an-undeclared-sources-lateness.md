@@ -12,3 +12,6 @@
 
 **Cost.** A late source whose queue drains during a still picture sends the same frames at the same times. It is taken to be as late as before, until it has kept pace for 20 s.
 A leap that a stall in the same group explains still passes for a still picture, and so does one in mid-group that leaves under 0.3 s of lateness.
+
+**What no relay can tell.** A source stalls for 3 s in mid-group, and its timestamps leap by 1.5 s. A screen that was still for 1.5 s, and fell only 1.5 s behind, sends the same frames at the same times.
+The first one's groups are stale and the second's are fresh. `TestALeapInTheTimestampsDoesNotHideAStallInItsGroup` is marked as expected to fail.

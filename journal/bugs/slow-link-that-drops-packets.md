@@ -26,4 +26,6 @@ A pause for a repair used to restart that second, and no longer does. Of 48 runs
 At 69efab40, `faults/slow-links.yaml` froze nobody in five seeds, with 39 to 52 moves.
 
 **The second is [fixed](../narrow-kinds.md#slow-links),** and has lost its mark. If the link falls to 40% in a group's last 0.4 s, viewers still freeze for about 30 ms.
-`faults/slow-links.yaml` keeps its mark: at e51aae6f, seed 12 froze 4 viewers. The link that is narrow from the start was not run again.
+`faults/slow-links.yaml` keeps its mark: at e51aae6f, seed 12 froze 4 viewers.
+
+The link that is narrow from the start has since kept every promise in 16 seeds of 16, with no skip or freeze. Which change mended it is not known.

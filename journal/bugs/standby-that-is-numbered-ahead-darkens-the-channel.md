@@ -11,6 +11,7 @@
 **Tests.** `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` and `TestAPunctualStandbyShowsThatASourceHasAlwaysBeenLate` in `internal/core`.
 
 **Cost.** If both sources were late from their first frames and one restarts on time, the other stays the live edge. The `misaligned` alarm says that they differ.
+No relay can avoid that, as a punctual pair whose standby restarts three numbers ahead sends the same. `TestASourceThatRestartsOnTimeShowsThatItsPairWasAlwaysLate` is marked as expected to fail.
 
 **A first standby.** Nothing has borne the main source out, so viewers move to one that is numbered ahead. If it then stops, and the main source had kept pace for 20 s before it came and still does,
 that is the live edge again after a group and 1 s (`reinstate`). Its ingress is told to forget the lag. P3 allows this even if the main source really is late, as a last source that has kept pace for 20 s.

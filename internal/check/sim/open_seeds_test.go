@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
@@ -15,7 +17,19 @@ func keepsThePromises(t *testing.T, text string) {
 
 func TestTwoTracksKeepTheirSourceOnAnOverfullLink(t *testing.T) {
 	t.Parallel()
-	keepsThePromises(t, `
+	keepsThePromises(t, twoTracksOnAnOverfullLink)
+}
+
+func TestTwoTracksShareAnOverfullLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `a track stopped`)
+	r := pass(t, strings.Replace(twoTracksOnAnOverfullLink, "36.864kbit", "36kbit", 1))
+	if report := judge.Verdict(r.Plan, r.Record); report.Signals > 0 {
+		t.Errorf("a track stopped, with %d signals", report.Signals)
+	}
+}
+
+const twoTracksOnAnOverfullLink = `
 mesh:
   links:
     - {between: [r1, r0], rtt: 12ms}
@@ -35,8 +49,7 @@ viewers:
   - {at: [r3], join: 28.307s}
 faults:
   - {do: slow, links: [[r1, r2]], at: 3.397s, rate: 36.864kbit}
-`)
-}
+`
 
 func TestALateSourceAndOneBehindAnOverfullLinkDoNotAlternate(t *testing.T) {
 	t.Parallel()
@@ -177,7 +190,6 @@ faults:
 }
 
 func TestPlaybackReturnsOverADetourAfterAnotherLinkWasOverfull(t *testing.T) {
-	knownbug.Always(t, `P4 at .* playback did not return after a signal`)
 	keepsThePromises(t, `
 mesh:
   links:

@@ -48,6 +48,13 @@ func (c *candidate) queuesWith(other *candidate) bool {
 	return c.queues() && other.crosses(c.link(c.Report.Backlog.Link))
 }
 
+// outdates reports whether c has later word that other's backlog is over. Routes that are the same from a link on share one feed over it.
+func (c *candidate) outdates(other *candidate) bool {
+	own, rest := c.route.Hops, other.route.Hops[min(other.Report.Backlog.Link, len(other.route.Hops)):]
+	return c.Source == other.Source && !c.queues() && c.Report.Life == other.Report.Life && c.Report.Head > other.Report.Head &&
+		slices.Equal(own[max(len(own)-len(rest), 0):], rest)
+}
+
 // noteBacklogs takes what the routes' frames and reports show of the links.
 func (s *Splicer) noteBacklogs(now time.Time) {
 	a, f := s.active, &s.failover
@@ -78,7 +85,8 @@ func (s *Splicer) bringsThroughQueue(now time.Time, c *candidate) bool {
 func (s *Splicer) getsNoRoom(now time.Time, c *candidate) bool {
 	fills := func(other *candidate) bool {
 		flows := now.Sub(other.heard) <= min(other.tolerated(), swapTakes)
-		return other != c && other.Want.Carry && other.queuesWith(c) && other.Usable() && (flows || other.Report.Backlog.Shed && other.Source == c.Source)
+		return other != c && other.Want.Carry && other.queuesWith(c) && !c.outdates(other) && other.Usable() &&
+			(flows || other.Report.Backlog.Shed && other.Source == c.Source)
 	}
 	return c != s.contest.primary && (slices.ContainsFunc(s.candidates, fills) || s.sharesOverfullLink(now, c))
 }
