@@ -2,11 +2,15 @@ package transmux
 
 import (
 	"bytes"
+	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/elementary"
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/mpegts"
 )
 
 // checkSamples fails the test unless whatever a feed has brought can be published.
@@ -101,6 +105,37 @@ func FuzzStream(f *testing.F) {
 			units[i].Valid = undated>>(i%64)&1 == 0
 		}
 		r, _ := record(0, fromBytes(pack(tables(list[:min(len(list), 1000)]), units)))
+		checkSamples(t, r)
+	})
+}
+
+func FuzzMendedFeed(f *testing.F) {
+	for _, feed := range everyKindOfFeed(f) {
+		f.Add(feed)
+	}
+	f.Fuzz(func(t *testing.T, feed []byte) {
+		var mended bytes.Buffer
+		_ = mpegts.Mend(&mended, bytes.NewReader(feed), 0, slog.New(slog.DiscardHandler))
+		r, _ := record(0, fromBytes(mended.Bytes()))
+		checkSamples(t, r)
+	})
+}
+
+// Sound comes so from RTMP, with a header that MPEG-TS never brings.
+func FuzzSoundWithAHeader(f *testing.F) {
+	f.Add(false, []byte("\x11\x90"), []byte("\x21\x10\x04\x60\x8c\x1c"))
+	f.Add(false, []byte("\x2b\x11\x88\x00"), []byte("\xff\xf1\x4c\x80\x01\x1f\xfc\xe0")) // HE-AAC, and a frame of ADTS
+	f.Add(true, []byte(elementary.OpusHeader(2)), []byte("\xf8\xff\xfe"))
+	f.Add(true, []byte(elementary.OpusHeader(6)), []byte("\xf8\xff\xfe"))
+	f.Fuzz(func(t *testing.T, opus bool, header, block []byte) {
+		r, _ := record(0, func(feed *Feed) (err error) {
+			sound := feed.AddAudio(map[bool]elementary.Codec{false: elementary.AAC, true: elementary.Opus}[opus], "")
+			_ = sound.Configure(header)
+			for at := time.Duration(0); at < 4*groupLength && err == nil; at += 50 * time.Millisecond {
+				err = sound.Write(at, block)
+			}
+			return err
+		})
 		checkSamples(t, r)
 	})
 }

@@ -201,6 +201,8 @@ func TestWhatASenderCanMakeAConnectionHoldIsBounded(t *testing.T) {
 func FuzzConnection(f *testing.F) {
 	f.Add(slices.Concat(video(0, []byte{0x17, 0, 0, 0, 0}, avcC), video(1<<25, []byte{0x27, 1, 0, 0, 0}, counted(4, "a")), commandOf("connect", 1.0, object{"app": "a"})))
 	f.Add(slices.Concat(video(0, []byte("\x96\x10hvc1\x01"), counted(3, string(hvcC))), chunks(0, typeAggregate, 5, true, []byte("\x08\x00\x00\x02\x00\x00\x10\x00\x00\x00\x00\x2Fa0000"))))
+	f.Add(slices.Concat(audio(0, []byte("\x90Opus")), audio(0, []byte("\x94Opus\x00\x06")), audio(0, []byte("\x95\x00mp4a\x01\x11\x90")),
+		audio(5, []byte("\x95\x21Opus\x01"), counted(3, "a"), []byte("ac-3\x02"), counted(3, "b")), audio(1<<31, []byte("\xAF\x01a"))))
 	f.Fuzz(func(t *testing.T, sent []byte) {
 		got, _ := receive(opening("a", "b").add(sent))
 		if len(got) > len(sent) {
