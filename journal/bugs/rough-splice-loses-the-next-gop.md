@@ -11,3 +11,5 @@
 **Test.** `TestARoughSpliceCostsOnlyTheGroupThatItCut` in `test/feeds`.
 
 **Cost.** Each such splice puts the channel's timestamps up to a group further ahead of the clock. When that adds up to 4 s, the groups state a new run.
+
+**Missed at first.** A splice one picture into a group was taken to be on its boundary, and still lost the GOP after it. The random stories found that in two seeds of 400.

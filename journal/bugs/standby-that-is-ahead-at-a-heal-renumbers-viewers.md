@@ -12,4 +12,4 @@
 
 **Cost.** None was found.
 
-**Still open.** The edge knows the pictures for the same only if their dates are within 1.15 s. With a main source that is 480 ms late, that held for a round trip of 500 ms to the standby's publisher, and not for one of 800 ms: `TestAFarStandbyThatIsAheadAtAHealIsNotPlayed` is marked as expected to fail.
+**What failed at first.** With a round trip of 800 ms to the standby's publisher, the edge [did not know the pictures for the same](receivers-that-place-a-restart-differently-repeat-a-group.md).

@@ -30,8 +30,9 @@ func TestAKeyframeForcedLateInAGroupCostsNoMoreSoundThanPictures(t *testing.T) {
 	})
 }
 
-func TestAFarStandbyThatIsAheadAtAHealIsNotPlayed(t *testing.T) {
+// While the shifts differ, viewers get each cue twice.
+func TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the viewer was renumbered`)
-	onAir(t, pal, usualStart, func(st *station) { st.healWithTheStandbyAhead(800*ms, 700*ms) })
+	knownbug.Always(t, `the standby has a shift of 1.5s`)
+	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(beforeAKeyframe, 6*s) })
 }

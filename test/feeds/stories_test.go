@@ -203,7 +203,7 @@ func TestKeyframesAtEachEndOfABreakCostOnlyTheGroupsThatTheyCut(t *testing.T) {
 }
 
 func TestARoughSpliceCostsOnlyTheGroupThatItCut(t *testing.T) {
-	each(t, []time.Duration{200 * ms, s, 1800 * ms}, func(st *station, into time.Duration) {
+	each(t, []time.Duration{20 * ms, 200 * ms, s, 1800 * ms}, func(st *station, into time.Duration) {
 		st.play(into)
 		st.encoder.splice(-3000 * s)
 		st.failOver()
@@ -295,6 +295,10 @@ func (st *station) healWithTheStandbyAhead(answersTake, into time.Duration) {
 	st.backup.site.slowAnswers(answersTake)
 	st.play(12*s + into)
 	heal()
+}
+
+func TestAFarStandbyThatIsAheadAtAHealIsNotPlayed(t *testing.T) {
+	each(t, []time.Duration{0, 700 * ms}, func(st *station, into time.Duration) { st.healWithTheStandbyAhead(800*ms, into) })
 }
 
 func TestAStandbyThatIsAheadAtAHealIsNotPlayed(t *testing.T) {

@@ -46,7 +46,8 @@ function sameFeed(next: Stretch, last: Stretch): boolean {
   const [apart, step, later] = [next.at - last.at, next.shift - last.shift, next.born - last.born];
   const whole = (time: number) => Math.abs(time - Math.round(time / last.period) * last.period) <= wander;
   const stepped = whole(apart + step) && !whole(apart) && Math.abs(apart + step - later) <= skew;
-  return step === 0 || (!stepped && Math.abs(apart - later) <= sameMoment);
+  const sameKeys = whole(apart) && !whole(apart + step) && Math.abs(apart - later) < last.period;
+  return step === 0 || sameKeys || (!stepped && Math.abs(apart - later) <= sameMoment);
 }
 
 export function millis({ timestamp }: Frame): number {

@@ -40,3 +40,7 @@ test("a step back in the feed's times is no repeat", async () => {
 test("nor is a step back of a second, when the next group comes from the other receiver", async () => {
   assert.deepEqual(await delivered(group(50, 1, 100_000, 0), group(51, 2, 101_000, 2000, 1000)), [50, 51]);
 });
+
+test("the same pictures are known by their keyframes, though their dates differ as their shifts do", async () => {
+  assert.deepEqual(await delivered(group(50, 1, 100_000, 0), group(51, 2, 100_000, 1500, 1500), group(52, 2, 102_000, 3500, 1500)), [50, 52]);
+});

@@ -19,7 +19,8 @@ type silence struct {
 	began   time.Time
 	left    time.Duration // the time that the input had reached then
 	samples int           // of the lead track, since
-	skipped bool          // they began with a hole
+	skipped bool          // they began with a hole,
+	keyed   bool          // and with a keyframe
 }
 
 // before takes the time that the input had reached before a fragment came.
@@ -34,6 +35,7 @@ func (s *silence) before(reached time.Duration, now time.Time) {
 // after takes what that fragment showed. The first picture may be the last from before the silence, which waited for the next.
 func (s *silence) after(found findings) {
 	s.skipped = s.skipped || found.hole && s.samples < 2
+	s.keyed = s.keyed || found.key && s.samples < 2
 	s.samples += found.samples
 }
 
@@ -46,9 +48,11 @@ func (l *timeline) resume(channel client.Timeline, now time.Time) bool {
 	case !s.open, lost <= leastLoss, l.held.full(), !s.skipped && (s.samples >= 2 || back >= calmTime):
 	case back < calmTime, l.held.catchingUp(now):
 		return false
+	case !s.keyed && l.twinned(): // a sender that restarts begins with a keyframe, so it is this source's line that was held up
 	default:
 		l.log.Warn("the input's times have lost time in a silence, as when its sender restarts", "lost", lost.Round(time.Millisecond))
-		l.base, l.cut = l.base+lost.Round(pauseStep), true
+		lost = lost.Round(pauseStep)
+		l.base, l.madeUp, l.cut = l.base+lost, l.madeUp+lost, true
 		l.steps.left, l.steps.stepped = s.left, now
 		l.demote(channel, now)
 	}

@@ -14,6 +14,9 @@ func TestAGroupAfterAShortStepBackIsNoRepeat(t *testing.T) {
 	if group(2, 101*s, 2*s, s).Repeats(last) {
 		t.Error("a group that follows on across a step was taken for a repeat")
 	}
+	if !group(2, 100*s, 3*s/2, 3*s/2).Repeats(last) {
+		t.Error("the same pictures were taken for new, since their dates differ as their shifts do")
+	}
 	for _, shift := range []time.Duration{s / 2, s, 2 * s} {
 		if !group(2, 100*s, s/4, shift).Repeats(last) {
 			t.Errorf("the same pictures with a shift of %v were taken for new", shift)

@@ -1,0 +1,15 @@
+# A congested receiver takes its feed for restarted, and doubles every cue
+
+**Found by** an independent test of the clients. It was never released.
+
+**How it showed.** One receiver's feed lost 0.4 s and was then 1.6 s late. Viewers of the healthy source got every cue twice, for good.
+
+**Cause.** Its times had skipped and fallen behind the clock, as those of [an encoder that loses time](encoder-that-loses-time-is-dark.md) do, so it shifted them. Its partner's shift would have made it late, so it never took that back.
+
+**Fix.** Beside a live partner with the same times, only a feed that returns with a keyframe counts as restarted. If the partner has not shifted 12 s later, a shift of under 4 s is undone.
+
+**Test.** `TestAReceiverWhoseFeedLosesALittleAndIsThenLateKeepsItsTimes` and `TestAReceiverThatTookCongestionForARestartGoesBack` in `test/feeds`.
+
+**Cost.** Of two encoders with the same timestamps, one that alone loses under 4 s over a restart ends up late.
+
+**Still open.** A loss that ends at a keyframe, as any does on a channel with only sound, still doubles cues for those 12 s. The partner's word can be that old, so it can't settle the matter sooner. `TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart` is marked as expected to fail.
