@@ -71,3 +71,16 @@ func TestAnEncoderThatRestartsWithinAGroupIsNotTakenForLate(t *testing.T) {
 		st.restartEncoder(1600*ms, 1300*ms, st.main)
 	})
 }
+
+// ffmpeg holds the last few pictures until more come, so the step follows the silence only after those.
+func TestAnEncoderThatRestartsBehindFfmpegIsNotLate(t *testing.T) {
+	each(t, []time.Duration{120 * ms, 400 * ms}, func(st *station, held time.Duration) {
+		st.backup.kill()
+		st.drift(-held)
+		st.play(s)
+		for i := range st.main.coming {
+			st.main.coming[i].at += 4 * s
+		}
+		st.restartEncoder(4*s, fromStart)
+	})
+}
