@@ -8,7 +8,7 @@
 
 **Fix.** Beside a live partner with the same times, only a feed that returns with a keyframe counts as restarted. If the partner has not shifted 12 s later, a shift of under 4 s is undone.
 
-**Test.** `TestAReceiverWhoseFeedLosesALittleAndIsThenLateKeepsItsTimes` and `TestAReceiverThatTookCongestionForARestartGoesBack` in `test/feeds`.
+**Test.** `TestAFeedThatLosesALittleAndIsThenLateRepeatsNoCue` and `TestAReceiverThatTookCongestionForARestartGoesBack` in `test/feeds`.
 
 **Cost.** Of two encoders with the same timestamps, one that alone loses under 4 s over a restart ends up late.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It does so after any step that comes with a loss of pictures.
 
-**Test.** `TestAReceiverThatLosesThePictureAtAStepGivesWay` in `test/feeds`.
+**Test.** `TestALossAtAStepCostsThePartnerNothing` and `TestAReceiverThatLosesThePictureAtAStepGivesWay` in `test/feeds`.
 
 **Cost.** None was found.
 

@@ -8,6 +8,6 @@
 
 **Fix.** That is done only for a feed with pictures. Sound alone has its gap filled with silence, as before.
 
-**Test.** `TestARadioSenderThatRestartsCostsOnlyItsTimeAway` in `test/feeds`.
+**Test.** `TestARestartCostsRadioOnlyTheGroupThatItCut` in `test/feeds`.
 
 **Cost.** None.

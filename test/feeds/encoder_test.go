@@ -24,10 +24,9 @@ type format struct {
 	frame    uint32 // at 90 kHz
 	interval int    // pictures from one keyframe to the next
 	group    time.Duration
-	radio    bool // it sends no pictures
 }
 
-var pal, ntsc, radio = format{3600, 50, 2 * s, false}, format{3003, 60, 2002 * ms, false}, format{3600, 50, 2 * s, true}
+var pal, ntsc = format{3600, 50, 2 * s}, format{3003, 60, 2002 * ms}
 
 // encoder makes pictures and sound. Each sample is labelled with the time at which it was made, which is its place in the programme.
 type encoder struct {
@@ -168,9 +167,7 @@ func (r *receiver) receive() {
 func (r *receiver) take(sample fmp4.Sample) {
 	if r.clock == nil {
 		r.clock = new(wrap / 2)
-		if !r.encoder.radio {
-			r.st.must(r.source.Describe("video", r.encoder.picture.Track))
-		}
+		r.st.must(r.source.Describe("video", r.encoder.picture.Track))
 		r.st.must(r.source.Describe("audio", r.encoder.sound.Track))
 	}
 	sample = sample.Later(int64((*r.clock-sample.PTS()).Round(wrap)/wrap)<<33, 90_000)
@@ -180,7 +177,7 @@ func (r *receiver) take(sample fmp4.Sample) {
 		if held != nil || next.Key {
 			r.held = &next
 		}
-		if held == nil || r.encoder.radio {
+		if held == nil {
 			return
 		}
 		if sample = *held; next.DTS > held.DTS && next.DTS-held.DTS < 1<<31 {

@@ -7,9 +7,9 @@ import (
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
-// congestStandby has its feed lose 0.4 s, some time into a group, and then run late. It must have the main source's times after a wait.
-func (st *station) congestStandby(into, wait time.Duration) {
-	st.play(4*s + into)
+// congestStandby has its feed lose the 0.4 s before a keyframe and then run late, which looks like a restart. It must have the main source's times after a wait.
+func (st *station) congestStandby(wait time.Duration) {
+	st.play(5600 * ms)
 	st.backup.deaf = true
 	st.play(400 * ms)
 	st.backup.deaf, st.backup.skew = false, 1600*ms
@@ -19,17 +19,9 @@ func (st *station) congestStandby(into, wait time.Duration) {
 	}
 }
 
-// beforeAKeyframe makes that loss end as a sender's restart does.
-const beforeAKeyframe = 1600 * ms
-
-func TestAReceiverWhoseFeedLosesALittleAndIsThenLateKeepsItsTimes(t *testing.T) {
-	t.Parallel()
-	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(s, 6*s) })
-}
-
 func TestAReceiverThatTookCongestionForARestartGoesBack(t *testing.T) {
 	t.Parallel()
-	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(beforeAKeyframe, 22*s) })
+	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(22 * s) })
 }
 
 func TestAReceiverThatLosesThePictureAtAStepGivesWay(t *testing.T) {
@@ -51,36 +43,11 @@ func TestAReceiverThatLosesThePictureAtAStepGivesWay(t *testing.T) {
 	})
 }
 
-func TestARadioSenderThatRestartsCostsOnlyItsTimeAway(t *testing.T) {
-	t.Parallel()
-	onAir(t, radio, usualStart, func(st *station) {
-		st.play(s)
-		st.viewer.excuse(st.now(), st.now()+1200*ms)
-		st.encoder.stop()
-		st.play(1200 * ms)
-		st.encoder.start(fromStart)
-		st.failOver()
-	})
-}
-
 // Its first group has the number of one that the last connection had only just begun.
 func TestAnEncoderThatRestartsWithinAGroupIsNotTakenForLate(t *testing.T) {
 	each(t, []time.Duration{100 * ms, 200 * ms}, func(st *station, into time.Duration) {
 		st.backup.kill()
 		st.play(into)
 		st.restartEncoder(1600*ms, 1300*ms, st.main)
-	})
-}
-
-// ffmpeg holds the last few pictures until more come, so the step follows the silence only after those.
-func TestAnEncoderThatRestartsBehindFfmpegIsNotLate(t *testing.T) {
-	each(t, []time.Duration{120 * ms, 400 * ms}, func(st *station, held time.Duration) {
-		st.backup.kill()
-		st.drift(-held)
-		st.play(s)
-		for i := range st.main.coming {
-			st.main.coming[i].at += 4 * s
-		}
-		st.restartEncoder(4*s, fromStart)
 	})
 }

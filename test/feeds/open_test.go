@@ -34,5 +34,5 @@ func TestAKeyframeForcedLateInAGroupCostsNoMoreSoundThanPictures(t *testing.T) {
 func TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, `the standby has a shift of 1.5s`)
-	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(beforeAKeyframe, 6*s) })
+	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(6 * s) })
 }

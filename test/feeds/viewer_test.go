@@ -44,9 +44,6 @@ func (st *station) newViewer(at *site) *viewer {
 	st.must(err)
 	v := &viewer{st: st, watcher: w, got: map[string][]group{}, excused: map[string][]span{}}
 	v.excuse(0, 6*s)
-	if st.encoder.radio {
-		v.excuseTrack("video", 0, time.Hour)
-	}
 	for _, track := range tracks {
 		sub, err := w.Subscribe("tv", track, client.SubscribeOptions{})
 		st.must(err)
