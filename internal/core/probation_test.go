@@ -18,7 +18,10 @@ func slipsAndCatchesUp(speed time.Duration) func(time.Duration) time.Duration {
 }
 
 func TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed(t *testing.T) {
-	for name, p := range map[string]programme{"library": {declared: byLibrary}, "URL": {declared: media.Declaration{Period: 2 * time.Second}}, "media time": {captured: true}, "no clock": {}} {
+	for name, p := range map[string]programme{
+		"library": {declared: byLibrary}, "early library": {declared: byLibrary},
+		"URL": {declared: media.Declaration{Period: 2 * time.Second}}, "media time": {captured: true}, "no clock": {},
+	} {
 		for _, period := range []time.Duration{40 * time.Millisecond, 2 * time.Second} {
 			for _, speed := range []time.Duration{2, 100} {
 				t.Run(fmt.Sprintf("%s/groups of %v/%d times", name, period, speed), func(t *testing.T) {
@@ -28,6 +31,14 @@ func TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed(t *testing.T) {
 					m, p := pair(t), p
 					if p.period, p.sent = period, slipsAndCatchesUp(speed); p.declared.Period > 0 {
 						p.declared.Period = period
+					}
+					if name == "early library" { // it never takes a pardon back
+						p.born = func(n int) time.Duration {
+							if made := time.Duration(n) * period; made < 62*time.Second {
+								return made
+							}
+							return m.clock()
+						}
 					}
 					m.airVideo("in1", "main", 0, p)
 					s := m.view("video", media.DefaultBudget)

@@ -20,6 +20,7 @@ type programme struct {
 	begins    func(n int) time.Duration            // if not at n periods
 	sent      func(at time.Duration) time.Duration // when the frame that is made at a time is sent
 	stamp     func(at time.Duration) time.Duration // and its timestamp
+	born      func(n int) time.Duration            // as stated, if not by our library's timetable
 	awaited   bool                                 // it answers pings until its first group
 	lingers   bool                                 // it finishes a group only when it begins the next
 	captured  bool                                 // its catalog says that its timestamps are times of capture
@@ -123,7 +124,11 @@ func (e *encoder) air(track string, p programme) {
 			}
 			reach = min(max(reach, stamp-first), p.declared.Period)
 			if times.Frame(m.now, seq, reach); i == 0 && p.declared.Whole {
-				e.Born(track, seq, times.Born(seq))
+				born := times.Born(seq)
+				if p.born != nil {
+					born = m.start.Add(p.born(n))
+				}
+				e.Born(track, seq, born)
 				e.Covers(track, seq, times.Cover())
 			}
 			ticks := stamp.Microseconds() * timescale / 1e6

@@ -11,6 +11,8 @@
 **Tests.** `TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed` in `internal/core`, and `TestTheBacklogOfASourceThatBecameTheLiveEdgeIsNotReplayed` in `test/e2e`, which counts four old groups with ae1f77f5.
 
 **Cost.** The group in which the burst begins can still be served: it may be whole before anything newer is sent. A source that makes up only part of its lateness waits 20 s again.
-A publisher of ae1f77f5 states its own births, and keeps the bug until it is upgraded. So does a track whose timing is guessed.
+No relay can spare that first group, since a source that stays late has sent the same up to its end. A track whose timing is guessed keeps the whole bug.
+
+**A publisher of ae1f77f5** states its own births, and never takes a pardon back. An ingress that has seen 10 s of the lateness now puts that pardon on probation itself (`sharesPardon`). The first test has that case, as "early library".
 
 **Tried.** Comparing each group's end with its start. A track with a group for each frame never gains 300 ms within one.
