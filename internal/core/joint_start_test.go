@@ -3,12 +3,9 @@ package core_test
 import (
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheCheaperSourceNamesTheSoundIfItStartsAMomentLater(t *testing.T) {
-	knownbug.Always(t, `heard \["deu"\], want \["eng"\]`)
 	m := pair(t)
 	m.run(22 * time.Second)
 	m.speak("in2", "backup", 100, "deu", "eng")

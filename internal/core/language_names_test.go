@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -188,4 +189,41 @@ func TestAStockSourceThatChangesItsLanguageBeforeItsCatalog(t *testing.T) {
 	main.relabel("deu")
 	m.run(5 * time.Second)
 	s.wantHeard(t, "eng")
+}
+
+// An ingress takes any track that its source's catalog lacks for one of events.
+func TestSoundThatTheStandbyLacksDoesNotPassForEvents(t *testing.T) {
+	m := pair(t)
+	main := m.speakWithHeaders("in1", "main", 0, "eng", "audio-deu=deu")
+	m.speakWithHeaders("in2", "backup", 100, "deu")
+	m.run(30100*time.Millisecond - m.clock())
+	main.leave(false)
+	m.run(200 * time.Millisecond)
+	s := &screen{m: m}
+	if _, err := m.at("in1").Watch(m.now, "news", "audio", 16*time.Second, s); err != nil {
+		t.Fatal(err)
+	}
+	m.run(400 * time.Millisecond)
+	m.encode("in1", "news", "main", 0, nil) // its encoder has yet to start
+	m.run(time.Second)
+	m.speakWithHeaders("in1", "main", 0, "eng", "audio-deu=deu")
+	m.run(5 * time.Second)
+	if s.wantHeard(t, "eng"); slices.ContainsFunc(s.scales, func(scale uint64) bool { return scale != 90000 }) {
+		t.Errorf("the groups came with the timescales %v", s.scales)
+	}
+}
+
+func TestNewViewersStartWithTheLanguageThatALoneSourceHasTurnedTo(t *testing.T) {
+	m := pair(t)
+	main := m.speak("in1", "main", 0, "eng")
+	listing := m.view(catalog.Track, 0)
+	for _, labels := range [][]string{{"deu"}, {"deu", "audio-eng=eng"}} {
+		m.run(5 * time.Second)
+		main.relabel(labels...)
+		m.run(5 * time.Second)
+		_, want := soundTrack(0, labels[len(labels)-1])
+		if c := listing.catalog(t); c.Audio.Renditions[c.Audio.MainTrack()].Language != want {
+			t.Errorf("the catalog has %+v, want %s as its main sound", c.Audio, want)
+		}
+	}
 }

@@ -17,8 +17,14 @@ func (e *Edge) Events() bool { return e.events }
 
 // Sort takes the feeds' latest word for that. A new connection's ingress may not know yet, so only a steady pace undoes it.
 func (e *Edge) Sort() {
-	e.events = slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Basis == media.Events }) ||
+	e.events = slices.ContainsFunc(e.Feeds, e.saysEvents) ||
 		e.events && !slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Steady })
+}
+
+// saysEvents is false for pictures or sound that a source merely lacks. Its ingress takes any unknown name for events.
+func (e *Edge) saysEvents(c *Feed) bool {
+	r := &c.Report
+	return r.Basis == media.Events && (r.Life != 0 || r.Rests || !e.track.Kind().Media())
 }
 
 // Lateness is what a channel's media tracks have shown of its sources, beyond what their ingresses know. The zero value is ready.

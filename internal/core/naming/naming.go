@@ -156,7 +156,22 @@ func (f *facts) resolve() table {
 			first[name] = b
 		}
 	})
-	return f.complete(first)
+	t := f.complete(first)
+	f.lendMain(t)
+	return t
+}
+
+// lendMain has new viewers start with another sound while no source has the main one, nor had it when it was lost.
+func (f *facts) lendMain(t table) {
+	if slices.ContainsFunc(f.sources, func(s *Source) bool { return s.Standing == Present && !s.described() }) {
+		return
+	}
+	backed := t.sounds()
+	maps.DeleteFunc(backed, func(name string, l catalog.Label) bool { return !f.backs(name, l) })
+	_, listed := f.entry.Track(t.main())
+	if _, has := backed[t.main()]; !has && !listed && len(backed) > 0 {
+		t.mark(backed.First())
+	}
 }
 
 // withListed adds the line-up's names.
@@ -225,6 +240,10 @@ func (f *facts) chooseMain(t table) {
 	if i := slices.IndexFunc(f.entry.Tracks, func(k lineup.Track) bool { return k.Kind == lineup.Audio && t[k.Name].Role == "" }); i >= 0 {
 		main = f.entry.Tracks[i].Name
 	}
+	t.mark(main)
+}
+
+func (t table) mark(main string) {
 	for name, b := range t {
 		b.main = name == main
 		t[name] = b

@@ -31,18 +31,19 @@ func (f *facts) restate(now time.Time) table {
 			statements[s][name] = b
 		}
 	})
-	var stated, unstated []table
+	var rivals []table
 	for _, s := range f.sources {
+		// An ingress of protocol version 5 states nothing while all sources agree. A new source's first repeats what it found.
+		own := f.withListed(table{})
+		if own.admit(s); s.Standing != Former && (statements[s] == nil || s.described() && now.Sub(own.began(now)) < together) {
+			rivals = append(rivals, own)
+		}
 		if statements[s] != nil {
-			stated = append(stated, statements[s])
-		} else if s.Standing != Former { // an ingress of protocol version 5 states nothing while all sources agree
-			own := f.withListed(table{})
-			own.admit(s)
-			unstated = append(unstated, own)
+			rivals = append(rivals, statements[s])
 		}
 	}
 	t := table{}
-	for _, other := range slices.Concat(stated, unstated) {
+	for _, other := range rivals {
 		if len(t) == 0 || other.began(now).Add(together).Before(t.began(now)) {
 			t = other
 		}

@@ -116,7 +116,7 @@ func (c *converter) Behind(link string) {
 func (c *converter) Lapsed(lapsed bool) { c.do(func() { c.next.Lapsed(lapsed) }) }
 
 func (c *converter) Deliver(g *media.Group) {
-	c.settled = true
+	c.settled = c.told != 0
 	c.do(func() {
 		whole := g
 		if c.scale.ratio != 0 {
