@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -45,7 +44,6 @@ func onAirOverOlderLinks(t *testing.T) (m *mesh, main *encoder, viewer *screen) 
 }
 
 func TestATakenSourceThatFailsAtAnOlderIngressLosesItsPlace(t *testing.T) {
-	knownbug.Always(t, `has seen "main backup main", want "main backup"`)
 	m, main, viewer := onAirOverOlderLinks(t)
 	m.take("edge", "main")
 	m.run(6 * time.Second)
@@ -56,7 +54,6 @@ func TestATakenSourceThatFailsAtAnOlderIngressLosesItsPlace(t *testing.T) {
 }
 
 func TestAManualFailoverReachesRelaysOfTheLastVersion(t *testing.T) {
-	knownbug.Always(t, `has seen "main", want "backup"`)
 	m, main, _ := onAirOverOlderLinks(t)
 	main.stallFor(10 * time.Second)
 	m.run(10 * time.Second)
@@ -64,4 +61,15 @@ func TestAManualFailoverReachesRelaysOfTheLastVersion(t *testing.T) {
 		t.Fatal("the ingress stated no failure")
 	}
 	m.joinLate().mustSee(20*time.Second, "backup")
+}
+
+func TestATakenSourceKeepsItsPlaceThroughACutOfItsOlderIngress(t *testing.T) {
+	m, _, viewer := onAirOverOlderLinks(t)
+	m.take("edge", "main")
+	m.run(6 * time.Second)
+	m.unlink("edge", "in1")
+	m.run(10 * time.Second)
+	m.link("edge", "in1")
+	viewer.mustSee(time.Minute, "main backup main")
+	m.mustKnowNoFailure()
 }

@@ -75,13 +75,24 @@ func (t *Table) adoptFailure(from *peer, f Failure) {
 		return
 	}
 	t.setFailures(f.Channel, append(slices.DeleteFunc(slices.Clone(held), func(h Failure) bool { return h.Source == f.Source }), f))
+	t.Reconsider(f.Channel)
 	for _, p := range t.peers {
 		if p != from && p.offered {
-			t.putOf6(p, failureItem(f))
+			t.putFailure(p, f)
 		}
 	}
-	if t.Reconsider(f.Channel); t.cfg.OnFailure != nil {
+	if t.cfg.OnFailure != nil {
 		t.cfg.OnFailure(f)
+	}
+}
+
+// putFailure passes one on. A peer of protocol version 5 gets the take that it would have made itself.
+func (t *Table) putFailure(p *peer, f Failure) {
+	t.putOf6(p, failureItem(f))
+	if c := t.channels[f.Channel]; !p.hasWords && c != nil && c.leader != "" && c.preferred.stays == "" && slices.Contains(c.preferred.failed, f) {
+		if k := (Take{Channel: f.Channel, Source: c.leader, Relay: t.cfg.Name, Version: f.Under + f.Place}); fits(k) {
+			t.putTake(p, takeItem{Take: k})
+		}
 	}
 }
 
