@@ -20,9 +20,26 @@ const (
 type subtitles struct {
 	times   *timeline
 	names   []string
-	waiting []fmp4.Subtitle // with the input's times
+	waiting []heardSubtitle
 	showing []fmp4.Subtitle // with the channel's
 	delay   time.Duration   // from when the open group's keyframe is decoded to when it is shown
+}
+
+// heardSubtitle is a change with the input's time.
+type heardSubtitle struct {
+	fmp4.Subtitle
+	shift, reached time.Duration // of the feed's steps, when it came
+}
+
+// unstepped returns its time with the feed's steps taken out. A later step doesn't move it. But
+// pictures are read ahead, so one that came just before a step was found may have the new times.
+func (h heardSubtitle) unstepped(p *steps) time.Duration {
+	const readAhead = 200 * time.Millisecond
+	before, after := h.At+h.shift, h.At+p.shift()
+	if p.left-h.reached <= readAhead && (after-h.reached).Abs() < (before-h.reached).Abs() {
+		return after
+	}
+	return before
 }
 
 // ListSubtitles names the input's streams of subtitles, each by its language and any role.
@@ -41,10 +58,14 @@ func (q *subtitles) listed() []string {
 
 // Subtitle takes a change in one of those, with the input's time.
 func (s *Source) Subtitle(change fmp4.Subtitle) {
-	q := &s.subtitles
+	q, p := &s.subtitles, &s.times.steps
+	h := heardSubtitle{Subtitle: change, shift: p.shift()}
+	if p.lead != nil {
+		h.reached = p.reached()
+	}
 	// A page comes a few rows at a time.
-	q.waiting = slices.DeleteFunc(q.waiting, func(o fmp4.Subtitle) bool { return o.Name == change.Name && o.At >= change.At })
-	q.waiting = append(q.waiting[max(0, len(q.waiting)-maxChanges):], change)
+	q.waiting = slices.DeleteFunc(q.waiting, func(o heardSubtitle) bool { return o.Name == h.Name && o.unstepped(p) >= h.unstepped(p) })
+	q.waiting = append(q.waiting[max(0, len(q.waiting)-maxChanges):], h)
 }
 
 // add returns a picture's frame with the changes that are due by its end.
@@ -57,8 +78,9 @@ func (q *subtitles) add(frame []byte, picture fmp4.Sample, first bool) []byte {
 			frame = fmp4.WithSubtitle(frame, s)
 		}
 	}
-	q.waiting = slices.DeleteFunc(q.waiting, func(change fmp4.Subtitle) bool {
-		if change.At += q.times.shift() + wrapTime(q.times.wraps); change.At >= dts+q.delay+picture.Length() {
+	q.waiting = slices.DeleteFunc(q.waiting, func(h heardSubtitle) bool {
+		change := h.Subtitle
+		if change.At = h.unstepped(&q.times.steps) + q.times.base + wrapTime(q.times.wraps); change.At >= dts+q.delay+picture.Length() {
 			return false
 		}
 		q.showing = append(slices.DeleteFunc(q.showing, func(s fmp4.Subtitle) bool { return s.Name == change.Name }), change)

@@ -1,0 +1,39 @@
+package grouping
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+func TestSubtitlesKeepTheirPicturesThroughAStep(t *testing.T) {
+	const frame, first = 100 * time.Millisecond, 1000 * time.Second
+	for _, step := range []time.Duration{0, -100 * time.Second, -2 * time.Second, 100 * time.Second} {
+		s := &Source{times: &timeline{steps: steps{log: slog.New(slog.DiscardHandler)}}}
+		s.subtitles.times = s.times
+		var got []string
+		for at := time.Duration(0); at < 20*time.Second; at += frame {
+			input := first + at
+			if at >= 10*time.Second {
+				input += step
+			}
+			switch at {
+			case 9 * time.Second:
+				s.Subtitle(fmp4.Subtitle{Name: "eng", At: input + 2*time.Second, Text: "waiting"})
+			case 10 * time.Second: // the picture with the step has been read, and not yet written
+				s.Subtitle(fmp4.Subtitle{Name: "deu", At: input + 5*frame, Text: "new"})
+			}
+			pictures := []fmp4.Sample{{Track: pictureTrack, DTS: toTicks(input), Duration: uint32(toTicks(frame))}}
+			s.times.steps.mend(pictures, time.Unix(1, 0).Add(at))
+			for _, change := range fmp4.SubtitlesOf(s.subtitles.add(nil, pictures[0], false)) {
+				got = append(got, fmt.Sprint(at, " ", change.At-first, " ", change.Text))
+			}
+		}
+		if fmt.Sprint(got) != "[10.5s 10.5s new 11s 11s waiting]" {
+			t.Errorf("with a step of %v: %q", step, got)
+		}
+	}
+}
