@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/cuetest"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
@@ -235,6 +236,48 @@ func TestEventsThatEachSourceCountsItsOwnWayComeFromTheLead(t *testing.T) {
 			s.wantStory(t, "a b c d", counts[1] < counts[0])
 		})
 	}
+}
+
+func TestEventsOfSourcesWhoseCountsOverlapComeOnceEach(t *testing.T) {
+	for _, counts := range [][2]media.Seq{{0, 1}, {0, 2}, {1, 0}, {3, 0}} {
+		for _, apart := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond} {
+			t.Run(fmt.Sprint(counts, apart), func(t *testing.T) {
+				withAndWithoutVideo(t, func(t *testing.T, m *mesh) {
+					const story = "a b c d e f g h i j"
+					s := m.view("captions", media.DefaultBudget)
+					main, backup := m.airPair(0)
+					for n, text := range strings.Fields(story) {
+						backup.caption(counts[1]+media.Seq(n), text)
+						if m.run(50 * time.Millisecond); n < 5 {
+							main.caption(counts[0]+media.Seq(n), text)
+						}
+						if m.run(apart / 2); n == 4 {
+							main.leave(false)
+						}
+						m.run(apart / 2)
+					}
+					s.wantStory(t, story, counts[1] < counts[0])
+				})
+			})
+		}
+	}
+}
+
+func TestCaptionsThatAreWordedAndCountedApartSurviveAFailover(t *testing.T) {
+	knownbug.Always(t, `the viewer got "a b c F"`)
+	m := eventful(t)
+	s := m.view("captions", media.DefaultBudget)
+	main, backup := m.airPair(0)
+	for n, text := range strings.Fields("a b c d e f") {
+		if backup.caption(media.Seq(n), strings.ToUpper(text)); n < 3 {
+			main.caption(media.Seq(2+n), text)
+		}
+		if m.run(time.Second); n == 2 {
+			main.leave(false)
+		}
+		m.run(time.Second)
+	}
+	s.wantStory(t, "a b c D E F", true)
 }
 
 func TestATrackOfEventsIsAvailableAgainWhenItsSourceIs(t *testing.T) {

@@ -23,3 +23,16 @@ func TestCaptionsThatOnlyTheStandbyHasDoNotMoveThePictureToAndFro(t *testing.T) 
 		t.Errorf("with no fault, the picture came from %q", picture.sources())
 	}
 }
+
+func TestARenditionThatOnlyTheStandbyHasDoesNotMoveTheOthers(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	m.airVideo("in2", "backup", 100, programme{declared: byLibrary}).air("video1", programme{declared: byLibrary})
+	m.run(5 * time.Second)
+	picture, small := m.view("video", media.DefaultBudget), m.view("video1", media.DefaultBudget)
+	m.run(time.Minute)
+	small.wantUnbroken(t, 0)
+	if picture.wantUnbroken(t, 0); strings.Contains(picture.sources(), "backup") {
+		t.Errorf("with no fault, the picture came from %q", picture.sources())
+	}
+}

@@ -8,6 +8,6 @@ publishing.md asks for the same tracks at both, but says that a standby which do
 
 **Cause.** `Splicer.preferred` (`core/splice/failback.go`) complains of a source that has never had the track as of one that fails on it, so the other tracks leave it. It does that only just after a delivery, so the complaint lapses in each rest, and they go back. Both moves count as failbacks, so no hold grows.
 
-**Fix.** A track of events has no say in where the others come from. This does not cover a rendition of video or sound that only the standby has. See [the design](../events-follow-the-lead.md).
+**Fix.** A track of events has no say in where the others come from. Nor has a rendition that a source has never had, while that source supplies another of its kind. One with no sound at all is still left. See [the design](../events-follow-the-lead.md).
 
-**Test.** `TestCaptionsThatOnlyTheStandbyHasDoNotMoveThePictureToAndFro`, in `internal/core`.
+**Test.** `TestCaptionsThatOnlyTheStandbyHasDoNotMoveThePictureToAndFro` and `TestARenditionThatOnlyTheStandbyHasDoesNotMoveTheOthers`, in `internal/core`.

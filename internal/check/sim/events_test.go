@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestSeedsWithEventsAndState(t *testing.T) {
@@ -47,4 +49,42 @@ faults:
 func TestStateDoesNotGoBackBehindASlowLink(t *testing.T) {
 	const seed = 990104
 	pass(t, WithEvents(Declaring(WithTakes(Listed(Random(seed), seed), seed)), seed).String())
+}
+
+func TestChangesOfStateOpenNoDetours(t *testing.T) {
+	pass(t, Declaring(WithEvents(Random(990002), 0)).String())
+}
+
+func TestStateThatASlowLinkHeldUpDoesNotReplaceANewerValue(t *testing.T) {
+	const seed = 1250073
+	pass(t, Declaring(WithEvents(WithTakes(Listed(Random(seed), seed), seed), seed)).String())
+}
+
+func TestAStandbysLastStateComesThoughItLeavesJustAfterTheLeadDies(t *testing.T) {
+	knownbug.Always(t, `state stuck at .* lacks the score 53`)
+	if r, err := Run("scenario", `
+events: true
+mesh:
+  links:
+    - {between: [r4, r0]}
+    - {between: [r7, r6]}
+    - {between: [r1, r7], rtt: 6ms}
+    - {between: [r6, r4], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1]}
+      - {name: spare, at: [r0]}
+viewers:
+  - {at: [r4], join: 2.682s}
+faults:
+  - {do: power-off, relays: [r0], at: 15.831s}
+  - {do: exit, sources: {name: main}, at: 16.173s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
 }

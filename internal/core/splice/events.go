@@ -43,7 +43,10 @@ func (s *Splicer) stepEvents(now time.Time) {
 	}
 	s.edge.Compare(now)
 	if g := s.startsAfresh(now); g != nil {
-		s.renumber(now, s.active, s.whyRenumbered(g.Seq))
+		born := s.bornOf(s.active, g)
+		if s.renumber(now, s.active, s.whyRenumbered(g.Seq)); born.Before(s.events.since) {
+			s.events.since = born
+		}
 	}
 	for next := s.nextEvent(now); next.group != nil; next = s.nextEvent(now) {
 		s.deliverEvent(now, next.route, next.group)
@@ -116,6 +119,9 @@ func (s *Splicer) isRepeat(c *candidate, g *feed.Copy) bool {
 	if s.holdsCues() {
 		return s.events.ledger.hasCue(s.entryOf(c, g))
 	}
+	if s.echoes(c, g) {
+		return true
+	}
 	if s.leads(c) || g.Seq == s.output.Floor() {
 		return false
 	}
@@ -127,6 +133,18 @@ func (s *Splicer) isRepeat(c *candidate, g *feed.Copy) bool {
 		}
 	}
 	return false
+}
+
+// echoes reports whether a whole copy says what another source's event said at that time, under a number that c doesn't use for it.
+func (s *Splicer) echoes(c *candidate, g *feed.Copy) bool {
+	born := s.bornOf(c, g)
+	return slices.ContainsFunc(s.events.ledger, func(old entry) bool {
+		if old.source == c.Source.Name || old.seq == g.Seq || born.Sub(old.born).Abs() > unknownSkew || s.entryOf(c, g).sum != old.sum {
+			return false
+		}
+		own := c.Hold.Copy(old.seq)
+		return own == nil || own.Whole && s.entryOf(c, own).sum != old.sum
+	})
 }
 
 // nextEvent returns the copy to deliver now, if there is one.
@@ -198,7 +216,7 @@ func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
 	s.deliver(now, c, g)
 }
 
-// noteKin finds the sources that sent the last event too, under its number.
+// noteKin finds the sources that sent the last event too, under its number or another.
 func (s *Splicer) noteKin() {
 	e := &s.events
 	if len(e.ledger) == 0 {
@@ -206,7 +224,14 @@ func (s *Splicer) noteKin() {
 	}
 	last := &e.ledger[len(e.ledger)-1]
 	for _, c := range s.candidates {
-		if r := &c.Report; c.Live() && r.Head == last.seq && r.Born.Sub(last.born).Abs() <= unknownSkew && !slices.Contains(e.kin, r.Life) {
+		r := &c.Report
+		if !c.Live() || r.Born.Sub(last.born).Abs() > unknownSkew {
+			continue
+		}
+		if g := c.Hold.Copy(r.Head); g != nil && g.Whole && !s.holdsCues() && c.unlike != last.life && s.echoes(c, g) && !e.ledger.hasCopy(s.entryOf(c, g)) {
+			c.unlike, e.kin = last.life, slices.DeleteFunc(e.kin, func(life wire.Life) bool { return life == r.Life })
+		}
+		if r.Head == last.seq && c.unlike != last.life && !slices.Contains(e.kin, r.Life) {
 			e.kin = append(e.kin[max(len(e.kin)-maxRemembered, 0):], r.Life)
 		}
 	}
@@ -233,15 +258,18 @@ func (s *Splicer) startsAfresh(now time.Time) *feed.Copy {
 		slices.ContainsFunc(s.candidates, func(lead *candidate) bool { return lead.Source.Name == s.following.lead && lead.Live() }) {
 		return nil
 	}
-	for _, g := range c.Hold.Copies() {
+	copies, last := c.Hold.Copies(), &l[len(l)-1]
+	for i, g := range copies {
 		if !g.Whole || g.Life != c.Report.Life || g.Seq >= s.output.Floor() || slices.Contains(s.events.kin, g.Life) {
 			continue
 		}
-		if born := s.bornOf(c, g); !born.After(s.events.newest.Add(unknownSkew)) || !s.fresh(now, born) {
+		// Within the skew, only its place after the last one that was delivered shows that it is new.
+		next := c.unlike == last.life && i > 0 && copies[i-1].Whole && s.entryOf(c, copies[i-1]).sum == last.sum && !s.echoes(c, g)
+		if born := s.bornOf(c, g); !next && !born.After(s.events.newest.Add(unknownSkew)) || !s.fresh(now, born) {
 			continue
 		}
 		// A cue's number is raised, unless the channel's times have gone back.
-		if e := s.entryOf(c, g); !l.hasEvent(c, e) && (!e.isCue || l[len(l)-1].stamp-e.stamp > media.MaxBudget && !l.hasCue(e)) {
+		if e := s.entryOf(c, g); !l.hasEvent(c, e) && (!e.isCue || last.stamp-e.stamp > media.MaxBudget && !l.hasCue(e)) {
 			return g
 		}
 	}
@@ -277,9 +305,15 @@ func (s *Splicer) tellOfRest(now time.Time) {
 
 // eventsRest reports whether a source would bring an event in time. One whose events keep coming too late, or not at all, would not.
 func (s *Splicer) eventsRest(now time.Time) bool {
-	return s.edge.Events() && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+	if !s.edge.Events() {
+		return false
+	}
+	lead := s.channel.leadTrack(now)
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		missed := c.Live() && c.Clock != nil && now.Sub(c.DoneAt) < unavailableAfter-workingSlack && c.Report.Born.After(s.created) &&
 			c.DoneAt.After(s.output.At.Add(media.DefaultBudget)) && !slices.Contains(c.spent, c.Hold.Copy(c.Report.Head))
-		return c.Report.Rests && s.runs(c) && !missed
+		// A source with no media of its own can show only that it is connected, so it goes by the channel's.
+		beside := c.Live() && c.Report.Beat == wire.Beat{} && lead != nil && lead.flows(now) && lead.output.Count.Source.Name != c.Source.Name
+		return (c.Report.Rests || beside) && s.runs(c) && !missed
 	})
 }

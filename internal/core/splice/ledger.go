@@ -70,13 +70,18 @@ func (l ledger) hasCue(e entry) bool {
 }
 
 // hasEvent reports whether an event of c's has been delivered under the same number. Either it has the same
-// content, or a partner that was running beside c's source sent it.
+// content, or a partner sent it that was running beside c's source, and was not seen to count otherwise.
 func (l ledger) hasEvent(c *candidate, e entry) bool {
 	return slices.ContainsFunc(l, func(old entry) bool {
 		beside := c.created.Before(old.born.Add(media.DefaultBudget)) || old.stamp == e.stamp && e.stamp != 0
-		partner := old.source != e.source && beside && e.born.Sub(old.born) < countLasts
+		partner := old.source != e.source && old.life != c.unlike && beside && e.born.Sub(old.born) < countLasts
 		return old.seq == e.seq && (partner || old.sum == e.sum && old.stamp == e.stamp)
 	})
+}
+
+// hasCopy reports whether an event has been delivered with this number and content.
+func (l ledger) hasCopy(e entry) bool {
+	return slices.ContainsFunc(l, func(old entry) bool { return old.seq == e.seq && old.sum == e.sum })
 }
 
 // countsByOne reports whether the last two events had consecutive numbers, so that a gap shows a loss.

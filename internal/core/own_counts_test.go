@@ -1,0 +1,64 @@
+package core_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+func TestAStandbyThatCountsEventsALittleLowerLosesNone(t *testing.T) {
+	m := eventful(t)
+	s := m.view("captions", media.DefaultBudget)
+	main, backup := m.airPair(0)
+	for n, text := range strings.Fields("a b c d e f") {
+		if n < 3 {
+			main.caption(media.Seq(n+2), text)
+		}
+		backup.caption(media.Seq(n), text)
+		if m.run(time.Second); n == 2 {
+			main.leave(false)
+		}
+		m.run(time.Second)
+	}
+	s.wantStory(t, "a b c d e f", true)
+}
+
+func TestAStandbyThatCountsEventsOneHigherRepeatsNone(t *testing.T) {
+	m := eventful(t)
+	s := m.view("captions", media.DefaultBudget)
+	main, backup := m.airPair(0)
+	for n, text := range strings.Fields("a b c") {
+		main.caption(media.Seq(n), text)
+		backup.caption(media.Seq(n+1), text)
+		m.run(2 * time.Second)
+	}
+	s.wantStory(t, "a b c", false)
+}
+
+func TestEventsFromASourceOfTheirOwnMayRest(t *testing.T) {
+	knownbug.Always(t, `signals: .* unavailable `)
+	pair(t).restACaptioner(t)
+}
+
+func TestEventsFromASourceOfTheirOwnMayRestBesideWatchedVideo(t *testing.T) {
+	m := pair(t)
+	m.view("video", media.DefaultBudget)
+	m.restACaptioner(t)
+}
+
+func (m *mesh) restACaptioner(t *testing.T) {
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	captioner := m.encode("in2", "news", "captioner", 0, nil)
+	captioner.library = true
+	m.run(5 * time.Second)
+	s := m.view("captions", media.DefaultBudget)
+	m.run(time.Second)
+	captioner.caption(0, "a")
+	m.run(12 * time.Second)
+	if s.wantStory(t, "a", false); len(s.signals) > 0 {
+		t.Errorf("signals: %v", s.signals)
+	}
+}
