@@ -50,6 +50,23 @@ func (l *lateness) read(now time.Time) (by time.Duration, known, current bool) {
 func (t *Track) dateEvent(g *outgoing) {
 	if late, known, current := t.p.lateness.read(g.born); known && !t.cfg.State && !strings.HasPrefix(t.cfg.Name, "video") && !strings.HasPrefix(t.cfg.Name, "audio") {
 		g.event, g.dated, g.born = true, current, g.born.Add(-late)
+		t.events.date(g, media.TimeOf(g.timestamp, t.cfg.Timescale))
+	}
+}
+
+// eventClock dates events while the media is silent. After a pause, one may be written before any of the media's backlog.
+type eventClock struct {
+	born    time.Time // of the last event that the media dated
+	stamp   time.Duration
+	trusted bool // its timestamp had kept time since the one before
+}
+
+func (c *eventClock) date(g *outgoing, stamp time.Duration) {
+	stamped, passed := stamp-c.stamp, g.born.Sub(c.born)
+	if g.dated {
+		*c = eventClock{g.born, stamp, !c.born.IsZero() && (stamped-passed).Abs() < passed/2}
+	} else if c.trusted && stamped > 0 {
+		g.born = earlier(g.born, c.born.Add(stamped))
 	}
 }
 

@@ -5,12 +5,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 func TestAnOldCaptionThatIsWrittenBeforeTheMediasBacklogIsOld(t *testing.T) {
-	knownbug.Always(t, "is said to be 0s old")
 	synctest.Test(t, func(t *testing.T) {
 		p, u := &Publisher{}, &uplink{timing: true}
 		video, _ := newTrack(p, TrackConfig{Name: "video", Timescale: 1, Period: time.Second})

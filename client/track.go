@@ -66,7 +66,8 @@ type Track struct {
 	timetable       timetable.Timetable
 	timed           bool          // that has had a frame
 	late, endedLate time.Duration // its latest frame, and the last of the group before
-	soonest         madeFrame     // for its timestamp, of those given to Made
+	events          eventClock
+	soonest         madeFrame // for its timestamp, of those given to Made
 }
 
 // outgoing is a group being published. It belongs to its Track's lock, but

@@ -72,7 +72,7 @@ func TestACueIsSentOnceJustBeforeItsPicture(t *testing.T) {
 		for ; sent.now < 60*wrapRate; sent.now += wrapRate / 10 {
 			for _, a := range c.cues {
 				if a.cue.Timed = a.at > 0; int64(a.when*wrapRate) == sent.now {
-					q.add(cue{a.cue, int64(cmp.Or(a.at, a.when) * wrapRate), []byte(a.section)})
+					q.add(cue{Cue: a.cue, at: int64(cmp.Or(a.at, a.when) * wrapRate), section: []byte(a.section)})
 				}
 			}
 			if err := q.sendUpTo(sent.now, 1000*wrapRate); err != nil {

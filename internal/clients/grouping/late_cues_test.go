@@ -3,12 +3,10 @@ package grouping
 import (
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/scte35"
 )
 
 func TestACueWhosePicturePassedDuringAnOutageIsNotSentAsFresh(t *testing.T) {
-	knownbug.Always(t, `got "break 13\+0 sent 100`)
 	f := &cueFeed{t: t}
 	f.connect()
 	f.playTo(10)
@@ -21,13 +19,15 @@ func TestACueWhosePicturePassedDuringAnOutageIsNotSentAsFresh(t *testing.T) {
 }
 
 func TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture(t *testing.T) {
-	knownbug.Always(t, `got "break 43.1\+0 sent`)
-	f := &cueFeed{t: t}
-	f.connect()
-	f.playTo(20)
-	f.step = 20 * wrapRate
-	next := f.held + f.step + wrapRate/10
-	f.source.Cue(next+3*wrapRate, f.held, scte35.Cue{Kind: scte35.Other, Timed: true}, []byte("break"))
-	f.playTo(50)
-	f.want("break 23.1+0 sent 22.6")
+	for _, step := range []int64{-20, 20, 300} {
+		f := &cueFeed{t: t, step: 5000 * wrapRate, held: 5000 * wrapRate}
+		f.connect()
+		f.playTo(20)
+		f.announce("early", 60)
+		f.step += step * wrapRate
+		next := f.held + step*wrapRate + wrapRate/10
+		f.source.Cue(next+3*wrapRate, f.held, scte35.Cue{Kind: scte35.Other, Timed: true}, []byte("break"))
+		f.playTo(90)
+		f.want("break 5023.1+0 sent 22.6, early 5080+0 sent 79.5")
+	}
 }

@@ -61,10 +61,10 @@ func TestGroupsRestateRecentCuesAndTheStartOfABreak(t *testing.T) {
 	const period = 2 * time.Second
 	c := runClock{run: fmp4.Run{Period: period}, times: newTimeline(&word{}, period, quiet)}
 	sent := map[uint64]cue{
-		2:  {scte35.Cue{Events: []scte35.Event{{Kind: scte35.Out}}}, 4 * wrapRate, []byte("a")},
-		3:  {scte35.Cue{Events: []scte35.Event{{Kind: scte35.Other}}}, 6 * wrapRate, []byte("x")},
-		5:  {scte35.Cue{Events: []scte35.Event{{Kind: scte35.In}}}, 10 * wrapRate, []byte("y")},
-		10: {scte35.Cue{Events: []scte35.Event{{Kind: scte35.Out, Duration: period}}}, 20 * wrapRate, []byte("b")}, // no In follows
+		2:  {Cue: scte35.Cue{Events: []scte35.Event{{Kind: scte35.Out}}}, at: 4 * wrapRate, section: []byte("a")},
+		3:  {Cue: scte35.Cue{Events: []scte35.Event{{Kind: scte35.Other}}}, at: 6 * wrapRate, section: []byte("x")},
+		5:  {Cue: scte35.Cue{Events: []scte35.Event{{Kind: scte35.In}}}, at: 10 * wrapRate, section: []byte("y")},
+		10: {Cue: scte35.Cue{Events: []scte35.Event{{Kind: scte35.Out, Duration: period}}}, at: 20 * wrapRate, section: []byte("b")}, // no In follows
 	}
 	var stated []string
 	for seq := range uint64(25) {
