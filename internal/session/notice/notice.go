@@ -39,6 +39,11 @@ func (s *Stream) Tell(n *lite.Notice) { s.Send(n, time.Time{}, time.Time{}) }
 // Next come from born and next, where those are set. It reports false only if the
 // client has left too many unread.
 func (s *Stream) Send(n *lite.Notice, born, next time.Time) bool {
+	return s.SendUnless(nil, n, born, next)
+}
+
+// SendUnless is Send, but sends nothing once moot is set. So it never follows a notice that was sent after that.
+func (s *Stream) SendUnless(moot *atomic.Bool, n *lite.Notice, born, next time.Time) bool {
 	out := s.out.Load()
 	if out == nil {
 		return true
@@ -48,6 +53,9 @@ func (s *Stream) Send(n *lite.Notice, born, next time.Time) bool {
 		limit /= 8
 	}
 	ok, flush := out.Put(limit, func(b []byte) []byte {
+		if moot != nil && moot.Load() {
+			return b
+		}
 		now := time.Now()
 		n.Now = now.Sub(s.epoch)
 		if !born.IsZero() {

@@ -13,6 +13,7 @@ import (
 const finishPause = 300 * time.Millisecond
 
 func (s *Subscription) signal(code lite.Code, detail string) {
+	s.signalled.Store(true)
 	s.peer.Notices.Tell(&lite.Notice{Kind: lite.NoticeSignal, Path: s.path, Track: s.track.Key.Name, Code: code, Text: detail})
 }
 

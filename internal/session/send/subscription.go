@@ -48,6 +48,7 @@ type Subscription struct {
 
 	// Since its last group, the time by which it was to be spoken to has passed; and it was then told that the relay is starved.
 	overdue, sentAway atomic.Bool
+	signalled         atomic.Bool
 
 	// These belong to whoever moved turn from idle.
 	queuedAt     time.Time
