@@ -26,6 +26,9 @@ type lateness struct {
 	track *Track // nil until one with a period has had a frame
 	by    time.Duration
 	at    time.Time
+
+	peak   time.Duration // the most of late
+	peakAt time.Time
 }
 
 func (l *lateness) note(t *Track, now time.Time, by time.Duration) {
@@ -37,6 +40,16 @@ func (l *lateness) note(t *Track, now time.Time, by time.Duration) {
 	if l.track == t || by <= l.by || now.Sub(l.at) > t.cfg.Period {
 		l.track, l.by, l.at = t, by, now
 	}
+	if l.by >= l.peak || now.Sub(l.peakAt) > t.cfg.Period {
+		l.peak, l.peakAt = l.by, now
+	}
+}
+
+// explains reports whether the media has just been so late.
+func (l *lateness) explains(late time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return late <= l.peak+onArrival
 }
 
 // read reports whether there is such a track, and whether that flows.
@@ -50,23 +63,25 @@ func (l *lateness) read(now time.Time) (by time.Duration, known, current bool) {
 func (t *Track) dateEvent(g *outgoing) {
 	if late, known, current := t.p.lateness.read(g.born); known && !t.cfg.State && !strings.HasPrefix(t.cfg.Name, "video") && !strings.HasPrefix(t.cfg.Name, "audio") {
 		g.event, g.dated, g.born = true, current, g.born.Add(-late)
-		t.events.date(g, media.TimeOf(g.timestamp, t.cfg.Timescale))
+		t.events.date(g, media.TimeOf(g.timestamp, t.cfg.Timescale), &t.p.lateness)
 	}
 }
 
-// eventClock dates events while the media is silent. After a pause, one may be written before any of the media's backlog.
+// eventClock dates the events of a pause by their timestamps, since they may be written before the media's backlog or after it.
 type eventClock struct {
 	born    time.Time // of the last event that the media dated
 	stamp   time.Duration
 	trusted bool // its timestamp had kept time since the one before
 }
 
-func (c *eventClock) date(g *outgoing, stamp time.Duration) {
+func (c *eventClock) date(g *outgoing, stamp time.Duration, l *lateness) {
 	stamped, passed := stamp-c.stamp, g.born.Sub(c.born)
-	if g.dated {
+	due := c.born.Add(stamped)
+	switch {
+	case c.trusted && stamped > 0 && passed-stamped > onArrival && (!g.dated || l.explains(g.written.Sub(due))):
+		g.born = due
+	case g.dated:
 		*c = eventClock{g.born, stamp, !c.born.IsZero() && (stamped-passed).Abs() < passed/2}
-	} else if c.trusted && stamped > 0 {
-		g.born = earlier(g.born, c.born.Add(stamped))
 	}
 }
 

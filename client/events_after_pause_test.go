@@ -8,7 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-func TestAnOldCaptionThatIsWrittenBeforeTheMediasBacklogIsOld(t *testing.T) {
+func TestAnOldCaptionThatIsWrittenBeforeOrAfterTheMediasBacklogIsOld(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, u := &Publisher{}, &uplink{timing: true}
 		video, _ := newTrack(p, TrackConfig{Name: "video", Timescale: 1, Period: time.Second})
@@ -30,6 +30,19 @@ func TestAnOldCaptionThatIsWrittenBeforeTheMediasBacklogIsOld(t *testing.T) {
 		write(video, 10)
 		if age := u.birth(captions, caption).Age; age < 6*time.Second {
 			t.Errorf("a caption from a backlog of 7 s is said to be %v old", age)
+		}
+		for second := uint64(11); second <= 17; second++ {
+			write(video, second)
+		}
+		if age := u.birth(captions, write(captions, 11)).Age; age < 5*time.Second {
+			t.Errorf("one that follows the media's backlog is said to be %v old", age)
+		}
+		for second := uint64(18); second < 21; second++ {
+			time.Sleep(time.Second)
+			write(video, second)
+		}
+		if age := u.birth(captions, write(captions, 12)).Age; age > time.Second {
+			t.Errorf("one whose timestamps have lost time is said to be %v old", age)
 		}
 	})
 }

@@ -10,4 +10,6 @@
 
 **Test.** `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` in `internal/clients/grouping`.
 
-**Cost.** Such a cue waits for four pictures. At a smaller step both readings fit, and the earlier one is kept, so the cue can be out by the step. Nothing in the input tells them apart.
+**Cost.** Such a cue waits for four pictures.
+
+**Still open.** At a smaller step both readings fit: 8 s of notice on the old times arrives just as 3 s on times that are 5 s higher. The old times are kept, so the cue can be out by the step. That case of the test is expected to fail.

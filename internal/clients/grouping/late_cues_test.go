@@ -1,8 +1,10 @@
 package grouping
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/scte35"
 )
 
@@ -19,15 +21,20 @@ func TestACueWhosePicturePassedDuringAnOutageIsNotSentAsFresh(t *testing.T) {
 }
 
 func TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture(t *testing.T) {
-	for _, step := range []int64{-20, 20, 300} {
-		f := &cueFeed{t: t, step: 5000 * wrapRate, held: 5000 * wrapRate}
-		f.connect()
-		f.playTo(20)
-		f.announce("early", 60)
-		f.step += step * wrapRate
-		next := f.held + step*wrapRate + wrapRate/10
-		f.source.Cue(next+3*wrapRate, f.held, scte35.Cue{Kind: scte35.Other, Timed: true}, []byte("break"))
-		f.playTo(90)
-		f.want("break 5023.1+0 sent 22.6, early 5080+0 sent 79.5")
+	for _, step := range []int64{-20, 5, 20, 300} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			if step == 5 {
+				knownbug.Always(t, `got "break 5028.1`)
+			}
+			f := &cueFeed{t: t, step: 5000 * wrapRate, held: 5000 * wrapRate}
+			f.connect()
+			f.playTo(20)
+			f.announce("early", 60)
+			f.step += step * wrapRate
+			next := f.held + step*wrapRate + wrapRate/10
+			f.source.Cue(next+3*wrapRate, f.held, scte35.Cue{Kind: scte35.Other, Timed: true}, []byte("break"))
+			f.playTo(90)
+			f.want("break 5023.1+0 sent 22.6, early 5080+0 sent 79.5")
+		})
 	}
 }
