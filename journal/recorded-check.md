@@ -38,7 +38,7 @@ Not checked: loss on TCP, and so the abort of a late end; a host that withholds 
 | **P2:** [a viewer on QUIC whom its relay can't hear](bugs/unheard-viewer-of-thin-groups-plays-late.md) gets thin groups 3.5 s late. | Open, and as old as b1cbac16 |
 | [Viewers of 3 Mbit/s on a lossy line freeze at a move](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md). One low-latency viewer broke **P2**. | Open, and the freezes are as old |
 | On a line of 300 kbit/s that queues three packets, QUIC lost 27% of its datagrams. Groups of 64 kbit/s came 0.3 to 1.2 s later than on TCP, and one was skipped with no fault. At 600 kbit/s the promises held. | Seen with b1cbac16 too |
-| A bridge stayed on the avoided source for 26 s after the other had failed twice. A running bridge also outlives its removal from the line-up. | The second is [fixed](bugs/bridge-outlives-its-removal.md) |
+| A bridge stayed on the avoided source for 26 s after the other had failed twice. A running bridge also outlives its removal from the line-up. | The [first](bugs/bridge-stays-on-the-source-that-it-should-avoid.md) is fixed, and so is the [second](bugs/bridge-outlives-its-removal.md) |
 | Any near relay can make a pass for a watch token that nobody signed. | By design, since a relay can watch everything. Such a session would outlive that relay's removal. |
 
 When two of three full edges paused, the third's 140 viewers lost nothing. Another 39 played on, and the rest played again within 5 s of the wake.

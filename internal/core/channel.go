@@ -77,7 +77,7 @@ func (s *Shard) channel(path string) *channel {
 	if ch == nil {
 		ch = &channel{shard: s, path: path, preview: media.ChannelOf(path) != path}
 		_, bridge := avoided(path) // whose feeds must not give way, since a failover is when they are needed
-		ch.shared.Routing, ch.shared.Preview = ch, ch.preview && !bridge
+		ch.shared.Routing, ch.shared.Preview, ch.shared.Bridge = ch, ch.preview && !bridge, bridge
 		ch.useOwnEntry()
 		s.channels[path] = ch
 	}
