@@ -78,3 +78,18 @@ func TestTheDigestFollowsTheListingsAndMakesNoGarbage(t *testing.T) {
 		seen[got] = true
 	}
 }
+
+func TestARecordFromBeforeASourceHasDeclaredAnythingIsNotFinalAtOnce(t *testing.T) {
+	m := pair(t)
+	for life := range 5 {
+		source := m.encode("in1", "news", "main", 0, nil)
+		for _, due := range []bool{true, false} {
+			m.run(1200 * time.Millisecond)
+			if r := m.at("in1").RoutesOf("news")[0]; r.Record == "" || r.RecordDue != due {
+				t.Errorf("at %v, life %d has the record %q, and RecordDue is %v", m.clock(), life, r.Record, r.RecordDue)
+			}
+		}
+		source.leave(false)
+		m.run(time.Second)
+	}
+}

@@ -49,7 +49,7 @@ func (r *Relay) Tracks() []status.Track {
 	}
 	for i, t := range tracks {
 		if t.Condition != "flowing" { // the hub's lock is busy, and only these need it
-			tracks[i].Taps = r.hub.Tracks.Taps(t.Channel, t.Track)
+			tracks[i].Taps, tracks[i].Sound = r.hub.Tracks.Taps(t.Channel, t.Track), r.hls.HoldsSound(t.Channel, t.Track)
 		}
 	}
 	slices.SortFunc(tracks, func(a, b status.Track) int {

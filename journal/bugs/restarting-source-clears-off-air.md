@@ -12,7 +12,12 @@
 
 **Cost.** The gauge also counts a channel during its first group, and during a lone source's first at a new ingress. The alert waits for 15 s.
 
-**Still open.** In the tester's run the gauge was 0 in 2 samples of 130, and the alert fired but resolved twice. For about a second, a source that had just come back was of unknown health; from the code, its record listed no track and did not say that it was waiting.
-A working source with no catalog has just such a record, so counting it as silent would raise a false alarm. Why this one had it was not traced. `TestAFlappingSourceThatListsNoTrackDoesNotClearOffAir` is marked as expected to fail.
+**A second cause.** After that fix the gauge was still 0 in 2 samples of 130. An ingress makes a source's first record as soon as it connects, which can be before its declarations have come.
+For a second, that record is the same as a working source's that has no catalog. Such a record now earns no benefit of the doubt until it is 2 s old, so a source with no catalog counts as off the air for that long.
+With a real publisher that was killed every 1.8 s, the alarm was clear in 38 samples of 383 before, and in none of 377 after.
+
+Its tests are `TestARecordFromBeforeASourceHasDeclaredAnythingIsNotFinalAtOnce` in `internal/core`, and `TestAFlappingSourceThatListsNoTrackDoesNotClearOffAir`.
+
+**Considered.** Counting every flapping source with no tracks as silent would raise a false alarm for a working one, for as long as it is damped.
 
 **With a [line-up](../line-up.md).** Fixed where tracks are listed: a source that shows none of them is silent (`TestAChannelIsHeldToItsEntry`).

@@ -34,7 +34,7 @@ type Route struct {
 	// The encoded health.Record that this is drawn from, and when it was made. A track's feeds lack them.
 	Record    string    `json:"-"`
 	Recorded  time.Time `json:"-"`
-	RecordDue bool      `json:"-"` // the source is too new to have one
+	RecordDue bool      `json:"-"` // one that lists its tracks may be on the way
 	// Mismatches describes its sound tracks that have another language or role than the channel's of the same name.
 	Mismatches []string `json:"-"`
 	// OwnNames maps the channel's names for sound tracks to the source's, where they differ; "" is for one that it lacks.
@@ -52,6 +52,8 @@ type Track struct {
 	Condition string `json:"condition"`
 	// Taps is how many of the viewers are the relay's own HLS. It is counted only while the track does not flow.
 	Taps int `json:"-"`
+	// Sound says that HLS holds it as sound. It is set only with Taps.
+	Sound bool `json:"-"`
 	// Feeds are the routes in use, with the hop lists that they are pinned to.
 	Feeds []Route `json:"feeds"`
 	// NoStandby: no second source is working.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
@@ -125,8 +124,7 @@ func addWatched(c *report.Channel, tracks []status.Track, entry lineup.Entry) {
 
 // withdrawn reports whether a track has stopped because no source has it any more, and nobody here misses it.
 // The relay watches such a track for some minutes. HLS puts something in its place while there is a picture,
-// and silence in place of sound beside any track. No catalog lists it now, so only its name says that it was sound,
-// unless the line-up says which tracks are owed.
+// and silence in place of sound beside any track. A line-up that lists tracks says which are owed.
 func withdrawn(t status.Track, routes []status.Route, entry lineup.Entry) bool {
 	if t.Condition == "flowing" || t.Viewers > t.Taps || len(routes) == 0 {
 		return false
@@ -143,7 +141,7 @@ func withdrawn(t status.Track, routes []status.Route, entry lineup.Entry) bool {
 		}
 		picture = picture || slices.ContainsFunc(s.tracks, func(k health.Track) bool { return k.Video })
 	}
-	return t.Viewers == 0 || picture || strings.HasPrefix(t.Track, "audio")
+	return t.Viewers == 0 || picture || t.Sound
 }
 
 // describeFeeds gives each feed its source's health, and tells a second path to the active source from a standby source.

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
@@ -244,12 +243,9 @@ func TestATrackThatNoSourceListsIsARiskOnlyWhileAViewerWaitsForIt(t *testing.T) 
 func TestAChannelOfSoundAloneIsNotOffTheAirForALanguageThatOnlyHLSKeeps(t *testing.T) {
 	for _, gone := range []string{"audio1", "french"} {
 		t.Run(gone, func(t *testing.T) {
-			if gone == "french" {
-				knownbug.Always(t, "is off the air")
-			}
 			relay := fakeRelay{
 				routes: []status.Route{{Channel: "c", Record: health.Record{Tracks: []health.Track{{Name: "audio"}}}.Encode()}},
-				tracks: []status.Track{{Channel: "c", Track: gone, Condition: "unavailable", Viewers: 1, Taps: 1}},
+				tracks: []status.Track{{Channel: "c", Track: gone, Condition: "unavailable", Viewers: 1, Taps: 1, Sound: true}},
 			}
 			if r := getStatus(t, relay, ""); r.Totals.Risks[report.OffAir] != 0 {
 				t.Errorf("the channel is off the air: %+v", r.Totals)
@@ -269,9 +265,8 @@ func TestHLSPlayersWhoseSourcesHaveNoPictureLeftAreOffTheAir(t *testing.T) {
 }
 
 func TestAFlappingSourceThatListsNoTrackDoesNotClearOffAir(t *testing.T) {
-	knownbug.Always(t, `is not off the air`)
 	routes := []status.Route{
-		{Channel: "c", Source: "main", State: "unstable", Record: health.Record{}.Encode()},
+		{Channel: "c", Source: "main", State: "unstable", Record: health.Record{}.Encode(), RecordDue: true},
 		{Channel: "c", Source: "backup", State: "unstable", Record: health.Record{Waiting: true}.Encode()},
 	}
 	if got := getStatus(t, fakeRelay{routes: routes}, "").Channels[0]; !strings.Contains(fmt.Sprint(got.Risks), "off_air") {

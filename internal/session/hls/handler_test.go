@@ -337,3 +337,13 @@ func FuzzNames(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyATrackThatPlayersHaveAsSoundIsHeldAsSound(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.get(indexFile)
+		for track, want := range map[string]bool{"audio": true, "video": false, "audio9": false} {
+			equal(t, r.HoldsSound("news/one", track), want)
+		}
+		equal(t, r.HoldsSound("news/two", "audio"), false)
+	})
+}

@@ -182,6 +182,20 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 	return t, nil
 }
 
+// HoldsSound reports whether a track is kept for players as sound, which it may be after it has left the catalog.
+func (h *Handler) HoldsSound(channel, track string) bool {
+	h.table.mu.Lock()
+	e := h.table.channels[channel]
+	h.table.mu.Unlock()
+	if e == nil {
+		return false
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	t := e.track(track)
+	return t != nil && !t.video
+}
+
 func (e *entry) forget(name string) {
 	e.update(func() { e.tracks = slices.DeleteFunc(e.tracks, func(t *track) bool { return t.name == name }) })
 }
