@@ -200,9 +200,10 @@ func newDrillSources() *cobra.Command {
 }
 
 func newDrillViewers() *cobra.Command {
-	cmd := &cobra.Command{Use: "viewers SCENARIO", Args: oneArg("SCENARIO"), Short: "Play and judge a shard of a drill's viewers"}
+	cmd := &cobra.Command{Use: "viewers SCENARIO [-- RELAY FLAGS]", Args: scenarioArgs, Short: "Play and judge a shard of a drill's viewers"}
 	audience := cmd.Flags().String("audience", "", "play only the viewers of this `NAME`, on a machine that has their line")
-	return newDrillPart(cmd, func(ctx context.Context, job *drill.Job, _ []string) error {
+	return newDrillPart(cmd, func(ctx context.Context, job *drill.Job, args []string) error {
+		job.HeedEgress(args[1:])
 		if *audience != "" && !slices.ContainsFunc(job.Plan.Audiences, func(a *plan.Audience) bool { return a.Name == *audience }) {
 			return usagef("--audience: the scenario has no viewers called %q", *audience)
 		}

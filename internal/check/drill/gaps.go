@@ -18,6 +18,9 @@ func gaps(p *plan.Plan, sum *record.Record) (reasons []string) {
 	if sum.Groups == 0 {
 		add("no viewer got a group")
 	}
+	if len(sum.Egress) > 1 {
+		add("the viewers were not judged by the relays' rate: give both parts the same --egress, after --")
+	}
 	// A drill of a running mesh has no relays of its own, and so can neither strike nor measure them.
 	needsRelays, struck := len(sum.Relays) > 0 || p.Flat, map[int]bool{}
 	for _, f := range slices.Concat(p.Faults, p.Takes) {

@@ -41,6 +41,8 @@ type Job struct {
 
 	// atHome, if set, starts the viewers' processes behind their ports and lines.
 	atHome func(start func() error) error
+	// egressFlags tell those processes what HeedEgress found.
+	egressFlags []string
 }
 
 func (j *Job) say(line string) {
@@ -53,6 +55,9 @@ func (j *Job) run(ctx context.Context, part string, do func(*record.Record) erro
 		return err
 	}
 	r := &record.Record{Digest: j.Plan.Digest, Start: j.Start, Parts: []string{part + " " + j.Shard.String()}}
+	if part != "sources" {
+		r.Egress = []float64{float64(j.Plan.Mesh.Egress)}
+	}
 	if err := do(r); err != nil {
 		return err
 	}
@@ -88,6 +93,7 @@ func (j *Job) Relays(ctx context.Context, o RelayOptions) error {
 			return j.Plan.Errorf(fmt.Sprintf("faults.%d", f.Entry), "there are no proxies between machines: apply it yourself, and add outside: true")
 		}
 	}
+	j.HeedEgress(o.Args)
 	return j.run(ctx, "relays", func(r *record.Record) error {
 		starting, cancel := context.WithDeadline(ctx, j.Start.Add(startTime))
 		defer cancel()
@@ -147,6 +153,9 @@ func (j *Job) spawn(part, log string, stdout io.Writer, args ...string) (*localm
 	self, err := os.Executable()
 	if err != nil {
 		return nil, err
+	}
+	if part == "viewers" {
+		args = append(args, j.egressFlags...)
 	}
 	cmd := exec.Command(self, append([]string{
 		"drill", part, "/dev/stdin", "--hosts", strings.Join(j.Hosts, ","), "--start", j.Start.Format(time.RFC3339Nano),

@@ -36,6 +36,7 @@ const (
 // plan has ports or lines, the process must be one that lastmile.Isolated started.
 func Local(ctx context.Context, p *plan.Plan, o RelayOptions, dir string, progress io.Writer) (*judge.Report, error) {
 	j := &Job{Plan: p, Shard: plan.Shard{Count: 1}, Dir: dir, Progress: progress}
+	j.HeedEgress(o.Args)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}

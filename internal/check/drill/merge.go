@@ -11,6 +11,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
+	"github.com/hitless/hitless/internal/check/drill/scenario"
 )
 
 // Judge adds up every record under some directories, and reports on the drill.
@@ -42,6 +43,9 @@ func Judge(p *plan.Plan, dirs ...string) (*judge.Report, error) {
 	}
 	if len(sum.Parts) == 0 {
 		return nil, errors.New("found no file whose name ends in " + record.Suffix)
+	}
+	if len(sum.Egress) > 0 {
+		p.Mesh.Egress = scenario.Rate(sum.Egress[0])
 	}
 	report := judge.Verdict(p, &sum)
 	if report.Void = append(gaps(p, &sum), report.Void...); len(report.Void) > 0 && report.Outcome == judge.Held {

@@ -138,9 +138,9 @@ var settings = []setting{
 	{key: "timing", usage: "`MODE` for a picture or sound track with no clock: declared refuses it, and guess serves it (default declared, but not with --dev)",
 		set: func(s *Settings, v string) (err error) { s.Timing, err = lineup.ParseTiming(v); return err }},
 	{key: "capacity", usage: "most that viewers may be sent, as a `RATE` such as 20Gbit/s (default: what the cores can do)",
-		set: func(s *Settings, v string) (err error) { s.Capacity, err = parseRate(v); return err }},
+		set: func(s *Settings, v string) (err error) { s.Capacity, err = ParseRate(v); return err }},
 	{key: "egress", usage: "`RATE` of the network towards viewers, such as 10Gbit/s (default: learnt)",
-		set: func(s *Settings, v string) (err error) { s.Egress, err = parseRate(v); return err }},
+		set: func(s *Settings, v string) (err error) { s.Egress, err = ParseRate(v); return err }},
 	{key: "drain-timeout", usage: "longest `DURATION` from SIGTERM to exit (default 30s)",
 		set: func(s *Settings, v string) (err error) {
 			if s.DrainTimeout, err = time.ParseDuration(v); err != nil || s.DrainTimeout < 0 {
@@ -249,7 +249,8 @@ func setPeers(s *Settings, values []string) error {
 // A rate needs its unit, since 10G could as well mean bytes.
 var ratePattern = regexp.MustCompile(`^([0-9]{1,7}(?:\.[0-9]+)?) ?([MG])(?:bit/s|bit|bps)$`)
 
-func parseRate(v string) (uint64, error) {
+// ParseRate reads a rate such as 800Mbit/s, in bit/s.
+func ParseRate(v string) (uint64, error) {
 	if m := ratePattern.FindStringSubmatch(v); m != nil {
 		n, _ := strconv.ParseFloat(m[1], 64)
 		if rate := uint64(n * map[string]float64{"M": 1e6, "G": 1e9}[m[2]]); rate > 0 {

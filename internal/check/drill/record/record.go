@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -24,6 +25,8 @@ type Record struct {
 	Digest string    `json:"digest"` // of the scenario
 	Start  time.Time `json:"start"`
 	Parts  []string  `json:"parts"` // such as "viewers 3/100"
+	// Egress has each rate, in bit/s, that a part took the relays' ports to have.
+	Egress []float64 `json:"egress,omitempty"`
 
 	Counts
 	Breaches       []*Breach `json:"breaches"`
@@ -203,6 +206,7 @@ func (h *Hit) Merge(other *Hit) {
 // Merge adds another record of the same drill to r.
 func (r *Record) Merge(o *Record) {
 	r.Parts = append(r.Parts, o.Parts...)
+	r.Egress = slices.Compact(slices.Sorted(slices.Values(append(r.Egress, o.Egress...))))
 	if r.Needless == 0 {
 		r.NeedlessSwitch = o.NeedlessSwitch
 	}
