@@ -13,10 +13,30 @@ import (
 
 const scenarios = "../../../scenarios/"
 
-// offTarget are the drills that miss a target, most of them by going beyond its conditions. They are held to the promises alone.
-var offTarget = []string{
-	"faults/starved-edge", "faults/starved-failover",
-	"faults/last-resort", "faults/narrow-link", "faults/tight-links", "faults/viewers", "successors/pair", "successors/real-bitrate",
+// miss is how far a drill is from its targets.
+type miss struct {
+	froze int     // viewers
+	over  float64 // ms by which a hit exceeds its target's maximum
+}
+
+// offTarget are the drills that keep the promises but miss a target, most of them by going beyond its conditions.
+var offTarget = map[string]miss{
+	"faults/starved-edge": {5, 300}, "faults/starved-failover": {5, 300}, "successors/real-bitrate": {0, 300},
+	"faults/last-resort": {20, 800}, "faults/narrow-link": {4, 800}, "faults/tight-links": {5, 1000}, "faults/viewers": {12, 100}, "successors/pair": {5, 600},
+}
+
+func (known miss) expectNone(t *testing.T, r *judge.Report) {
+	whole(t, r)
+	got := miss{froze: r.Froze}
+	for _, h := range r.Hits {
+		got.over = max(got.over, h.Max-h.TargetMax)
+	}
+	switch {
+	case got.froze > known.froze || got.over > known.over:
+		t.Fatalf("%+v:\n%v", got, r)
+	case got != miss{}:
+		t.Fatalf("no more harm than is known: %+v", got)
+	}
 }
 
 // knownBreaches are in docs/known-issues.md.
@@ -45,13 +65,17 @@ func TestDrills(t *testing.T) {
 		}
 		for _, file := range files {
 			name, check := strings.TrimSuffix(strings.TrimPrefix(file, scenarios), ".yaml"), onTarget
-			if folder == "lines" || slices.Contains(offTarget, name) {
+			mark := knownBreaches[name]
+			if known, ok := offTarget[name]; ok {
+				check, mark = known.expectNone, withinKnownHarm
+			}
+			if folder == "lines" {
 				check = held
 			}
 			if slices.Contains(skipNothing, name) {
 				check = whole
 			}
-			sweep(t, name, world.Run{Scenario: file}, seeds, knownBreaches[name], check)
+			sweep(t, name, world.Run{Scenario: file}, seeds, mark, check)
 		}
 	}
 }

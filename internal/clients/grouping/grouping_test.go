@@ -247,6 +247,14 @@ func TestInputThatCannotWorkNamesTheOptionToChange(t *testing.T) {
 	}
 }
 
+func TestKeyframesThatWanderAfterAGoodStartNameTheOptionToChange(t *testing.T) {
+	var log strings.Builder
+	movie := ffmpegtest.Output(t, picture("25")+sound+"-t 20"+x264+"-force_key_frames 0,2,4,5.2,7.2,9.2,10.4,12.4,14.4"+byFrame)
+	if _, _, err := cutAndLog(movie, 2*time.Second, &log); err != nil || !strings.Contains(log.String(), "-force_key_frames") {
+		t.Errorf("got %v, and the log:\n%s", err, &log)
+	}
+}
+
 func TestAGroupThatIsCutOffIsNeverFinished(t *testing.T) {
 	movie := ffmpegtest.Output(t, picture("30")+sound+"-t 7"+x264+forced+unixTime+byFrame)
 	whole, _, err := cut(movie, 2*time.Second)

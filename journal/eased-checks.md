@@ -1,0 +1,32 @@
+# Were the checks eased?
+
+A model that wrote none of the changes read every test, judge and scenario that has changed since dcde4000, and the excuses of the drill's judge.
+
+## Tests whose expectation changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestInputThatCannotWorkNamesTheOptionToChange` | Its wandering keyframes were replaced, since a feed that starts well no longer ends the command. | The old input is back, in a test that demands the same advice in the log. |
+| `TestAPairKeepsOneCountThroughRandomStepsAndRestarts` | 11 seeds pass by an allowance for a sender that resumes where it stopped. | Right in kind, since such a sender is late. But it held from the story's start, and borrowed the publisher's own threshold. It now begins at the restart and has its own number. All 2,500 runs pass. |
+| `TestAPlayerGoesOnThroughANewCountOrPeriodAtEveryRelayThatSawIt` | After groups halve, an old player's playlist may be 1 s further behind. | A recorded cost of keeping its segments' length. The comparison is still exact. |
+| `TestManualFailbackWaitsForTheOperator`, the tests of splits, `TestPublishAndWatchOutliveTheirRelaysAndEndCleanly` | One edge's failover no longer binds the mesh, and one missing relay holds back `ended`. | They follow changes of design, and are as exact as before. |
+| Tests of mesh protocol 4 | Deleted, or moved to protocol 5. | That protocol is gone. |
+
+The rest are as strict or stricter. The eight drills that were held only to the promises now also have a bound on their freezes and hits, and may skip nothing.
+
+## The judge's excuses
+
+Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 narrow seeds of the simulator.
+
+| Excuse | Seeds that need it | Verdict |
+|---|---|---|
+| `awaitedAt` | 0 | Sound. It only says which group is the one that a failover may skip. |
+| `finish` | 0 | Sound. It uses when a group really ended. |
+| `passable` | 0 | Sound. No mesh keeps up on a link with under three quarters of the bitrate. |
+| `connected` | 0 | Sound. P2 needs a path. |
+| `usable` | 0 | Sound. A source with another count cannot follow. |
+| `yieldsToDeath` | 0 | Sound. A longer link is no death, and the death's own clock runs. |
+| A fresh pace after an excused group | 0 | Sound. |
+| A third change of source | 0 | Lenient by one for a viewer whose first source was the right one. |
+| A group is owed only if its path was up when it began | 1 | Lenient by up to a group after a heal or a start. |
+| `stranded`, `cutShort` | Read only | They excuse a stock viewer whose one relay is dead. `cutShort` forgives a whole burst. |
