@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
@@ -67,4 +68,18 @@ func TestACrowdOnQUICThatStillAnswersIsKeptThroughAPause(t *testing.T) {
 
 	r.server.Woke(time.Now(), transport.ViewerIdle)
 	library.expectClose(lite.CodeTimeout)
+}
+
+func TestAStockViewerThatHasWaitedOutAPauseIsNotClosed(t *testing.T) {
+	knownbug.Always(t, "a viewer that was still there was closed")
+	r := newRig(t, nil)
+	p := r.dial("moqt", "/", lite.V05, lite.RoleSubscriber)
+	p.subscribe(0, "news", "video")
+	r.expect("watch news")
+	r.server.Woke(time.Now(), 7600*time.Millisecond)
+	select {
+	case <-p.Context().Done():
+		t.Error("a viewer that was still there was closed")
+	case <-time.After(20 * time.Second):
+	}
 }

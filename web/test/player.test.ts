@@ -485,3 +485,10 @@ test("a tone that is resampled in blocks has no seam", () => {
     assertBetween(largest(output.map((sample, i) => Math.abs(sample - tone(i * step - 9))).slice(20)), 0, 0.002, "the worst error");
   }
 });
+
+test("the ladder steps down for a decoder that can't keep up", knownBug(/it showed \d{1,2} pictures of/, "always", async () => {
+  const theatre = Object.assign(withLadder(), { line: 100e6, decoding: 20 }).open();
+  await theatre.run(60_000);
+  const shown = since(theatre.shown, 50_000);
+  assert.ok(shown.length >= 245, `it showed ${shown.length} pictures of ${runsOf(shown.map(({ track }) => track))} in 10 s`);
+}));

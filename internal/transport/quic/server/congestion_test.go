@@ -42,3 +42,19 @@ func TestGroupsKeepTimeWhenThePathNarrows(t *testing.T) {
 		})
 	}
 }
+
+func TestNoGroupOf64kbitIsLostOnASlowLineThatQueuesThreePackets(t *testing.T) {
+	onLine(t, 0, func(l *line) {
+		l.mu.Lock()
+		l.rate, l.queue = 300_000/8, 3*1250
+		l.mu.Unlock()
+		for seq := range 60 {
+			sent := time.Now()
+			l.send(seq, 16_000, sent.Add(2*time.Second))
+			time.Sleep(time.Until(sent.Add(2 * time.Second)))
+			if l.arrival(seq).IsZero() {
+				l.Errorf("group %d did not come within its budget", seq)
+			}
+		}
+	})
+}

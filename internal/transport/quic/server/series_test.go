@@ -46,6 +46,7 @@ type line struct {
 	loss     float64
 	rate     float64 // bytes a second towards the viewer; 0 is unlimited
 	largest  int     // datagram that passes, unless 0
+	queue    int     // bytes that may wait for rate, unless 0
 	free     time.Time
 	last     [2]time.Time
 	finished map[int]time.Time // when the viewer had each group whole
@@ -63,6 +64,9 @@ func (l *line) SendPacket(p simnet.Packet) error {
 	way, leaves := 0, time.Now()
 	if p.To.String() != relayAddr.String() {
 		way = 1
+		if l.queue > 0 && time.Until(l.free).Seconds()*l.rate > float64(l.queue) {
+			return nil
+		}
 		if l.rate > 0 {
 			leaves = leaves.Add(max(time.Until(l.free), 0) + time.Duration(float64(len(p.Data))/l.rate*1e9))
 			l.free = leaves
