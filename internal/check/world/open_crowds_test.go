@@ -44,11 +44,12 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 			edges: 2, seconds: 28, skewMS: 450, viewers: []string{newsViewers + "count: 36, delivery: whole, join: 1s..8s"},
 			faults: []string{"do: drain, relays: [r0-1], at: 10s", kill + "at: 20s, position: 1%"},
 		}, harm{breaches: breaches{p2: 12}}},
-		"filled before its port was found": {crowd{
-			seconds: 32, skewMS: 450, edits: []string{"machine: {egress: 20Mbit}", ""}, viewers: []string{newsViewers + "count: 40, delivery: whole, join: 1s..1500ms"},
-			faults: []string{kill + "at: 24s, position: 1%"},
-		}, harm{breaches{p2: 40}, 20, 60}},
 	})
+	unfound := crowd{ // it is filled before it has found its port, by a margin that varies with the seed
+		seconds: 32, skewMS: 450, edits: []string{"machine: {egress: 20Mbit}", ""},
+		viewers: []string{newsViewers + "count: 40, delivery: whole, join: 1s..1500ms"}, faults: []string{kill + "at: 24s, position: 1%"},
+	}
+	sweep(t, "without egress", unfound.run(t), 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 40}, 20, 60}))
 }
 
 // onWeakCores makes handshakes dear, so that tens of viewers are a crowd.
