@@ -13,13 +13,15 @@ func (r *Room) PortShares() (needed, free float64, known bool) {
 }
 
 // Reserve keeps so much of the port's rate from newcomers, for a neighbour's viewers who would have nowhere else to go.
-// If the whole port would not hold them it keeps half, or a small relay beside a large one would admit nobody.
+// If the whole port would not hold them it keeps half. Call it at each tick of the site.
 func (r *Room) Reserve(rate float64) {
 	const unreported = 0.05 // what the neighbours may have admitted since they last spoke
 	set := r.port().Load.Ceiling
 	if rate > kept*set {
 		rate = set / 2
 	}
+	copy(r.pastNeeds[:], r.pastNeeds[1:])
+	r.reported, r.pastNeeds[len(r.pastNeeds)-1] = rate, r.leastPort(surplusLimits, 0)
 	if r.reserve, r.reservedPort = 0, 0; rate > 0 {
 		r.reserve, r.reservedPort = rate+unreported*set, r.port().Rate()
 	}
@@ -31,6 +33,13 @@ func (r *Room) reservedUse() float64 {
 		return 0
 	}
 	return (r.leastPort(surplusLimits, 0) + r.reserve) / r.port().Load.Ceiling
+}
+
+// outrunsReports reports whether the reserve would be short, if each neighbour had just admitted as many as this relay has.
+func (r *Room) outrunsReports() bool {
+	set, needed := r.port().Load.Ceiling, r.leastPort(surplusLimits, 0)
+	grown := needed - r.pastNeeds[0]
+	return set > 0 && r.neighbours > 0 && grown > 0 && needed+r.reported+float64(r.neighbours)*grown > set
 }
 
 // drawOnReserve takes a mover who has been admitted.

@@ -86,5 +86,5 @@ func (r *Room) squeezesIn(now time.Time) bool {
 	const cores = 0.72 // sources on a slow host can keep them at a newcomer's limit with hardly a viewer
 	own := newcomerLimits
 	own.sibling, own.cores = 0, cores
-	return r.used(own, false, now) <= overdraft
+	return max(r.used(own, false, now), r.reservedUse()) <= overdraft
 }
