@@ -30,7 +30,7 @@ func (s *Seat) claim(rate float64, resumes bool, firstAsked time.Time) (c claim,
 	lately := h.rate > 0 && firstAsked.Sub(p.entry.at) < entering
 	switch {
 	case resumes:
-	case h.granted == 0 && !p.left.Load() && (p.Mover || p.Admitted()):
+	case h.granted == 0 && !p.left.Load() && (p.Mover && !p.queued || p.Admitted()):
 		c.mover, c.adrift = true, true
 	case lately && p.entry.adrift:
 		c.mover, c.adrift, along = true, true, true

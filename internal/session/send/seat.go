@@ -17,7 +17,7 @@ import (
 func (s *Subscription) admit(v *fanout.View) bool {
 	// The wait is short beside the time in which the load may double.
 	const suddenWait = 100 * time.Millisecond
-	if s.seat.Dismissed() {
+	if s.seat.Dark = s.seat.Dark || s.cursor.Dark || v.Latest() == nil; s.seat.Dismissed() {
 		s.giveSeatBack()
 		return false
 	}
