@@ -11,3 +11,5 @@
 **Test.** `TestAGroupAfterAShortStepBackIsNoRepeat` in `internal/format/fmp4`, its twin in `web/test/stretch.test.ts`, and `TestAFarStandbyThatIsAheadAtAHealIsNotPlayed` in `test/feeds`.
 
 **Cost.** Two encoders that start from the same timestamp less than a group apart pass for one feed, so a change between them skips a part of a group where it would have repeated the rest.
+
+**What failed at first.** The rule also held across a restart that lost 1.4 s, so the new groups seemed that late. The sweep showed it in one seed of 600. Where the shifts explain the dates, it now serves only to find a repeat, and dates nothing (`TestTimesAreNotComparedAcrossALossOfTime`).

@@ -9,5 +9,3 @@
 **Fix.** The ingress believes the timestamp of a new connection's first group, up to a period. So does the edge, between sources that state their feeds' times. A publisher's own timetable believes a moved boundary with up to 1 s of other lateness, as it already did for a group that was not held back.
 
 **Test.** `TestAnEncoderThatRestartsWithLaterBoundariesIsNotTakenForLate` in `test/feeds`.
-
-**Missed at first.** The new connection's first group can have the number that the old one had only just begun. The timetable passed over that group, and in one seed of 400 a track was dark for 40 s. `TestAnEncoderThatRestartsWithinAGroupIsNotTakenForLate` has that case.

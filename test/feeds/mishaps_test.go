@@ -51,3 +51,29 @@ func TestAnEncoderThatRestartsWithinAGroupIsNotTakenForLate(t *testing.T) {
 		st.restartEncoder(1600*ms, 1300*ms, st.main)
 	})
 }
+
+func TestRandomMishaps(t *testing.T) { eachSeed(t, mishap) }
+
+// mishap strikes one receiver's feed at about the time of a step.
+func mishap(t *testing.T, d dice) {
+	onAir(t, oneOf(d, pal, ntsc), usualStart+d.upTo(2*s), func(st *station) {
+		oneOf(d, st.main, st.backup).start() // so it is the junior
+		st.drift(d.upTo(800*ms) - 400*ms)
+		st.play(6*s + d.upTo(2*s))
+		r, before, after, by := oneOf(d, st.main, st.backup), d.upTo(400*ms), 40*ms+d.upTo(400*ms), d.step()
+		t.Logf("at %v %s loses %v before a step of %v, and %v after", st.now(), r.name, before, by, after)
+		st.viewer.excuseTrack("audio", st.now(), st.now()+before+after+40*ms)
+		r.deaf = true
+		st.play(before)
+		st.encoder.step(by)
+		st.play(after)
+		first := true
+		r.deaf, r.loses = false, func(sample *fmp4.Sample) bool {
+			if sample.Track.Codec.IsVideo() {
+				sample.Lost, first = first, false
+			}
+			return false
+		}
+		st.failOver()
+	})
+}

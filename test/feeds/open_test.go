@@ -36,3 +36,22 @@ func TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart(t *testing.T) {
 	knownbug.Always(t, `the standby has a shift of 1.5s`)
 	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(6 * s) })
 }
+
+// The receiver with the loss has a wrong shift for some seconds, and so cuts its sound elsewhere.
+func TestALossAtAStepRepeatsNoSound(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `audio has (28|30)\.0\d+s to (28|30)\.3\d+s twice`)
+	mishap(t, seeded(72))
+}
+
+// A jump is known by its pictures coming sooner than any have, and these don't.
+func TestAShortJumpInAFeedThatHasBecomeLateCostsNothing(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `video lacks 21\.96s to 24s`)
+	onAir(t, pal, usualStart, func(st *station) {
+		st.backup.kill()
+		st.drift(-480 * ms)
+		st.play(3 * s)
+		st.encoder.step(500 * ms)
+	})
+}

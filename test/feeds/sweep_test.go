@@ -17,7 +17,7 @@ func eachSeed(t *testing.T, run func(*testing.T, dice)) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			run(t, dice{rand.New(rand.NewPCG(uint64(seed), 0))})
+			run(t, seeded(seed))
 		})
 	}
 }
@@ -37,6 +37,8 @@ func TestRandomStories(t *testing.T) {
 }
 
 type dice struct{ *rand.Rand }
+
+func seeded(seed int) dice { return dice{rand.New(rand.NewPCG(uint64(seed), 0))} }
 
 func oneOf[T any](d dice, all ...T) T { return all[d.IntN(len(all))] }
 

@@ -45,8 +45,9 @@ function sameFeed(next: Stretch, last: Stretch): boolean {
   const [wander, skew] = [50, 650];
   const [apart, step, later] = [next.at - last.at, next.shift - last.shift, next.born - last.born];
   const whole = (time: number) => Math.abs(time - Math.round(time / last.period) * last.period) <= wander;
-  const stepped = whole(apart + step) && !whole(apart) && Math.abs(apart + step - later) <= skew;
-  const sameKeys = whole(apart) && !whole(apart + step) && Math.abs(apart - later) < last.period;
+  const onTheClock = Math.abs(apart + step - later) <= skew;
+  const stepped = whole(apart + step) && !whole(apart) && onTheClock;
+  const sameKeys = whole(apart) && !whole(apart + step) && Math.abs(apart - later) < last.period && (Math.abs(apart) <= wander || !onTheClock);
   return step === 0 || sameKeys || (!stepped && Math.abs(apart - later) <= sameMoment);
 }
 

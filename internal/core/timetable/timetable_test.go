@@ -85,3 +85,18 @@ func TestDates(t *testing.T) {
 		}
 	}
 }
+
+// A publisher's numbers rise by one for a moment, as it corrects its shift.
+func TestBoundariesMayMoveLaterJustAfterAShortGroup(t *testing.T) {
+	const ms = time.Millisecond
+	table, starts := timetable.Timetable{Period: period, OwnStamps: true}, []time.Duration{0, 2000 * ms, 2400 * ms, 6000 * ms, 8000 * ms}
+	for seq, first := range starts[:len(starts)-1] {
+		table.Begin(start.Add(first), media.Seq(seq), first)
+		for into := time.Duration(0); into < min(starts[seq+1]-first, period); into += 100 * ms {
+			table.Frame(start.Add(first+into), media.Seq(seq), into)
+		}
+		if table.End(); start.Add(first).Sub(table.Born(media.Seq(seq))).Abs() > 20*ms {
+			t.Errorf("the group that began at %v is dated %v", first, table.Born(media.Seq(seq)).Sub(start))
+		}
+	}
+}

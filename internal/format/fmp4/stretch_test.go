@@ -23,3 +23,11 @@ func TestAGroupAfterAShortStepBackIsNoRepeat(t *testing.T) {
 		}
 	}
 }
+
+func TestTimesAreNotComparedAcrossALossOfTime(t *testing.T) {
+	const s = time.Second
+	before, after := FeedTime{100 * s, 0, time.UnixMilli(0)}, FeedTime{104 * s, 3 * s / 2, time.UnixMilli(5400)}
+	if after.SameFeed(before, 2*s) || before.SameFeed(after, 2*s) {
+		t.Error("the later group would seem 1.4 s late")
+	}
+}
