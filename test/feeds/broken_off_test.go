@@ -8,7 +8,6 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/cuetest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/grouping"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -98,7 +97,6 @@ func TestARestartBehindATranscoderCostsOnlyItsGap(t *testing.T) {
 
 func TestACueKeepsItsPlaceThroughAStepWhileThePictureIsOut(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `1 of 2 cues came by their time`)
 	onAir(t, pal, usualStart, func(st *station) {
 		playSound := func(d time.Duration) {
 			for end := st.now() + d; st.now() < end; time.Sleep(20 * ms) {
