@@ -40,16 +40,7 @@ func TestAStandbyThatCountsEventsOneHigherRepeatsNone(t *testing.T) {
 
 func TestEventsFromASourceOfTheirOwnMayRest(t *testing.T) {
 	knownbug.Always(t, `signals: .* unavailable `)
-	pair(t).restACaptioner(t)
-}
-
-func TestEventsFromASourceOfTheirOwnMayRestBesideWatchedVideo(t *testing.T) {
 	m := pair(t)
-	m.view("video", media.DefaultBudget)
-	m.restACaptioner(t)
-}
-
-func (m *mesh) restACaptioner(t *testing.T) {
 	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
 	captioner := m.encode("in2", "news", "captioner", 0, nil)
 	captioner.library = true
@@ -60,5 +51,36 @@ func (m *mesh) restACaptioner(t *testing.T) {
 	m.run(12 * time.Second)
 	if s.wantStory(t, "a", false); len(s.signals) > 0 {
 		t.Errorf("signals: %v", s.signals)
+	}
+}
+
+// rester is a screen that hears when its track may rest, as a session must if it is to give no signal of its own.
+type rester struct {
+	screen
+	rests bool
+}
+
+func (r *rester) Rests(rests bool) { r.rests = rests }
+
+func TestEventsFromASourceOfTheirOwnMayRestBesideWatchedVideo(t *testing.T) {
+	m := pair(t)
+	main, captioner := m.airVideo("in1", "main", 0, programme{declared: byLibrary}), m.encode("in2", "news", "captioner", 0, nil)
+	main.library, captioner.library = true, true
+	m.view("video", media.DefaultBudget)
+	m.run(5 * time.Second)
+	s := &rester{screen: screen{m: m}}
+	var err error
+	if s.watch, err = m.at("edge").Watch(m.now, "news", "captions", media.DefaultBudget, s); err != nil {
+		t.Fatal(err)
+	}
+	m.run(time.Second)
+	captioner.caption(0, "a")
+	m.run(12 * time.Second)
+	if s.wantStory(t, "a", false); len(s.signals) > 0 || !s.rests {
+		t.Errorf("it may rest: %v; signals: %v", s.rests, s.signals)
+	}
+	captioner.leave(false)
+	if m.run(time.Second); s.rests {
+		t.Error("it may still rest, with its source gone")
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** `cues.follow` placed a cue only as the lead track advanced. This one waited for the picture, and was then given the shift from after the step.
 
-**Fix.** Once the picture has been out for 0.5 s, cues are placed by a track that flows.
+**Fix.** Once the picture has been out for 0.5 s, cues are placed and sent by a track that flows.
 
 **Test.** `TestACueKeepsItsPlaceThroughAStepWhileThePictureIsOut`, in `test/feeds`.
 

@@ -20,3 +20,4 @@ or it is one of the two above, and is wrong in the second.
 **Test.** "with a standby whose sound is Opus" in `test/interop/hls-trouble.test.ts` is marked as expected to fail.
 
 **Closed since.** A line-up that names the codec refuses such a standby. Without one the playlists end cleanly, and the index names new ones, which the test now shows.
+The player still stops there, and `TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound` in `internal/session/hls` is marked as expected to fail.

@@ -26,3 +26,5 @@ That would be 60 times as common, and an encoder's drift of 17 s a day would add
 
 **Narrowed again.** Every relay that saw the new count [lets the player go on](../hls.md#players-from-before-a-new-count). The playlist's URL has a number that the track had passed, so a relay that missed it ends the playlist, and that test passes.
 It can't if the player joined in the old count's first 32 s, or once the new count has passed that number. ae1f77f5 let hls.js leap there instead: `TestAPlayerGoesOnAtARelayThatMissedANewCount` is marked as expected to fail.
+
+**Considered again.** The URL now [states a publisher's period](../hls-periods.md). For a new count it would also need the origin, and the number at timestamp 0. Those don't fit in any part of `from` that an older relay keeps.

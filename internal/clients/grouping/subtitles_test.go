@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -34,6 +35,22 @@ func TestSubtitlesKeepTheirPicturesThroughAStep(t *testing.T) {
 		}
 		if fmt.Sprint(got) != "[10.5s 10.5s new 11s 11s waiting]" {
 			t.Errorf("with a step of %v: %q", step, got)
+		}
+	}
+}
+
+// A muxer may send teletext later than the picture of the same moment.
+func TestASubtitleThatComesJustAfterItsGroupsLastPictureIsInThatGroup(t *testing.T) {
+	knownbug.Always(t, `the subtitle for 1.9s went with the picture of 2.1s`)
+	s := &Source{times: &timeline{}}
+	s.subtitles.times = s.times
+	for at := time.Duration(0); at < 3*time.Second; at += 100 * time.Millisecond {
+		if at == 2100*time.Millisecond {
+			s.Subtitle(fmp4.Subtitle{At: 1900 * time.Millisecond, Text: "late"})
+		}
+		picture := fmp4.Sample{Track: pictureTrack, DTS: toTicks(at), Duration: wrapRate / 10}
+		if changes := fmp4.SubtitlesOf(s.subtitles.add(nil, picture, at%(2*time.Second) == 0)); len(changes) > 0 && at > 2*time.Second {
+			t.Errorf("the subtitle for %v went with the picture of %v", changes[0].At, at)
 		}
 	}
 }

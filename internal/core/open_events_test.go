@@ -1,0 +1,63 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+func TestCaptionsOfASourceThatReturnsLateElsewhereKeepTheirAgeThoughNobodyWatchesItsVideo(t *testing.T) {
+	knownbug.Always(t, `of main came at the age of 6\.`)
+	const leaves, away = 27 * time.Second, 6 * time.Second
+	m := eventful(t)
+	lines := unevenCaptions(1, 0, 0)
+	first := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	first.air("captions", lines)
+	viewer := m.view("captions", media.DefaultBudget)
+	m.run(leaves - m.clock())
+	first.leave(false)
+	m.run(away)
+	late, video := lines, m.lateVideo(away)
+	late.begins, video.declared = func(n int) time.Duration { return lines.begins(n) + away }, byLibrary
+	m.airVideo("in2", "main", 0, video).air("captions", late)
+	m.run(10 * time.Second)
+	viewer.wantNoOlderThan(t, lines, media.DefaultBudget)
+}
+
+func TestSoundWithNoPeriodThatStopsBesideItsPictureGetsASignal(t *testing.T) {
+	knownbug.Always(t, `15 s after the sound stopped there is no signal`)
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{captured: true}).air("audio", programme{captured: true, sent: heldUp(30*time.Second, time.Hour)})
+	m.view("video", media.DefaultBudget)
+	sound := m.view("audio", media.DefaultBudget)
+	if m.run(45*time.Second - m.clock()); len(sound.groups) == 0 {
+		t.Fatal("no sound came")
+	}
+	if !sound.told("unavailable") {
+		t.Error("15 s after the sound stopped there is no signal")
+	}
+}
+
+// HLS watches with such a budget.
+func TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas(t *testing.T) {
+	knownbug.Always(t, `4 groups came, and 0 between`)
+	m := pair(t)
+	main := m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	m.airVideo("in2", "backup", 100, programme{declared: byLibrary})
+	for _, ingress := range []string{"in1", "in2"} { // so that they keep as much as they do of CMAF
+		if _, err := m.at(ingress).Watch(m.now, "news", "video", 16*time.Second, &screen{m: m}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.run(41*time.Second - m.clock())
+	main.leave(false)
+	m.run(2 * time.Second)
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	m.run(6 * time.Second)
+	s := m.view("video", 16*time.Second)
+	if m.run(3 * time.Second); len(s.groups) < 8 || s.skipped() > 0 {
+		t.Errorf("%d groups came, and %d between them did not", len(s.groups), s.skipped())
+	}
+}

@@ -1,0 +1,60 @@
+package hls
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+func TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts(t *testing.T) {
+	knownbug.Always(t, "the playlist that had ended is now 106 107 108")
+	synctest.Test(t, func(t *testing.T) {
+		witness := carrying("main", runFrom(1, 100))
+		broadcast(100, 103, witness)
+		list := witness.join(t, "video")
+		witness.signal(port.Ended)
+		equal(t, witness.outlineAt(t, list), "100 101 102 103 end")
+		time.Sleep(2 * period)
+		cold := carrying("main", runFrom(2, 106))
+		broadcast(106, 108, cold)
+		if got := cold.outlineAt(t, list); !strings.HasSuffix(got, "end") {
+			t.Errorf("the playlist that had ended is now %s", got)
+		}
+	})
+}
+
+func TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound(t *testing.T) {
+	knownbug.Always(t, "the live channel's playlist is 100 101 102 end")
+	watched(t, func(t *testing.T, r *relay) {
+		list := r.join(t, "video")
+		r.recatalog(func(c *catalog.Catalog) {
+			c.Audio.Renditions["audio"] = must(catalog.Describe(must(fmp4.Init(&fmp4.Track{ID: 1, Timescale: 48000, Codec: &codecs.Opus{ChannelCount: 2}}))))
+		})
+		r.run(103, 105, "audio", "video")
+		if got := r.outlineAt(t, list); strings.HasSuffix(got, "end") {
+			t.Errorf("the live channel's playlist is %s", got)
+		}
+	})
+}
+
+func TestAChannelWithOnlyAC3HasAVariantForPlayersThatLackIt(t *testing.T) {
+	knownbug.Always(t, "every variant needs AC-3")
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay()
+		sound := r.catalog.Audio.Renditions["audio"]
+		sound.Codec = "ac-3"
+		r.catalog.Audio.Renditions["audio"] = sound
+		play(100, 102, "a", r)
+		if index := r.get(indexFile).Body.String(); !strings.Contains(index, `CODECS="avc1.64001f"`) {
+			t.Errorf("every variant needs AC-3:\n%s", index)
+		}
+	})
+}
