@@ -18,7 +18,7 @@ An ingress admitted a source at once, and checked its catalog against the line-u
 
 It passes when a catalog with pictures or sound fits, or 500 ms after its first whole group if none has come. While the source that it would replace is sending there is no hurry. It then has 3 s from that group to show every listed track, since stock publishers add tracks to their catalogs one at a time.
 
-A track that is added later, and doesn't fit, still has its source refused. That is then a loss like any other.
+A track that doesn't fit, and is [added seconds later](bugs/late-misfit-takes-the-channel-off-the-air.md), only raises an alarm.
 
 ## Cost
 

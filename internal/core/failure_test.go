@@ -189,3 +189,21 @@ func TestAFailureIsStatedThoughTheIngressHasFailedOverItself(t *testing.T) {
 		})
 	}
 }
+
+// A crash on QUIC closes nothing, so the ingress first learns of it from the new connection.
+func TestASourceThatIsBackBeforeItsCrashShowedHasLostItsPlace(t *testing.T) {
+	for _, taken := range []bool{false, true} {
+		for at := time.Duration(0); at < 2*time.Second; at += 400 * time.Millisecond {
+			m, main, _, viewer := onAir(t, manual)
+			if taken {
+				m.take("in1", "main")
+			}
+			m.run(10*time.Second + at)
+			main.stall()
+			m.run(2 * time.Second)
+			m.encodeNews("in1", "main", 0)
+			viewer.mustSee(40*time.Second, "main backup")
+			m.joinLate().mustSee(10*time.Second, "backup")
+		}
+	}
+}

@@ -227,3 +227,16 @@ func TestNewViewersStartWithTheLanguageThatALoneSourceHasTurnedTo(t *testing.T) 
 		}
 	}
 }
+
+func TestALostStandbyHoldsNoLanguageThatTheMainSourceHasDropped(t *testing.T) {
+	m := pair(t)
+	main, backup := m.speak("in1", "main", 0, "eng"), m.speak("in2", "backup", 100, "eng")
+	listing := m.view(catalog.Track, 0)
+	m.run(5 * time.Second)
+	backup.leave(false)
+	main.relabel("deu")
+	m.run(5 * time.Second)
+	if c := listing.catalog(t); c.Audio.Renditions[c.Audio.MainTrack()].Language != "deu" {
+		t.Errorf("the catalog has %+v", c.Audio)
+	}
+}

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -112,5 +113,18 @@ func TestARefusedSourceChangesNothingAboutTheEnd(t *testing.T) {
 			m.run(10 * time.Second)
 			wantCondition(t, want, s)
 		}
+	}
+}
+
+func TestAMisfitThatComesLaterLeavesTheChannelOnTheAir(t *testing.T) {
+	m, good := listingFormats(t), programme{declared: byLibrary}
+	m.offer("in1", "main", good, rightSound)
+	s := m.view("video", media.DefaultBudget)
+	m.run(10 * time.Second)
+	second := m.offer("in1", "main", good, onlyVideo)
+	second.sendCatalog(1, wrongSound)
+	m.run(10 * time.Second)
+	if s.wantUnbroken(t, 0); second.gone || !strings.Contains(m.at("edge").RoutesOf("news")[0].Record, `"misfit"`) {
+		t.Errorf("it was refused, or its record tells of no misfit: %v", second.refusal)
 	}
 }

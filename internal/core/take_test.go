@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
@@ -281,4 +282,19 @@ func TestATakeByARelayOfTheLastVersionGivesWayToAnOperators(t *testing.T) {
 	taken := m.take("edge", "backup")
 	m.at("in1").Routes.Restore(m.now, status.Choices{Takes: []status.Take{{Channel: "news", Source: "main", Relay: "old", Version: taken.Version + 1}}})
 	viewer.mustSee(30*time.Second, "main backup")
+}
+
+// A take is vetted by a record's count less its delay.
+func TestADelayIsNotCountedTwiceWhenItsSourceIsDatedAnew(t *testing.T) {
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: stepAt(30*time.Second, 700*time.Millisecond)})
+	for m.run(10 * time.Second); m.clock() < 90*time.Second; m.run(250 * time.Millisecond) {
+		r := m.at("edge").RoutesOf("news")[0]
+		record, _ := health.Decode(r.Record)
+		k := record.Tracks[0]
+		count := k.Count.After(m.now.Sub(r.Recorded) - k.Delay)
+		if behind := count.Apart(health.Count{At: 1000 + m.clock().Seconds()/2}); behind > 1 {
+			t.Fatalf("at %v a source that is 0.7 s late seems %.1f s behind: %+v", m.clock(), behind, k)
+		}
+	}
 }

@@ -13,3 +13,5 @@
 **Tests.** `TestAChannelWaitsForAPartnerThatOnlyItsSourceRemembers` in `internal/core`.
 
 **Cost.** If the partner had finished before every relay restarted, viewers get `unavailable`. A stock publisher remembers no partner, so it gains nothing.
+
+**Still open** for a stock main source. The relays then see just what they would if the standby had never been started. `TestAStockSourcesFinishWaitsForAStandbyThatIsReconnecting` in `internal/core` is marked as expected to fail.

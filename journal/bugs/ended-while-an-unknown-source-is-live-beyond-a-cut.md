@@ -36,3 +36,5 @@ The cost above now applies while any one relay is dead: no channel without a lin
 **Not tried.** A library that lists the missing relay could ask it before believing an end. Every viewer would then dial its whole list at each end while any relay is dead, and stock and HLS viewers would gain nothing.
 
 **With a [line-up](../line-up.md).** Fixed for a channel whose sources are listed: it ends only while all their relays are in reach, and no other relay matters (`TestAListedChannelDoesNotEndWhileOneOfItsRelaysIsOutOfReach`, `TestADeadSiteElsewhereIsNothingToAListedChannel`). A pair also waits out the second in which a silent link is not yet down (`TestAListedPairDoesNotEndBeforeASilentCutCouldShow`).
+
+**What stays open.** `TestAChannelEndsWhileARelayIsDead` in `internal/core` shows the end that a dead relay holds back, and is marked as expected to fail.

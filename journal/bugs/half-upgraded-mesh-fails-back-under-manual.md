@@ -2,11 +2,12 @@
 
 **Found by** an independent test of the operator's tools.
 
-**Open.**
+**How it showed.** The main source had been taken, and its ingress still ran dcde4000. It crashed and returned, and viewers went back to it by themselves. After a take that `--auto` had ended, a failover was undone as the edges were upgraded.
 
-**How it shows.** The main source has been taken, and its ingress still runs dcde4000. It crashes and returns, and viewers go back to it by themselves. A mesh of either release alone stays on the standby.
-A take that `--auto` has ended does harm too: a failover in the middle of an upgrade is then undone as the edges restart.
+**Cause.** An older ingress states no failure. Older relays keep a failover as a take, which ranks below any operator's.
 
-**Cause.** An older ingress states no failure, and under a take `noteSwitch` keeps no edge on the standby. Older relays keep a failover as a take, which `route.after` ranks below any operator's, even an ended one.
+**Fix.** Newer relays follow a source whose records come from or through an older one, and state its failure. They don't if its ingress drained or was out of reach meanwhile. Ranking a relay's take above an ended one was rejected: three takes could then outrank each other in a circle.
 
-**Test.** `TestATakenSourceThatFailsAtAnOlderIngressLosesItsPlace`, in `internal/core`, is expected to fail. Its links pass only what protocol 5 has.
+**Test.** `TestATakenSourceThatFailsAtAnOlderIngressLosesItsPlace` and `TestATakenSourceKeepsItsPlaceThroughACutOfItsOlderIngress` in `internal/core`.
+
+**Cost.** An older ingress reports only stalls of about 5 s, so viewers return to a taken source there after a shorter one, as they did before.

@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the operator's tools.
 
-**Open.**
+**How it showed.** Under `failback: manual`, the main source crashed and returned. A rollback to dcde4000 put viewers back on it, and a second upgrade moved them to the standby with no fault.
 
-**How it shows.** Under `failback: manual`, the main source crashes and returns. Go back to dcde4000 one relay at a time, and viewers return to it with no take. Upgrade again, and the whole mesh moves to the standby with no fault.
+**Cause.** A failure travelled only in protocol 6, and stayed in the file of takes meanwhile.
 
-**Cause.** A failure travels only in protocol 6 (`putOf6`), so older relays never hear of it. It stays in the file of takes meanwhile, and only a later take ends it. The runbook says to check takes alone after going back.
+**Fix.** A peer of protocol 5 is sent the take that it would have made itself. Both releases then agree, and an operator's take ends the failover in both.
 
-**Test.** `TestAManualFailoverReachesRelaysOfTheLastVersion`, in `internal/core`, is expected to fail. It covers the rollback.
+**Test.** `TestAManualFailoverReachesRelaysOfTheLastVersion` in `internal/core`.
+
+**Cost.** Older relays keep that take if failback becomes automatic, as they do their own.

@@ -11,3 +11,5 @@
 **Test.** `TestAShortStallOfTheTakenSourceLastsUnderManualFailback` and `TestAStallJustAfterATakeLastsToo` in `internal/core`.
 
 **Cost.** Each such stall sends two more health records.
+
+The same fix covers a source on QUIC that crashes and is back in 2 s (`TestASourceThatIsBackBeforeItsCrashShowedHasLostItsPlace`).

@@ -20,3 +20,5 @@ Counting a relay as cut off for a minute, and only with half the mesh lost, was 
 
 **What no relay can know.** A stock publisher has one connection, and doesn't say whether it has another address. Its relay could only close that connection. But a cut looks the same from there as the death of every relay beyond it,
 and then closing it would darken the only viewers that are left. So it serves its own relay's side.
+
+`TestAStockSourceLeavesAnIngressThatIsCutOff` in `internal/core` shows that, and is marked as expected to fail.

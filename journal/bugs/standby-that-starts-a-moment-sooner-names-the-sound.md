@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the operator's tools.
 
-**Open.**
+**How it showed.** With no line-up, a standby with German and English started 0.05 to 0.3 s before a main source with English and German. `audio` was German at every relay.
 
-**How it shows.** With no line-up, a standby with German and English starts 0.05 to 0.3 s before a main source with English and German. `audio` is German at every relay. [Languages](../../docs/live-edge.md#languages) says that within a second the lower cost counts as the first.
+**Cause.** The main source's ingress repeated the names that it found, so cost decided only if neither had heard of the other.
 
-**Cause.** `facts.restate` (internal/core/naming) puts any stated names before a source's that has stated none. So the cost decides only if both ingresses state theirs before either hears of the other.
+**Fix.** For its first second, a source's own names compete with those that are stated. Ranking unstated names by cost was not enough, since the first record with labels already has a statement.
 
-**Test.** `TestTheCheaperSourceNamesTheSoundIfItStartsAMomentLater`, in `internal/core`, is expected to fail.
+**Test.** `TestTheCheaperSourceNamesTheSoundIfItStartsAMomentLater` in `internal/core`.

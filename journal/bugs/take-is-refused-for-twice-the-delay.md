@@ -2,10 +2,10 @@
 
 **Found by** an independent test of the operator's tools.
 
-**Open.**
+**How it showed.** A standby's uplink added 0.55 to 0.8 s. About 25 s after it connected, a take was refused for 2 s, because the source was said to be 1.1 to 1.6 s behind.
 
-**How it shows.** A standby's uplink adds 0.55 to 0.8 s. About 25 s after it connects, a take is refused for 2 s, because the source is said to be 1.1 to 1.6 s behind. The same take works before and after.
+**Cause.** The ingress had just dated the source's groups later. Until the next was whole, the record had the lateness both in its count and in its delay.
 
-**Cause.** Not traced. `vetStep` (internal/daemon/admin) subtracts a record's `Delay` from its count. The ingress probably dates the source's groups later by then, and for one group the record has the delay in both.
+**Fix.** The delay falls by as much as the dates slip.
 
-**Test.** None yet.
+**Test.** `TestADelayIsNotCountedTwiceWhenItsSourceIsDatedAnew` in `internal/core`.

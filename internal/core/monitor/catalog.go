@@ -60,7 +60,7 @@ func (t *Table) read(now time.Time, s *source) bool {
 	if c != nil {
 		s.formats, s.spoken, s.videos = c.Formats(), relabel(now, c, s.spoken), c.Video.Names()
 		s.cmaf, s.hasCues = inCMAF(c), len(c.Cues.Renditions) > 0
-		if err := s.check(c); err != nil {
+		if err := s.check(c); err != nil && now.Before(s.admitted) {
 			t.cfg.Refuse(s.channel, s.name, err)
 		}
 	}

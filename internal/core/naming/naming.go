@@ -117,9 +117,12 @@ func newFacts(sources []*Source) *facts {
 	return f
 }
 
-// backs reports whether a source has sound for a name, or had when it was lost.
+// backs reports whether a source has sound for a name, or had when it was lost. A lost standby counts for nothing beside a cheaper source.
 func (f *facts) backs(name string, l catalog.Label) bool {
 	return slices.ContainsFunc(f.sources, func(s *Source) bool {
+		if first := f.sources[0]; s.Standing == Lost && first.Standing == Present && first.Cost < s.Cost && first.described() {
+			return false
+		}
 		its, has := s.own[name]
 		return s.Standing != Former && (has && its.Fits(l) || len(s.own.Named(l)) > 0)
 	})
