@@ -133,7 +133,6 @@ func TestAWholeMeshSpeaksOfNoCutWhenTheOnlySourceCrashes(t *testing.T) {
 }
 
 func TestAnEdgeThatIsCutOffJustAfterAnEndDoesNotRepeatIt(t *testing.T) {
-	knownbug.Always(t, `the channel is back, and a newcomer had .* ended`)
 	m := pair(t)
 	first := m.startSource("in1", "main", 0)
 	m.run(6 * time.Second)
@@ -144,6 +143,9 @@ func TestAnEdgeThatIsCutOffJustAfterAnEndDoesNotRepeatIt(t *testing.T) {
 	s := m.watch("edge", "news", "video")
 	if m.run(2 * time.Second); s.wasTold("ended") {
 		t.Errorf("the channel is back, and a newcomer had %v", s.signals)
+	}
+	if !s.over {
+		t.Error("a viewer who comes from the missing relay would not hear of the end")
 	}
 }
 

@@ -18,6 +18,7 @@ One that misses part of it answers 503 for playlists, and 403 to a cache that ca
 
 **Cost.** With no fault too, one who asks over 4 s after the end now waits for the next programme, whoever else is at its relay. While any relay is missing, an HLS player that has not reloaded in the time above gets 503 and not the end.
 
-**Left as it is.** For those 4 s, or two target durations, an edge that is cut off just after the end still says `ended`. That is for viewers whose relay died as the channel ended. `TestAnEdgeThatIsCutOffJustAfterAnEndDoesNotRepeatIt` in `internal/core` is marked as expected to fail.
+**Second fix.** For those 4 s, an edge that was cut off just after the end still said `ended`, for the sake of viewers whose relay had died. The libraries now say that they have been watching, so only they are told (`TestAnEdgeThatIsCutOffJustAfterAnEndDoesNotRepeatIt` in `internal/core`).
+A stock client or an older library whose relay dies just after the end gets `unavailable`. HLS still repeats the end for two target durations, since a newcomer looks like a player that reloads.
 
 **Not tried.** Making the whole track unavailable after 4 s. That would take the end from a slow viewer, and from HLS players of long groups, with no fault at all.

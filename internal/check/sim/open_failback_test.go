@@ -22,7 +22,6 @@ channels:
 
 func TestALateSourceAndOneBehindAnOverfullLinkSettleForGood(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P5 at .*the source changed 4 times with no fault in between`)
 	keepsThePromises(t, twoWays+`
     sources:
       - {name: main, at: [r1], skew: 103ms}

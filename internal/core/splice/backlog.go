@@ -101,7 +101,7 @@ func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
 	if c.Source == a.Source || !a.Usable() || a.queuesWith(c) || len(s.failback.failures) == 0 {
 		return false
 	}
-	if past := s.failback.failures[c.key()]; !past.queued || now.Sub(past.at) >= recentChange {
+	if past := s.failback.failures[c.key()]; !past.queued || a.queues() && now.Sub(past.at) >= recentChange {
 		return false
 	}
 	if !a.queues() {
