@@ -29,3 +29,8 @@ Rerunning the first cases, and two independent tests, then found three faults th
 ## Cost
 
 Every record of a source with tagged sound now carries the names. A relay of dcde4000 cannot serve `NAME~in~LANGUAGE`, so a library that meets another language there gets no sound from it. A cache must key playlists by `lang`.
+
+## What is open
+
+- A name is kept for ten minutes after its language has gone, so that a stock player which reconnects gets no other. A new viewer who asks for that name looks the same (`TestANewViewerOfANameGetsItsNewLanguageSoon`).
+- Relays of dcde4000 keep no last words. If the only source's relay restarts among those alone, its new viewers get the names afresh (`TestNamesOutlastARestartAmongOlderRelays`).

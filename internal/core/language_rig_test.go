@@ -37,8 +37,12 @@ func (m *mesh) cutLink(a, b string) {
 
 // replaceRelay restarts one whose only link is to the edge, and leaves that down.
 func (m *mesh) replaceRelay(name string) {
+	m.removeRelay(name)
+	m.add(name)
+}
+
+func (m *mesh) removeRelay(name string) {
 	m.cutLink("edge", name)
 	m.relays = slices.DeleteFunc(m.relays, func(n *node) bool { return n.name == name })
 	m.replaced++
-	m.add(name)
 }

@@ -56,3 +56,36 @@ func TestAStockSourceLeavesAnIngressThatIsCutOff(t *testing.T) {
 	m.run(10 * time.Second)
 	wantCondition(t, port.Flowing, s)
 }
+
+// Relays of protocol version 5 keep no record of a source that has gone.
+func TestNamesOutlastARestartAmongOlderRelays(t *testing.T) {
+	knownbug.Always(t, `heard \["deu"\], want \["eng"\]`)
+	m := newMesh(t)
+	m.addWithOlderLinks("edge")
+	m.addWithOlderLinks("in2")
+	m.link("edge", "in2")
+	m.run(22 * time.Second)
+	main := m.speak("edge", "main", 0, "eng", "deu")
+	m.speak("in2", "backup", 100, "deu", "eng")
+	m.run(5 * time.Second)
+	main.leave(false)
+	m.removeRelay("in2")
+	m.addWithOlderLinks("in2")
+	m.link("edge", "in2")
+	m.speak("in2", "backup", 100, "deu", "eng")
+	s := m.watch("in2", "news", "audio")
+	m.run(10 * time.Second)
+	s.wantHeard(t, "eng")
+}
+
+func TestANewViewerOfANameGetsItsNewLanguageSoon(t *testing.T) {
+	knownbug.Always(t, `heard \[\], want \["deu"\]`)
+	m := pair(t)
+	main := m.speak("in1", "main", 0, "eng")
+	m.run(10 * time.Second)
+	main.relabel("deu")
+	m.run(time.Minute)
+	s := m.watch("edge", "news", "audio")
+	m.run(10 * time.Second)
+	s.wantHeard(t, "deu")
+}

@@ -6,17 +6,24 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // addWithOlderLinks starts a relay that sends only what protocol version 5 has.
-func (m *mesh) addWithOlderLinks(name string) {
+func (m *mesh) addWithOlderLinks(name string) { m.addBeside("", name) }
+
+// addBeside starts one that does so only to one peer, or to all for "".
+func (m *mesh) addBeside(older, name string) {
 	m.add(name)
 	m.at(name).Node = core.New(core.Config{
-		Name: name, Incarnation: uint64(len(m.relays)) << 20, Directory: m.at(name), OnSwitch: func(status.Switch) {},
+		Name: name, Incarnation: uint64(len(m.relays)+m.replaced) << 20, Directory: m.at(name), OnSwitch: func(status.Switch) {},
 		Send: func(peer string, msg wire.Message) bool {
-			if msg = wire.ForVersion(msg, 5); msg != nil {
+			if older == "" || peer == older {
+				msg = wire.ForVersion(msg, 5)
+			}
+			if msg != nil {
 				_, isMedia := wire.FeedOf(msg)
 				m.flight = append(m.flight, parcel{name, peer, wire.Append(nil, msg, m.start), isMedia})
 			}
@@ -72,4 +79,28 @@ func TestATakenSourceKeepsItsPlaceThroughACutOfItsOlderIngress(t *testing.T) {
 	m.link("edge", "in1")
 	viewer.mustSee(time.Minute, "main backup main")
 	m.mustKnowNoFailure()
+}
+
+func TestAFinishCountsThoughItsSourceWasFirstHeardOfThroughAnOlderRelay(t *testing.T) {
+	m := newMesh(t)
+	m.addWithOlderLinks("old")
+	m.addBeside("old", "edge")
+	m.addBeside("old", "in2")
+	m.link("edge", "old")
+	m.link("edge", "in2")
+	m.run(22 * time.Second)
+	first := m.startSource("in2", "main", 0)
+	s := m.watch("edge", "news", "video")
+	m.run(6 * time.Second)
+	first.gone = true
+	m.removeRelay("in2")
+	m.addBeside("old", "in2")
+	second := m.startSource("in2", "main", 0)
+	m.link("in2", "old")
+	m.run(time.Second)
+	m.link("in2", "edge")
+	m.run(10 * time.Second)
+	second.exit(true)
+	m.run(10 * time.Second)
+	wantCondition(t, port.Ended, s)
 }

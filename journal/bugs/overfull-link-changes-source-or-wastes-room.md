@@ -29,5 +29,5 @@ Now a group that waits only for the one before is exempt from `losingMargin`. Al
 **A catalog never arrives.** Seed 7100040898 with `-crowded`, and `TestACatalogCrossesAnOverfullLinkAfterItsSourceMoves`. Its frame was half sent as a spare when its feed became primary. It went on as a burst,
 and a link that is always busy with live frames has no room for bursts. A frame that never expires now starts again as a live one. The queue's test of a frame that goes on in pieces gives it an expiry, as all media has.
 
-**Still open.** Tracks still don't share such a link evenly, so one can stop for 9 s. The late source and the other may still change places once a minute.
+**Still open.** Tracks still don't share such a link evenly, so one can stop for 9 s.
 By the queue's rules, a state group of over eight frames would wait as that catalog did. `TestTwoTracksShareAnOverfullLink` is marked for the first: at 88%, a track stops for 13.5 s.

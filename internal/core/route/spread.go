@@ -106,6 +106,9 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 		return
 	}
 	merged, order := ours, theirs.compare(&ours)
+	if order < 0 && ours.inferred && ours.life == theirs.life && !it.flooded {
+		order = 1 // the ingress's own word has come with its records
+	}
 	if t.outdates(theirs.Health, ours.Health) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}

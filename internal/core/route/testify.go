@@ -22,6 +22,7 @@ func (t *Table) write(r *record, fate Fate) {
 	t.adopt(r.channel, Word{
 		Source: r.source, Ingress: r.ingress.name, Fate: fate, Cost: r.cost, Present: t.present(r.sourceKey), At: t.now,
 		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, Replaced: r.void && fate == Lost,
+		inferred:   r.ingress != t.self,
 		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.connected,
 	})
 }
