@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 )
 
@@ -28,5 +29,16 @@ func TestARelayThatIsCutOffDoesNotRepeatAnOldEnd(t *testing.T) {
 
 		r.cutOff, r.inView = false, false
 		equal(t, r.outline(t), "100 101 102 end")
+	})
+}
+
+// The channel may be back beyond the cut. But a player that reloads its playlist is owed the end, and asks in the same way.
+func TestANewPlayerAtARelayThatHasJustBeenCutOffGetsNoOldEnd(t *testing.T) {
+	knownbug.Always(t, "status 200, want 503")
+	watched(t, func(t *testing.T, r *relay) {
+		r.signal(port.Ended)
+		r.gone, r.cutOff = true, true
+		time.Sleep(3 * time.Second)
+		expect(t, r.get("video.list.m3u8"), http.StatusServiceUnavailable)
 	})
 }
