@@ -38,14 +38,35 @@ func (v *viewer) collect(channel, track string) func() []*client.Group {
 
 // announce gives both receivers a cue for a break that is some time ahead.
 func (st *station) announce(id uint32, ahead time.Duration) {
-	ticks, now := st.encoder.picture.Track.Ticks, st.encoder.next()
+	st.main.announceAhead(id, ahead)
+	st.backup.announceAhead(id, ahead)
+}
+
+func (r *receiver) announceAhead(id uint32, ahead time.Duration) {
+	ticks, now := r.encoder.picture.Track.Ticks, r.encoder.next()
 	section := cuetest.Break(id, ticks(now+ahead))
 	cue, err := scte35.Parse(section)
-	st.must(err)
-	for _, r := range []*receiver{st.main, st.backup} {
-		st.must(r.source.ExpectCues())
-		r.source.Cue(ticks(now+ahead), ticks(now), cue, section)
-	}
+	r.st.must(err)
+	r.st.must(r.source.ExpectCues())
+	r.source.Cue(ticks(now+ahead), ticks(now), cue, section)
+}
+
+func TestTheCuesOfAStandbyWithAnotherFeedAreNotPlayed(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) {
+		st.backup.kill()
+		st.play(2 * s)
+		st.backup.ownEncoder()
+		st.backup.start()
+		st.backup.encoder.start(9000 * s)
+		st.play(10 * s)
+		st.main.announceAhead(1, 2*s)
+		st.backup.announceAhead(77, 6*s)
+		cues := st.viewer.collect("tv", catalog.CueTrack)
+		if st.play(12 * s); len(cues()) != 1 || cues()[0].Source != "main" {
+			st.t.Errorf("the main source's one cue came as %d", len(cues()))
+		}
+	})
 }
 
 func TestAFeedThatLosesALittleAndIsThenLateRepeatsNoCue(t *testing.T) {

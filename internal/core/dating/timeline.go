@@ -60,7 +60,12 @@ func (k *Clock) numberedAhead(other *Clock) time.Duration {
 
 // OtherFeed reports whether two sources state unlike shifts for one group. Their numbers then agree only by the clock. Either may be nil.
 func (k *Clock) OtherFeed(other *Clock) bool {
-	return k != nil && other != nil && k.Seq == other.Seq && k.feed.Stated && other.feed.Stated && (k.feed.Shift-other.feed.Shift).Abs() > LagStep
+	return k != nil && other != nil && k.Seq == other.Seq && k.OtherShift(other)
+}
+
+// OtherShift is OtherFeed for their latest groups. It also holds for one feed, while only one source has reached a step.
+func (k *Clock) OtherShift(other *Clock) bool {
+	return k != nil && other != nil && k.feed.Stated && other.feed.Stated && (k.feed.Shift-other.feed.Shift).Abs() > LagStep
 }
 
 func (k *Clock) feedTime() fmp4.FeedTime {

@@ -90,7 +90,7 @@ func (s *Splicer) leads(c *candidate) bool { return c.Source.Name == s.active.So
 
 // waiting returns c's first event that viewers may yet be given, whole or not, or nil.
 func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
-	if !c.Aligned() {
+	if !c.Aligned() || s.holdsCues() && s.hasOtherFeed(now, c) {
 		return nil
 	}
 	copies := c.Hold.Copies()
@@ -111,6 +111,14 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 		}
 	}
 	return nil
+}
+
+// hasOtherFeed reports whether c's source has another feed than the picture that plays. Its cues are then for another programme.
+func (s *Splicer) hasOtherFeed(now time.Time, c *candidate) bool {
+	lead := s.channel.leadTrack(now)
+	return !s.leads(c) && lead != nil && lead.active != nil && slices.ContainsFunc(lead.candidates, func(own *candidate) bool {
+		return own.Source == c.Source && own.Clock.OtherShift(lead.active.Clock)
+	})
 }
 
 // isRepeat reports whether viewers have had an event, though its number doesn't say so. Sources that count
