@@ -310,3 +310,15 @@ func TestCopiesAreComparedByTimeAndNotByFrames(t *testing.T) {
 		t.Errorf("group %d came first, from %s with %d frames", g.Seq, g.Source, len(g.Frames))
 	}
 }
+
+func TestALoneSourcesGroupThatLacksOneFrameIsSkipped(t *testing.T) {
+	knownbug.Always(t, "delivered with 49 of its 50 frames")
+	for _, p := range withoutACount {
+		m := pair(t)
+		p.frames = cutting(22, 49)
+		m.airVideo("in1", "main", 0, p)
+		s := m.view("video", media.DefaultBudget)
+		m.run(32 * time.Second)
+		s.wantOnlyWholeGroups(t)
+	}
+}

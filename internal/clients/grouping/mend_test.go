@@ -97,6 +97,16 @@ func TestTheRecipesPublishNoGroupThatLostPartOfALargePicture(t *testing.T) {
 
 func TestTheRecipesLoseNoPictureThatFillsItsLastPacketAtASplice(t *testing.T) {
 	t.Parallel()
+	spliceAfterFullPackets(t, 0)
+}
+
+func TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `groups .* have \d+ pictures`)
+	spliceAfterFullPackets(t, 3)
+}
+
+func spliceAfterFullPackets(t *testing.T, firstCount byte) {
 	const packetSize, pictures = 188, 256
 	var input []byte
 	for from := 1000.0; from < 1010; from += 2 {
@@ -110,6 +120,9 @@ func TestTheRecipesLoseNoPictureThatFillsItsLastPacketAtASplice(t *testing.T) {
 				clear(packet[4+copy(packet[4:], packet[5+packet[4]:]):])
 			}
 			break
+		}
+		for packet := range slices.Chunk(segment, packetSize) {
+			packet[3] = packet[3]&0xf0 | (packet[3]+firstCount)&0xf
 		}
 		input = append(input, segment...)
 	}

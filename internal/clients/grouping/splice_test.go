@@ -54,3 +54,12 @@ func TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn(t *testing.T) 
 		t.Fatalf("the picture has groups %v", video.seqs)
 	}
 }
+
+// ffmpeg counts the last minute before a wrap as negative, which MP4 cannot carry.
+func TestALoneReceiverThatStartsJustBeforeAWrapPublishesAtOnce(t *testing.T) {
+	knownbug.Always(t, `the first group began at 0s`)
+	video, _ := fakeFeed{from: -fakeStart.Seconds() - 20, to: -fakeStart.Seconds() + 10}.cut(t)
+	if first := video.groups[0][0].PTS(); len(video.groups) < 13 {
+		t.Errorf("the first group began at %v", first)
+	}
+}
