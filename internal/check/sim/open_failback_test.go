@@ -53,3 +53,31 @@ faults:
 		t.Errorf("the source changed %d times, want 2", switches)
 	}
 }
+
+func TestATakeBesideASlowLinkChangesTheSourceOnce(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `P5 at .*the source changed 4 times with no fault in between`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 8ms}
+    - {between: [r2, r0], rtt: 8ms}
+    - {between: [r3, r1], rtt: 2ms}
+    - {between: [r2, r3], cost: 100, rtt: 26ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 381ms, batch: 5}
+      - {name: spare, at: [r2]}
+viewers:
+  - {at: [r3], join: 203ms}
+faults:
+  - {do: exit, sources: {name: main}, at: 28.812s, for: 2.568s}
+  - {do: slow, links: [[r2, r0]], at: 29.729s, rate: 1.024kbit}
+  - {do: take, sources: {name: main}, at: 33.995s, for: 14.736s, to: r3}
+`)
+}

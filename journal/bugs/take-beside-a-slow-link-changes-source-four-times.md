@@ -1,0 +1,9 @@
+# A take beside a slow link changes the source four times (open)
+
+**Found by** a sweep of the simulator: seed 9920000655, one of 1,000 with `-takes -lineup`.
+
+**How it shows.** Both sources enter at one relay, whose cheapest path has all but stopped. An operator takes the source that trails and sends its frames in batches. Viewers change source four times within 5 s, which breaks P5. Nothing is skipped.
+
+**Cause.** Not traced, and no fix was tried.
+
+**Test.** `TestATakeBesideASlowLinkChangesTheSourceOnce` in `internal/check/sim`, marked as expected to fail.
