@@ -112,8 +112,11 @@ func TestAReceiverThatStartsCutOffCountsTheWrapsOnceItIsLinked(t *testing.T) {
 	s := newStudio(t)
 	s.Relay("mid1").Kill()
 	args := testCard + encode + "-tune zerolatency "
-	s.source("standby", 10, args+fmt.Sprintf("-output_ts_offset %f ", 5000+oneWrap)+toMP4)
-	_, main := s.source("main", 0, args+"-output_ts_offset 5000 "+toMP4)
+	_, _, standbyGate := s.loaded("standby", 10, args+fmt.Sprintf("-output_ts_offset %f ", 4998+oneWrap)+toMP4)
+	_, main, mainGate := s.loaded("main", 0, args+"-output_ts_offset 5000 "+toMP4)
+	standbyGate.Close() // the one that has counted a wrap was there first
+	time.Sleep(2 * time.Second)
+	mainGate.Close()
 	own := s.Hitless("own", "watch", "--lines", "--track", "video", "--relay", s.Relay("main").URL(), "tv")
 	awaitOutput(t, own, `(?s)(group=25\d\d .*){2}`) // by when it has seen its own group
 	s.Restart("mid1")
