@@ -55,3 +55,13 @@ func TestAShortJumpInAFeedThatHasBecomeLateCostsNothing(t *testing.T) {
 		st.encoder.step(500 * ms)
 	})
 }
+
+// Its first timestamp happens to be the one at which it stopped, so it passes for a sender that resumes, and is late.
+func TestAnEncoderThatRestartsJustAfterAWrapIsLive(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `video lacks 9\.96s to \d\d`)
+	onAir(t, pal, wrap-10*s, func(st *station) {
+		st.play(1500 * ms)
+		st.restartEncoder(3*s, fromStart, st.main, st.backup)
+	})
+}
