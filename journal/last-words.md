@@ -24,6 +24,15 @@ A word has a generation and a fate: live, lost or finished. It also keeps the so
 - **Who replaced whom is a fact too.** The newcomer's ingress marks the word that it replaces. Before, each relay guessed by the order in which it heard.
 - **Relays of protocol 5 pass no words on.** An update of records is therefore marked if its words came with it. A relay that gets an unmarked one writes the words itself, and it exchanges rosters with such peers as before.
 
+## Namesakes
+
+An independent check found three bugs with one cause. Which of two connections had the last word went by when they began, and by a guess that the earlier one was dead. The missing fact is when each last brought frames.
+
+- A word says when its connection is last known to have been alive, and a loss since when it was silent. One rule, `Word.covers`, decides at both ingresses whether a finish stands for the other connection.
+- An ingress keeps a finish or a loss that gave way to another's word, and judges it again when that one ends. With finishes alone kept, 66 of 2,500 new stories gave a false `ended`. With both, none did.
+
+Health records were not used as the sign of life. They change only every ten minutes, and show a stall seconds late.
+
 ## What failed on the way
 
 - A source that came back at the same ingress still counted as a newcomer, and replaced its lost partner. The existing tests caught that.
@@ -37,6 +46,7 @@ A word has a generation and a fate: live, lost or finished. It also keeps the so
 
 Every simulated run now ends with all sources finishing, some after quick restarts and some while a relay is paused or dead. No viewer may get `ended` before the last, and all must within 10 s.
 `go test ./internal/core/route -run WhateverItMissed -stories N` plays stories in which sources move, crash and finish during faults, and compares every relay's answer with the truth.
+`-run StandsForANamesake` does so for one name at two relays, with flaps, dead connections and cuts.
 
 ## Cost
 

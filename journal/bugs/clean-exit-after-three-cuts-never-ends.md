@@ -6,4 +6,8 @@
 
 **Cause.** The publisher opens a copy at b for each cut, and b counts the end of each as a loss. It damps the source, and so keeps its record for 15 s after it has left. `Table.belongsToLater` takes that record for a live, later connection, so a does not write the finish. Then b writes a loss.
 
-**Open.** `TestAFinishOutranksADampedCopyThatHadAlreadyLeft` in `internal/core/route` is expected to fail.
+**Fix.** A damped record no longer holds back a finish. Its ingress knows whether the source is there, and takes the word back if so. If not, it withdraws the record at once. That also mends an `ended` that came 12 s late after a flapping source had moved.
+
+**Tests.** `TestAFinishOutranksADampedCopyThatHadAlreadyLeft`, `TestADampedRecordDoesNotDelayAFinishElsewhere` and `TestAFinishStandsForANamesakeOnlyIfThatHadStopped` in `internal/core/route`.
+
+**Cost.** A finish ends the damping at the other relay too.

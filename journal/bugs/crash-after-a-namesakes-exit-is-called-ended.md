@@ -6,4 +6,10 @@
 
 **Cause.** `Table.outlived` takes any older connection for a dead one for 40 s after a finish elsewhere, even while it brings groups. So a neither takes the word back nor writes the loss.
 
-**Open.** `TestACrashIsALossThoughANamesakeHasJustFinished` in `internal/core/route` is expected to fail.
+**Fix.** The ingress tells routing once a second that a source brings frames. A finish stands only for [a connection that has shown no life since](../last-words.md#namesakes). One that has takes its word back.
+
+**Tests.** `TestACrashIsALossThoughANamesakeHasJustFinished` and `TestAFinishStandsForANamesakeOnlyIfThatHadStopped` in `internal/core/route`; `TestASourceThatOutlivesItsNamesakeAndCrashesHasNotEnded` in `internal/core`.
+
+**Cost.** One request to the router each second for each source.
+
+**Open.** Life takes two frames a second apart to show, since a relay that wakes reads what a dead connection left. So a crash within 2 s of the namesake's exit can still pass for a move. `TestACrashJustAfterANamesakesFinishIsALoss` is expected to fail.

@@ -6,4 +6,8 @@
 
 **Cause.** Relay b has written two generations, and a only one. `Table.insist` writes the finish again only if a's connection began after b's, though b's had ended before the finish.
 
-**Open.** `TestAFinishOutranksTheEarlierLossOfACopyBeyondACut` in `internal/core/route` is expected to fail.
+**Fix.** A loss says since when its connection was silent. An ingress keeps a finish that gave way, and writes it again if the other connection [turns out to have been dead by then](../last-words.md#namesakes).
+
+**Tests.** `TestAFinishOutranksTheEarlierLossOfACopyBeyondACut` and `TestAFinishStandsForANamesakeOnlyIfThatHadStopped` in `internal/core/route`.
+
+**Cost.** Two more numbers in a word. `ended` still waits until b has given up its dead connection, which took 26 s from the exit.

@@ -7,4 +7,8 @@ In one larger run the sound was then `unavailable` for 50 s, while the picture p
 
 **Cause.** The source's last word waits in the paused relay's socket, so its health record seems that much younger there. When the link opens again, `Table.receiveWord` lets that copy replace the ingress's own, as the later one.
 
-**Open.** `TestARelayThatWakesDoesNotMakeALastRecordYounger` in `internal/core/route` is expected to fail.
+**Fix.** Dates only err towards later, so of two copies of one record the earlier date stands. The record in an ingress's finish or loss outranks those in its earlier words, whatever their dates (`Table.hasBetterHealth`).
+
+**Test.** `TestARelayThatWakesDoesNotMakeALastRecordYounger` in `internal/core/route`.
+
+**Cost.** None.

@@ -24,6 +24,7 @@ const (
 // silence is what a source's media says of whether it is running.
 type silence struct {
 	heard  time.Time // its last frame
+	told   time.Time // the last that Config.Heard was told of
 	silent bool
 	until  time.Time // when that ends, if frames have come again
 
@@ -122,5 +123,9 @@ func (s *Source) unresponsive(now time.Time) bool {
 func (s *Source) hear(now time.Time, k *track) {
 	if s.heard = now; !k.mayRest {
 		s.flowed = now
+	}
+	if cfg := &s.table.cfg; cfg.Heard != nil && now.Sub(s.told) >= cfg.HeardEvery {
+		s.told = now
+		cfg.Heard(s.key.channel, s.key.name)
 	}
 }

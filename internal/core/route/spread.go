@@ -22,6 +22,7 @@ type wordItem struct {
 	channel string
 	Word
 	age, healthAge, healthIdle, span time.Duration // of At, Health.Made, HealthUntil and connected
+	aliveAfter, silentAfter          time.Duration // from connected; 0 if it is not known
 	flooded                          bool          // it does not go with a record
 }
 
@@ -33,6 +34,7 @@ type wordedItem struct {
 
 func (t *Table) encodeWord(channel string, w Word, flooded bool) []byte {
 	it := wordItem{channel: channel, Word: w, flooded: flooded, span: max(t.now.Sub(cmp.Or(w.connected, w.At)), 0)}
+	it.aliveAfter, it.silentAfter = sinceConnected(&w, w.alive), sinceConnected(&w, w.silent)
 	if w.Present && w.Fate == Live {
 		it.Health = Health{}
 		return it.append(nil)
@@ -41,6 +43,14 @@ func (t *Table) encodeWord(channel string, w Word, flooded bool) []byte {
 		it.healthAge, it.healthIdle = max(t.now.Sub(w.Health.Made), 0), max(t.now.Sub(w.HealthUntil), 0)
 	}
 	return it.append(nil)
+}
+
+// sinceConnected rounds up, so that the time errs towards later as ages do.
+func sinceConnected(w *Word, at time.Time) time.Duration {
+	if at.IsZero() {
+		return 0
+	}
+	return max(at.Sub(w.connected), 1) + time.Millisecond - 1
 }
 
 // offerWords opens a link.
@@ -99,7 +109,12 @@ func (t *Table) spreadLastWords(n *node) {
 func (t *Table) receiveWord(from *peer, it wordItem) {
 	key, theirs := sourceKey{it.channel, it.Source}, it.Word
 	theirs.At, theirs.Health.Made, theirs.HealthUntil = t.now.Add(-it.age), t.now.Add(-it.healthAge), t.now.Add(-it.healthIdle)
-	theirs.connected = t.now.Add(-it.span)
+	if theirs.connected = t.now.Add(-it.span); it.aliveAfter > 0 {
+		theirs.alive = theirs.connected.Add(it.aliveAfter)
+	}
+	if it.silentAfter > 0 {
+		theirs.silent = theirs.connected.Add(it.silentAfter)
+	}
 	ours, known := t.words.of(key)
 	if !known && !t.hasRoomFor(key) {
 		t.stats.Refused++
@@ -109,7 +124,7 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	if order < 0 && ours.inferred && ours.life == theirs.life && !it.flooded {
 		order = 1 // the ingress's own word has come with its records
 	}
-	if t.outdates(theirs.Health, ours.Health) {
+	if t.hasBetterHealth(&theirs, &ours) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}
 	merged.newcomer = theirs.newcomer && (!known || ours.newcomer && ours.life == theirs.life)
@@ -121,13 +136,16 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 			t.pending = true
 			from.words.add(t.encodeWord(it.channel, merged, true))
 		}
-	case known && t.insist(it.channel, &merged, &theirs):
+	case known && t.insist(it.channel, merged, &theirs):
 		return
 	default:
 		// A word that comes ahead of its record is not to pass for a loss meanwhile.
 		theirs.Present = t.present(key) || theirs.Present && theirs.Fate == Live && t.expect(key)
 		theirs.Health, theirs.HealthUntil, theirs.newcomer = merged.Health, merged.HealthUntil, merged.newcomer
 		merged = theirs
+		if own := t.ownLast(ours); own != nil && !theirs.livedAt(own.At) {
+			merged.withheld = own
+		}
 	}
 	if known && order <= 0 && merged.Replaced == ours.Replaced && merged.newcomer == ours.newcomer {
 		t.store(it.channel, merged)
@@ -172,7 +190,7 @@ func (it wordItem) append(b []byte) []byte {
 	for _, text := range []string{it.channel, it.Source, it.Ingress, it.Health.Record} {
 		b = appendString(b, text)
 	}
-	for _, age := range []time.Duration{it.age, it.healthAge, it.healthIdle, it.span} {
+	for _, age := range []time.Duration{it.age, it.healthAge, it.healthIdle, it.span, it.aliveAfter, it.silentAfter} {
 		b = binary.AppendUvarint(b, uint64(age.Milliseconds()))
 	}
 	return binary.AppendUvarint(b, uint64(it.Cost))
@@ -186,6 +204,7 @@ func (r *reader) word() (it wordItem) {
 	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
 	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)
 	it.age, it.healthAge, it.healthIdle = r.age("age of a word"), r.age("age of a health record"), r.age("time since a health record")
-	it.span, it.Cost = r.age("age of a connection"), uint32(r.number("cost of a source", math.MaxUint32))
+	it.span, it.aliveAfter, it.silentAfter = r.age("age of a connection"), r.age("time to a sign of life"), r.age("time to a silence")
+	it.Cost = uint32(r.number("cost of a source", math.MaxUint32))
 	return it
 }

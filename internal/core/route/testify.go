@@ -7,24 +7,26 @@ import (
 )
 
 // This file is how an ingress writes its sources' words. A name may be connected at two ingresses, as when a source
-// moves, and its word then belongs to the later connection.
+// moves, and its word then belongs to the later connection (namesake.go).
 //
 // A relay of protocol version 5 neither writes words nor passes them on. So where records come from or through
 // one, the relay that gets them writes what their ingress would have.
 
-// deadConnection is longer than an ingress takes to find that a silent connection is gone. If its source
-// has moved and finished in that time, the loss is none.
-const deadConnection = 40 * time.Second
-
 // write gives r's source a new word.
-func (t *Table) write(r *record, fate Fate) {
+func (t *Table) write(r *record, fate Fate) { t.adopt(r.channel, t.nextWord(r, fate)) }
+
+func (t *Table) nextWord(r *record, fate Fate) Word {
 	old, known := t.words.of(r.sourceKey)
-	t.adopt(r.channel, Word{
+	w := Word{
 		Source: r.source, Ingress: r.ingress.name, Fate: fate, Cost: r.cost, Present: t.present(r.sourceKey), At: t.now,
 		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, Replaced: r.void && fate == Lost,
 		inferred:   r.ingress != t.self,
 		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.connected,
-	})
+	}
+	if w.alive = r.alive; fate == Lost {
+		w.silent = r.silent()
+	}
+	return w
 }
 
 // HadPartner notes that a local source says that it has had a partner, which the channel's end must then wait to hear of.
@@ -78,6 +80,9 @@ func (t *Table) depart(r *record, fate Fate, worded bool) {
 		t.write(r, fate)
 		return
 	}
+	if r.ingress == t.self {
+		w.withheld = t.ownLast(t.nextWord(r, fate))
+	}
 	if w.Present = t.present(r.sourceKey); w.Fate == Live {
 		w.At = t.now
 	}
@@ -87,18 +92,17 @@ func (t *Table) depart(r *record, fate Fate, worded bool) {
 	t.adopt(r.channel, w)
 }
 
-// outlived reports whether r may be the dead connection of a source that has since finished elsewhere.
-func (t *Table) outlived(r *record, w *Word) bool {
-	return w.Fate == Finished && w.At.After(r.connected) && t.now.Sub(w.At) < deadConnection
-}
-
 // belongsToLater reports whether r's end is to leave alone the word of a later connection.
 // A finish counts once that one is out of reach, since a source finishes wherever it still can.
+// So it does if that one is damped, and may have left. If it is there, its ingress insists.
 func (t *Table) belongsToLater(r *record, w *Word, fate Fate) bool {
 	if w.life == r.ingress.id || w.Fate != Live {
 		return false
 	}
-	return t.holds(w.life, r.sourceKey) || fate == Lost && !t.inView(w.Ingress)
+	if t.holds(w.life, r.sourceKey) {
+		return fate == Lost || !t.byID[w.life].records.all[r.sourceKey].unstable
+	}
+	return fate == Lost && !t.inView(w.Ingress)
 }
 
 // holds reports whether a source is in reach at one life of an ingress.
@@ -184,20 +188,6 @@ func (t *Table) precedes(w, own *Word) bool {
 	return earlierLife || !w.At.After(own.connected)
 }
 
-// insist writes an own word again, above one that would win though it tells of an earlier connection.
-// The ingress could not know of that generation, as it had just started or was cut off.
-func (t *Table) insist(channel string, own, theirs *Word) bool {
-	over := (!theirs.Present || theirs.Fate != Live) && t.precedes(theirs, own)
-	maybeDead := own.Fate == Live || own.Fate == Finished && theirs.At.Sub(own.At) < deadConnection
-	if later := over || maybeDead && theirs.connected.Before(own.connected); !later || own.life != t.self.id || theirs.life == t.self.id {
-		return false
-	}
-	own.generation = theirs.generation + 1
-	t.adopt(channel, *own)
-	t.flood(nil, channel, *own)
-	return true
-}
-
 // reviewWords brings this ingress's words into line with its line-up, and with those that it has heard since it wrote them.
 func (t *Table) reviewWords() {
 	if t.cfg.Barred != nil {
@@ -229,6 +219,7 @@ func (t *Table) reviewWords() {
 // reconnect notes that a new connection has taken a local source's record, and with that its word.
 func (t *Table) reconnect(r *record) {
 	r.connected, r.heir, r.void = t.now, true, false
+	r.heard, r.alive, r.left = time.Time{}, time.Time{}, time.Time{}
 	if w, _ := t.words.of(r.sourceKey); w.life != t.self.id {
 		t.reclaim(r)
 	} else {

@@ -28,13 +28,13 @@ func (m mesh) whileApart(a, b string, do func()) {
 }
 
 func TestACrashIsALossThoughANamesakeHasJustFinished(t *testing.T) {
-	knownbug.Always(t, "the crash passes for a finish")
 	m := start(t, "a-e-b", "main@a")
 	m.Publish(m.source("main@b"))
 	m.Run(5 * time.Second)
 	m.exitCleanly("main@b")
 	for i := range 10 { // it is plainly alive
 		m.at("a").SetHealth(m.Now(), "c", "main", fmt.Sprint("record ", i))
+		m.at("a").Heard(m.Now(), "c", "main")
 		m.Run(3 * time.Second)
 	}
 	m.Withdraw(m.source("main@a"))
@@ -44,7 +44,6 @@ func TestACrashIsALossThoughANamesakeHasJustFinished(t *testing.T) {
 }
 
 func TestAFinishOutranksTheEarlierLossOfACopyBeyondACut(t *testing.T) {
-	knownbug.Always(t, "the finish counts as a loss")
 	m := start(t, "a-e-b", "main@a")
 	m.whileApart("e", "b", func() {
 		m.Publish(m.source("main@b"))
@@ -59,7 +58,6 @@ func TestAFinishOutranksTheEarlierLossOfACopyBeyondACut(t *testing.T) {
 }
 
 func TestARelayThatWakesDoesNotMakeALastRecordYounger(t *testing.T) {
-	knownbug.Always(t, `the record has become [\d.]+s younger`)
 	m := start(t, "a-b", "main@a")
 	m.at("a").SetHealth(m.Now(), "c", "main", "its last record")
 	made := m.Now()
@@ -76,7 +74,6 @@ func TestARelayThatWakesDoesNotMakeALastRecordYounger(t *testing.T) {
 }
 
 func TestAFinishOutranksADampedCopyThatHadAlreadyLeft(t *testing.T) {
-	knownbug.Always(t, "the damped copy's loss stands")
 	m := start(t, "a-e-b", "main@a")
 	for range 3 {
 		m.Publish(m.source("main@b"))
@@ -87,6 +84,23 @@ func TestAFinishOutranksADampedCopyThatHadAlreadyLeft(t *testing.T) {
 	m.exitCleanly("main@a")
 	if m.Run(30 * time.Second); m.at("e").FinishedAt("c").IsZero() {
 		t.Errorf("the damped copy's loss stands: %+v", m.at("e").Words("c"))
+	}
+}
+
+func TestADampedRecordDoesNotDelayAFinishElsewhere(t *testing.T) {
+	m := play(t, "finish spare@b, lose main@a, publish main@a, lose main@a, publish main@a, lose main@a, publish main@b, finish main@b")
+	if m.Run(time.Second); m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the edge has %+v", m.at("e").Words("c"))
+	}
+}
+
+func TestACrashJustAfterANamesakesFinishIsALoss(t *testing.T) {
+	knownbug.Always(t, "the crash passes for a finish")
+	m := play(t, "finish spare@b, publish main@b, finish main@b")
+	m.at("a").Heard(m.Now(), "c", "main")
+	m.Withdraw(m.source("main@a"))
+	if m.Run(time.Second); !m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the crash passes for a finish: %+v", m.at("e").Words("c"))
 	}
 }
 

@@ -57,6 +57,9 @@ type Word struct {
 	newcomer   bool      // nobody knows of an earlier source of its name, and it has replaced none
 	partnered  bool      // see Table.HadPartner
 	connected  time.Time // later than the truth, as At is
+	alive      time.Time // likewise: when it is last known to have sent frames, if ever
+	silent     time.Time // likewise: if it was lost, since when it is known to have sent none
+	withheld   *Word     // a finish or loss at this ingress that gave way to this word; it is not passed on
 }
 
 // compare orders the words of one source, the same way at every relay.
@@ -172,6 +175,21 @@ func (t *Table) keepHealth(key sourceKey, h Health) {
 		w.Health, w.HealthUntil = h, t.now
 		t.store(key.channel, w)
 	}
+}
+
+// hasBetterHealth reports whether a peer's word has a record to take in place of ours. The time
+// that it waited on its way makes it seem later, so its date decides only where nothing else does.
+func (t *Table) hasBetterHealth(theirs, ours *Word) bool {
+	order, both := theirs.compare(ours), theirs.Health.Record != "" && ours.Health.Record != ""
+	switch oneWriter := both && theirs.life == ours.life; {
+	case both && order <= 0 && theirs.Health.Record == ours.Health.Record:
+		return order == 0 && theirs.Health.Made.Before(ours.Health.Made)
+	case oneWriter && order < 0 && ours.Fate != Live:
+		return t.cfg.Outdates != nil && !t.cfg.Outdates(ours.Health.Record, theirs.Health.Record)
+	case oneWriter && order > 0 && theirs.Fate != Live:
+		return t.cfg.Outdates == nil || t.cfg.Outdates(theirs.Health.Record, ours.Health.Record)
+	}
+	return t.outdates(theirs.Health, ours.Health)
 }
 
 // outdates reports whether a word is to have one health record in place of another.

@@ -70,21 +70,23 @@ func (s *story) move(name string) {
 	s.step(func() { s.Publish(routing.Source{Host: to, Channel: "c", Name: name}) }, "move", name, to.Name)
 }
 
-// underFault does something while a relay is paused, cut off or dead.
-func (s *story) underFault(do func()) {
-	h := s.anyHost()
-	eachEnd := func(change func(*simnet.Link, *simnet.Host)) func() {
-		return func() {
-			for _, other := range s.Hosts {
-				if l := h.LinkTo(other.Name); l != nil && other != h {
-					change(l, h)
-					change(l, other)
-				}
+// eachEnd returns a step that changes both ends of all a relay's links.
+func (s *story) eachEnd(h *simnet.Host, change func(*simnet.Link, *simnet.Host)) func() {
+	return func() {
+		for _, other := range s.Hosts {
+			if l := h.LinkTo(other.Name); l != nil && other != h {
+				change(l, h)
+				change(l, other)
 			}
 		}
 	}
+}
+
+// underFault does something while a relay is paused, cut off or dead.
+func (s *story) underFault(do func()) {
+	h := s.anyHost()
 	kind := s.rng.IntN(4)
-	fault := [][2]func(){{h.Pause, h.Wake}, {eachEnd((*simnet.Link).Cut), eachEnd((*simnet.Link).Heal)}, {h.Crash, h.Start}, {h.PowerOff, h.Start}}[kind]
+	fault := [][2]func(){{h.Pause, h.Wake}, {s.eachEnd(h, (*simnet.Link).Cut), s.eachEnd(h, (*simnet.Link).Heal)}, {h.Crash, h.Start}, {h.PowerOff, h.Start}}[kind]
 	s.step(fault[0], []string{"pause", "cut off", "crash", "power off"}[kind], h.Name)
 	do()
 	s.step(fault[1], "undo")
@@ -127,14 +129,18 @@ func (s *story) play() (finished bool) {
 }
 
 func TestEveryRelayKnowsWhetherAllSourcesFinishedWhateverItMissed(t *testing.T) {
-	seeds := []uint64{564, 587, 900, 2205, 2312, 11569, 13673} // each needs a rule that most stories don't
+	playStories(t, (*story).play, 564, 587, 900, 2205, 2312, 11569, 13673) // each needs a rule that most stories don't
+}
+
+func playStories(t *testing.T, play func(*story) (finished bool), seeds ...uint64) {
+	t.Helper()
 	for i := range *stories {
 		seeds = append(seeds, *firstStory+i)
 	}
 	for _, seed := range seeds {
 		rng := rand.New(rand.NewPCG(seed, 6))
 		s := story{Mesh: routing.New(simnet.Random(rng, 3+rng.IntN(4), rng.IntN(2), 40*time.Millisecond), rng), rng: rng}
-		finished := s.play()
+		finished := play(&s)
 		if err := s.Check(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
