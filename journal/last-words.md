@@ -30,6 +30,7 @@ An independent check found three bugs with one cause. Which of two connections h
 
 - A word says when its connection is last known to have been alive, and a loss since when it was silent. One rule, `Word.covers`, decides at both ingresses whether a finish stands for the other connection.
 - An ingress keeps a finish or a loss that gave way to another's word, and judges it again when that one ends. With finishes alone kept, 66 of 2,500 new stories gave a false `ended`. With both, none did.
+- Once a third relay could fail too, 11 of 10,000 failed. In most, a word had waited in a paused relay's socket and so seemed later. A copy that dates a finish or loss a second earlier is now news, and is flooded. In the rest, a damped source's loss was dated by the end of its damping.
 
 Health records were not used as the sign of life. They change only every ten minutes, and show a stall seconds late.
 

@@ -36,19 +36,16 @@ func (r *record) silent() time.Time {
 	return r.left
 }
 
-// livedAt reports whether w's connection is known to have been alive at some time, or since.
-func (w *Word) livedAt(at time.Time) bool { return !cmp.Or(w.alive, w.connected).Before(at) }
-
 // covers reports whether w is a finish that also stands for the connection of another word. That
 // must have shown no life since. If it is the later connection, it must have been silent by then.
 func (w *Word) covers(o *Word) bool {
 	dead := o.connected.Before(w.connected) || !o.silent.IsZero() && o.silent.Before(w.At)
-	return w.Fate == Finished && dead && !o.livedAt(w.At) && o.At.Sub(w.At) < deadConnection
+	return w.Fate == Finished && dead && cmp.Or(o.alive, o.connected).Before(w.At) && o.At.Sub(w.At) < deadConnection
 }
 
 // outlived reports whether r may be the dead connection of a source that has since finished elsewhere.
 func (t *Table) outlived(r *record, w *Word) bool {
-	return w.covers(&Word{At: t.now, connected: r.connected, alive: r.alive, silent: r.silent()})
+	return w.covers(&Word{At: cmp.Or(r.left, t.now), connected: r.connected, alive: r.alive, silent: r.silent()})
 }
 
 // ownLast returns the finish or loss at this ingress that w tells of or holds back, if any.

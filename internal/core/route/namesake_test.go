@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/sim/routing"
-	"github.com/hitless/hitless/internal/check/sim/simnet"
 	"github.com/hitless/hitless/internal/core/route"
 )
 
@@ -23,7 +22,7 @@ func (s *story) send(source routing.Source) (stop func()) {
 	return func() { stopped = true }
 }
 
-// playNamesakes connects one name at two relays, one of which may be cut off for any part of the story. One
+// playNamesakes connects one name at two relays, while one of them is cut off or another fails. One
 // connection finishes. The other, which may have flapped, is lost. It reports whether that had stopped before the finish.
 func (s *story) playNamesakes() (finished bool) {
 	var both [2]routing.Source
@@ -57,15 +56,19 @@ func (s *story) playNamesakes() (finished bool) {
 	if finished = s.rng.IntN(2) == 0; !finished {
 		acts[2], acts[3] = acts[3], acts[2]
 	}
-	apart, from := both[s.rng.IntN(2)].Host, s.rng.IntN(6)
+	victim, kinds := s.anyHost(), []int{pause, cutOff, crash, powerOff}
+	if victim == finisher.Host || victim == other.Host {
+		kinds = []int{cutOff}
+	}
+	from, undo := s.rng.IntN(6), func() {}
 	until := from + s.rng.IntN(5)
 	for i, act := range append(acts, func() { s.Run(s.Between(0, 50*time.Second)) }) {
 		if i == from {
-			s.step(s.eachEnd(apart, (*simnet.Link).Cut), "cut off", apart.Name)
+			undo = s.fail(victim, kinds...)
 		}
 		act()
 		if s.Run(s.Between(2*time.Second, 8*time.Second)); i == min(until, len(acts)) {
-			s.step(s.eachEnd(apart, (*simnet.Link).Heal), "heal")
+			undo()
 		}
 	}
 	s.Run(50 * time.Second)
@@ -73,5 +76,5 @@ func (s *story) playNamesakes() (finished bool) {
 }
 
 func TestAFinishStandsForANamesakeOnlyIfThatHadStopped(t *testing.T) {
-	playStories(t, (*story).playNamesakes)
+	playStories(t, (*story).playNamesakes, 612, 21656, 40382, 61846, 61950) // a word waits at a paused relay, or a loss for damping
 }

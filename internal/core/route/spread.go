@@ -127,6 +127,10 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	if t.hasBetterHealth(&theirs, &ours) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}
+	if known && order == 0 && theirs.redates(&ours) {
+		order, theirs.Replaced = 1, theirs.Replaced || ours.Replaced
+		it.flooded = true
+	}
 	merged.newcomer = theirs.newcomer && (!known || ours.newcomer && ours.life == theirs.life)
 	switch {
 	case known && order == 0:
@@ -143,9 +147,7 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 		theirs.Present = t.present(key) || theirs.Present && theirs.Fate == Live && t.expect(key)
 		theirs.Health, theirs.HealthUntil, theirs.newcomer = merged.Health, merged.HealthUntil, merged.newcomer
 		merged = theirs
-		if own := t.ownLast(ours); own != nil && !theirs.livedAt(own.At) {
-			merged.withheld = own
-		}
+		merged.withheld = t.ownLast(ours)
 	}
 	if known && order <= 0 && merged.Replaced == ours.Replaced && merged.newcomer == ours.newcomer {
 		t.store(it.channel, merged)
@@ -154,6 +156,11 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	if t.adopt(it.channel, merged); it.flooded {
 		t.flood(from, it.channel, merged)
 	}
+}
+
+// redates reports whether w shows that another copy of it waited in a paused relay's socket, and so seems later than it is.
+func (w *Word) redates(o *Word) bool {
+	return w.Fate != Live && w.generation > 0 && o.At.Sub(w.At) >= pausedAfter
 }
 
 func (t *Table) hasRoomFor(key sourceKey) bool {

@@ -24,7 +24,7 @@ func (t *Table) nextWord(r *record, fate Fate) Word {
 		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.connected,
 	}
 	if w.alive = r.alive; fate == Lost {
-		w.silent = r.silent()
+		w.At, w.silent = cmp.Or(r.left, t.now), r.silent()
 	}
 	return w
 }

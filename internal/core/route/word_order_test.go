@@ -104,6 +104,7 @@ func TestACrashJustAfterANamesakesFinishIsALoss(t *testing.T) {
 	}
 }
 
+// The libraries say when their programme was on the air. A stock viewer has only the word.
 func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
 	knownbug.Always(t, "the earlier finish stands")
 	m := start(t, "a-e", "main@a")

@@ -82,14 +82,27 @@ func (s *story) eachEnd(h *simnet.Host, change func(*simnet.Link, *simnet.Host))
 	}
 }
 
+// The kinds of fault.
+const (
+	pause = iota
+	cutOff
+	crash
+	powerOff
+)
+
 // underFault does something while a relay is paused, cut off or dead.
 func (s *story) underFault(do func()) {
-	h := s.anyHost()
-	kind := s.rng.IntN(4)
+	undo := s.fail(s.anyHost(), pause, cutOff, crash, powerOff)
+	do()
+	undo()
+}
+
+// fail gives a relay one of some kinds of fault.
+func (s *story) fail(h *simnet.Host, kinds ...int) (undo func()) {
+	kind := kinds[s.rng.IntN(len(kinds))]
 	fault := [][2]func(){{h.Pause, h.Wake}, {s.eachEnd(h, (*simnet.Link).Cut), s.eachEnd(h, (*simnet.Link).Heal)}, {h.Crash, h.Start}, {h.PowerOff, h.Start}}[kind]
 	s.step(fault[0], []string{"pause", "cut off", "crash", "power off"}[kind], h.Name)
-	do()
-	s.step(fault[1], "undo")
+	return func() { s.step(fault[1], "undo") }
 }
 
 // play reports whether the last run of each source finished.
