@@ -86,6 +86,21 @@ func TestAChannelEndsWhileARelayThatDrainedIsAway(t *testing.T) {
 	}
 }
 
+func TestAChannelDoesNotEndWhileARelayThatDrainedIsBackBeyondACut(t *testing.T) {
+	knownbug.Always(t, "it has ended while the standby is live")
+	m := pair(t)
+	main, s := m.startSource("in1", "main", 0), m.watch("edge", "news", "video")
+	m.at("in2").Routes.SetDraining(m.now)
+	m.run(6 * time.Second)
+	m.sever("edge", "in2")
+	m.startSource("in2", "backup", 100) // nothing crosses the cut, so this life stands for its next
+	m.run(10 * time.Second)
+	main.exit(true)
+	if m.run(3 * time.Second); s.now == port.Ended {
+		t.Errorf("it has ended while the standby is live: %v", s.signals)
+	}
+}
+
 func TestViewersLookBeyondACutWhenTheirSourceFails(t *testing.T) {
 	for name, far := range map[string][]string{"a site": {"e2"}, "one relay": nil} {
 		for how, fail := range map[string]func(*encoder){"crash": func(e *encoder) { e.exit(false) }, "stall": func(e *encoder) { e.gone = true }} {

@@ -6,4 +6,10 @@
 
 **Cause.** The second programme's word died with a, which learns the old finish from its peers. The viewer says that it has been watching, but not when, so it is given an end from before its first group.
 
-**Open.** `TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed` in `internal/core/route`, which tests only the word and would have to move if the fix is in the viewer's request, is expected to fail.
+**Fix.** No relay can tell this from a crash at the moment of the cut, which is owed `ended`. Only the viewer knows. Both libraries now say how long ago their last group can have been made, in the request's end group. A relay gives them no end from before that.
+
+**Tests.** `TestAViewerIsNotToldOfAnEndFromBeforeItsLastGroup` in `client`; `TestOnlyThoseWhoHaveBeenWatchingAreToldOfAnOldEnd` in `internal/session/fanout`; a test in `web/test/driver.test.ts`.
+
+**Cost.** None on the wire.
+
+**Open.** A stock viewer that names a start group still gets `ended`. So does a library, if the crash came within its budget and a second of the earlier finish. `TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed` in `internal/core/route` is expected to fail.

@@ -351,7 +351,9 @@ test("a viewer who has had a group asks to be told of an end that it missed", as
   await wait(10);
   await wait(2000);
   await sleep(10);
-  assert.deepEqual(ends.slice(0, 2), [undefined, 2 ** 53 - 2]);
+  assert.equal(ends[0], undefined);
+  const seconds = 2 ** 53 - 2 - Number(ends[1]); // its budget of 4 s and its random wait, rounded up
+  assert.ok(seconds >= 5 && seconds <= 7, `${seconds} s`);
 });
 
 test("a refused viewer asks again when its relay says", async (t) => {

@@ -155,7 +155,7 @@ func (*viewer) Failover() {}
 func (*viewer) Lapsed(bool) {}
 
 // Over implements port.Concluder.
-func (v *viewer) Over(over bool) { v.over = over }
+func (v *viewer) Over(at time.Time) { v.over = !at.IsZero() }
 
 func (v *viewer) Cut() {
 	v.logf("%v: cut %d after %d frames", v, v.openSeq, len(v.appended))

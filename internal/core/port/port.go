@@ -151,8 +151,8 @@ type Sink interface {
 
 // Concluder is a Sink that can tell a viewer who has been watching from one who waits for the next programme.
 type Concluder interface {
-	// Over reports whether the channel's last programme has ended, however long ago. For a viewer who comes back to it, the track is then Ended.
-	Over(bool)
+	// Over says when the channel's last programme finished, however long ago, or gives the zero time. For a viewer who comes back to it, the track is then Ended.
+	Over(at time.Time)
 }
 
 // Rester is a Sink that is told whether a track of events has a source that would bring the next.

@@ -44,9 +44,10 @@ func TestOnlyThoseWhoHaveBeenWatchingAreToldOfAnOldEnd(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
 		sink.Signal(port.Unavailable, "no source")
-		sink.(port.Concluder).Over(true)
+		sink.(port.Concluder).Over(time.Now().Add(-time.Minute))
 		for terms, code := range map[lite.Terms]lite.Code{
 			{}: lite.CodeUnavailable, {Start: lite.At(0)}: lite.CodeUnavailable, {Start: lite.At(7)}: lite.CodeEnded, {End: lite.ToTheEnd}: lite.CodeEnded,
+			{End: lite.ToTheEndOf(2 * time.Minute)}: lite.CodeEnded, {Start: lite.At(7), End: lite.ToTheEndOf(50 * time.Second)}: lite.CodeUnavailable,
 		} {
 			c := r.Connect(0, false)
 			c.WatchWithNotices(terms)

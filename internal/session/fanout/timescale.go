@@ -95,9 +95,9 @@ func (c *converter) Cut() { c.do(c.next.Cut) }
 
 func (c *converter) Failover() { c.do(c.next.Failover) }
 
-func (c *converter) Over(over bool) {
+func (c *converter) Over(at time.Time) {
 	if next, ok := c.next.(port.Concluder); ok {
-		c.do(func() { next.Over(over) })
+		c.do(func() { next.Over(at) })
 	}
 }
 

@@ -58,7 +58,7 @@ type Subscription struct {
 	prepaid      int           // bytes booked on the port for this turn
 	cursor       cursor.Cursor
 	hold         fanout.Hold
-	watching     bool          // its terms show that its viewer has had a part of the programme
+	seen         fanout.Seen   // as its terms show
 	askedLatency time.Duration // the max latency that the viewer gave
 	epoch        uint64
 	opened       lite.Bound  // the last group that had a stream
@@ -241,8 +241,12 @@ func (s *Subscription) cleanUp() {
 }
 
 func (s *Subscription) setTerms(terms lite.Terms) {
-	if s.watching = terms.End == lite.ToTheEnd || terms.Start > lite.At(0); terms.End == lite.ToTheEnd {
+	ago, awaits := terms.End.AwaitsEnd()
+	if s.seen = (fanout.Seen{Any: awaits || terms.Start > lite.At(0)}); awaits {
 		terms.End = 0
+	}
+	if ago > 0 {
+		s.seen.OnAir = s.asked.Add(-ago)
 	}
 	if s.track.IsState {
 		terms.Start, terms.End = 0, 0 // each relay numbers a state track in its own way
