@@ -106,6 +106,6 @@ From seed 9100000000, 19 of 3,000 seeds of `-narrow` failed, and 4 of 9,000 of `
 | 3 | Two tracks start or resume on 1.1 copies | A bug. The first track's cached groups cross first, so the second learns late what to forgo, and loses a later group. |
 | 3 | Two tracks fail over on under 1.3 copies | One is 16 ms late by a clock that a change of price started. Another is a bug: one track's copy goes first, and the other's stays spare and gets no room. |
 
-For that last one, a hedge was made primary once its rival was long silent and another track had changed to its source. Of 200 seeds near it, 135 failed in place of 161, which is not worth a rule.
+That last one is [mended on wider links](bugs/second-track-gets-no-room-at-a-failover.md).
 
-`-narrow` now fails 18 of those seeds, and skips 44 groups in place of 50. `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` marks one of each open kind.
+`-narrow` now fails 18 of those seeds, and skips 44 groups in place of 50. `-floor` still fails 4: 9100006294 has taken the mended one's place, and now fails for another reason than its shrunk scenario did. `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` marks one of each open kind.

@@ -2,6 +2,7 @@ package splice
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/feed"
@@ -102,6 +103,9 @@ func (s *Splicer) overtakes(now time.Time, c, p *candidate) bool {
 	case !s.passed(now, s.contest.since.Add(-1)):
 		return false
 	}
+	if c.Source != p.Source && c.healthy() && p.longSilent(now) && s.siblingLeft(p, c) {
+		return true
+	}
 	own, spare := s.speed(p), s.speed(c)
 	if s.output.Started && !p.longSilent(now) && s.arrival(now, p, feed.RoomyCopies).seq < s.arrival(now, c, feed.RoomyCopies).seq {
 		return false // only the primary can bring the next group, however wide the link turns out to be
@@ -176,4 +180,12 @@ func (s *Splicer) speed(c *candidate) float64 {
 		return float64(from.lacks-lacks) / float64(took)
 	}
 	return 0
+}
+
+// siblingLeft reports whether another track of the channel has gone from one source to another during this one's trouble.
+// That track's frames then go first, and would leave a spare route no room.
+func (s *Splicer) siblingLeft(from, to *candidate) bool {
+	return from == s.active && !s.failover.since.IsZero() && slices.ContainsFunc(s.channel.tracks, func(other *Splicer) bool {
+		return other != s && other.active != nil && other.active.Source == to.Source && other.verdict.changed.After(s.failover.since)
+	})
 }
