@@ -76,3 +76,15 @@ func TestAStalledSourcesLastBriefGroupIsNotServedAsFresh(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeriodThatIsStatedTooLongDoesNotStopASourceThatPlays(t *testing.T) {
+	for _, length := range []time.Duration{time.Second, 1800 * time.Millisecond} {
+		t.Run(length.String(), func(t *testing.T) {
+			m := listed(t, everyTwoSeconds)
+			m.airVideo("in1", "main", 0, programme{period: length, gap: 100 * time.Millisecond, unstamped: true})
+			s := m.view("video", 0)
+			m.run(20 * time.Second)
+			s.wantUnbroken(t, 0)
+		})
+	}
+}

@@ -50,3 +50,6 @@ With media time, a slower backlog shades into a source that was late from its fi
 
 The tests are `TestABacklogThatOpensATrackIsOldWithNoLineup`, and two more cases of `TestABacklogThatOpensAListedTrackIsOld`.
 What is left has a twin that must play: a longer backlog is a wrong timescale or period, and one within 5% of its pace is a source that is late for good.
+
+An independent test of that change found that a source whose period is too long played two groups, and was then dark for 7 to 9 s. That was never released.
+The wait now applies only until a group has been passed on: `TestAPeriodThatIsStatedTooLongDoesNotStopASourceThatPlays`. So a backlog whose first group passes before the period is contradicted is served as before.

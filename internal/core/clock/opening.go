@@ -112,9 +112,11 @@ func (t *Track) awaitsPace(now time.Time, g *Group) bool {
 
 // Hurried reports whether every group so far has come sooner than the declared period allows, with no media time to say why.
 // That is a backlog if it ends, and a wrong period if it doesn't. Until then nothing dates the groups.
+// Call it for a group that would otherwise be passed on. Once one has been, the track is not stopped again.
 func (t *Track) Hurried(now time.Time) bool {
 	c := &t.claims
 	if c.period >= 0 || t.stamped() || c.unhurried || c.turn <= 0 {
+		c.unhurried = true
 		return false
 	}
 	t.outlasted = t.outlasted || now.Sub(c.since) >= longestBacklog
