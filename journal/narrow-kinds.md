@@ -108,4 +108,4 @@ From seed 9100000000, 19 of 3,000 seeds of `-narrow` failed, and 4 of 9,000 of `
 
 That last one is [mended on wider links](bugs/second-track-gets-no-room-at-a-failover.md).
 
-`-narrow` now fails 18 of those seeds, and skips 44 groups in place of 50. `-floor` still fails 4: 9100006294 has taken the mended one's place, and now fails for another reason than its shrunk scenario did. `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` marks one of each open kind.
+`-narrow` now fails 18 of those seeds, and skips 44 groups in place of 50. `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` marks one of each open kind.

@@ -11,5 +11,6 @@
 **Test.** The simulator's `second-track-fails-over-on-a-narrow-link`. With `-near`, 118 of 150 seeds failed, and none does now.
 
 **Cost.** Those viewers freeze briefly, where they skipped. On 1.3 copies with a slowed link, 135 of 200 seeds still fail, where 161 did.
+With sources that send batches of 1 s, over 240 times and widths, a pair fails 16 in place of 28, and three sources fail 33 in place of 25.
 
 **Tried.** Going by silence alone [starved a route that had only a hiccup](../narrow-kinds.md#what-failed).
