@@ -7,13 +7,11 @@
 **Cause.** An end that had been sent by its expiry had one more round trip to be acknowledged. That was the kernel's estimate, which a queue of *incoming* packets had swollen to 0.9 s. The end had been dropped, and TCP sent it again meanwhile.
 The first guess was that the relay's timer ran late. It was under 10 ms late.
 
-**Fix.** A stock viewer's end must be acknowledged by its expiry, or the connection is aborted (`qmux/expiry.go`). Six seeds of that site then had no stale group. Libraries check ages themselves, and keep the longer wait.
+**Fix.** A stock viewer's end must be acknowledged by its expiry, or a round trip after it was written if that is later, or the connection is aborted (`qmux/expiry.go`). While packets are being lost, only twice the least round trip counts. At first that held for every connection, and an independent test saw 17 of 18 viewers cut off when their round trip rose with no loss. Libraries check ages themselves, and keep the longer wait.
 
-**Cost.** A stock viewer whose acknowledgements are held up loses its connection, though the group may have come in time. In those two seeds 282 and 224 groups were skipped, against 186 and 197.
+**Cost.** A stock viewer who is losing packets, and whose acknowledgements are held up, loses its connection, though the group may have come in time.
 
 **The last moment.** An end that is written just before its expiry still gets two least round trips and 50 ms for its answer. Behind a card that dropped packets, on lines of 80 ms, repairs in that time were up to 79 ms late, in eight seeds of eight.
-So on a connection that has lost a packet, such an end is not written, and the group is skipped. Doing that on every line was tried first, and failed four tests of slow lines that lose nothing.
+That is open. Writing no end so late cured it, but failed four tests of slow lines. Doing so only after a loss passed those, and was undone too: an independent test showed that it left viewers on modest lines dark for good.
 
-**Left.** A group can still be a round trip late if its end is the first packet that the connection loses, or if the budget is too short to spare that time.
-
-**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`. No test of overload there lets a breach of P3 by any more.
+**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`, which is marked for 80 ms. No test of overload there lets a breach of P3 by any more.

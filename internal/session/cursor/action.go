@@ -74,12 +74,10 @@ type Action struct {
 	// so that little is left on the line for a signal to wait behind.
 	InParts bool
 	At      time.Time // for Write and Pad, the deadline
-	// Repair is how much sooner a ConfirmAndEnd must end on a line that loses packets.
-	Repair time.Duration
-	Frames []media.Frame
-	Size   int
-	Code   lite.Code
-	Text   string
+	Frames  []media.Frame
+	Size    int
+	Code    lite.Code
+	Text    string
 }
 
 // Outcome is what became of a Write or a Pad.

@@ -53,14 +53,6 @@ func (t *Turn) writeBy() time.Time {
 	return earlier(deadline, t.now.Add(max(t.untilSignal(), media.DefaultBudget, t.View.Period)))
 }
 
-// repairTime lets a stock viewer's TCP acknowledge an end by its Expiry. Otherwise a lost one could be sent again after that.
-func (t *Turn) repairTime() time.Duration {
-	if !t.OwedSignal() || t.Line.Revocable {
-		return 0
-	}
-	return t.margin(t.Line.RTT+lastMile/2, 2*t.Line.RTT)
-}
-
 // margin returns as much of a doubt as the budget can spare, if a group takes so long once it is whole.
 func (t *Turn) margin(doubt, takes time.Duration) time.Duration {
 	return media.Margin(doubt, t.Terms.MaxLatency, cmp.Or(t.View.Period, usualPeriod)+takes)

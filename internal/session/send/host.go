@@ -19,9 +19,6 @@ type tcpSession interface {
 
 var _ tcpSession = (*qmux.Session)(nil)
 
-// tcpStream is what its streams have beyond transport.SendStream.
-type tcpStream interface{ SetLossyDeadline(time.Time) }
-
 // host is a Subscription as its cursor.Host.
 type host Subscription
 

@@ -1,9 +1,6 @@
 package qmux
 
 import (
-	"os"
-	"time"
-
 	"github.com/gobwas/ws"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -65,9 +62,6 @@ func (st *stream) FinishConfirmed(head []byte, frames []media.Frame) error {
 	return st.confirm(head, frames, true)
 }
 
-// SetLossyDeadline gives FinishConfirmed an earlier deadline for its FIN, on a connection that has lost a packet.
-func (st *stream) SetLossyDeadline(t time.Time) { st.lossyBy = t }
-
 func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
 	s := st.session
 	if s.limits.Idle == 0 {
@@ -91,9 +85,6 @@ func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
 		st.writeErr = st.awaitPong()
 		s.finsWaiting--
 		s.wakeWriters()
-	}
-	if st.writeErr == nil && !st.lossyBy.IsZero() && time.Now().After(st.lossyBy) && s.sock.Progress().Lost > 0 {
-		st.writeErr = os.ErrDeadlineExceeded
 	}
 	if st.writeErr == nil {
 		st.emit(new(mux.Gather), 0, finish)

@@ -25,22 +25,26 @@ type expiries struct {
 	timer   *cores.Timer
 	due     time.Time // of the timer, while any is pending
 	pending []expiry
+	lost    uint64 // packets, by the last check
 }
 
 // Expire aborts the connection unless all that has been written is sent by some time, and acknowledged a round trip later.
 // TCP has no other way to take back a group's end, and would deliver it however late. A peer that is not reading is left alone.
 func (s *Session) Expire(at time.Time) { s.expire(at, time.Time{}) }
 
-// ExpireFirmly is Expire for a peer that would play a stale group. TCP sends lost bytes again for as long as it is let, so they
-// must have been acknowledged by that time too, unless they are written too late for even an empty line to answer by then.
+// ExpireFirmly is Expire for a peer that would play a stale group. TCP sends lost bytes again for as long as it is let, so the round
+// trip runs from now, and not from that time. While packets are being lost, it is only an empty line's.
 func (s *Session) ExpireFirmly(at time.Time) { s.expire(at, time.Now()) }
 
 // ackedBy returns when bytes that were sent in time must have been acknowledged.
-func (x *expiry) ackedBy(reach socket.Reach) time.Time {
-	if x.firm.IsZero() {
+func (x *expiry) ackedBy(reach socket.Reach, losing bool) time.Time {
+	switch {
+	case x.firm.IsZero():
 		return x.at.Add(reach.Trip + ackDelay)
+	case losing:
+		return x.firm.Add(min(reach.Trip, 2*reach.LeastTrip) + ackDelay)
 	}
-	return x.firm.Add(min(reach.Trip, 2*reach.LeastTrip) + ackDelay)
+	return x.firm.Add(reach.Trip + ackDelay)
 }
 
 func (s *Session) expire(at, firm time.Time) {
@@ -69,13 +73,16 @@ func (s *Session) checkExpiries() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e, now, reach := &s.expiries, time.Now(), s.sock.Reach()
+	lost := s.sock.Progress().Lost
+	losing := lost > e.lost
+	e.lost = lost
 	e.pending = slices.DeleteFunc(e.pending, func(x expiry) bool {
 		return x.offset <= reach.Acked || reach.Unread && !now.Before(x.at)
 	})
 	for i := range e.pending {
 		x := &e.pending[i]
 		if !now.Before(x.at) && !x.sent && x.offset <= reach.Sent {
-			x.sent, x.at = true, x.ackedBy(reach)
+			x.sent, x.at = true, x.ackedBy(reach, losing)
 		}
 		if !now.Before(x.at) {
 			s.end(&mux.SessionError{Lost: true, Reason: "the end of a group was held up until it was stale"})

@@ -88,7 +88,7 @@ func TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd(t *testing.T) {
 		"and lost then":              {25 * ms, time.Hour, 80*ms + ackDelay},
 	} {
 		got := abortedAfter(t, func(now time.Duration) socket.Info {
-			info := socket.Info{Bytes_acked: 1, Snd_wnd: 9000, Snd_mss: 1400, Min_rtt: 40_000, Rtt: 400_000, Rttvar: 250_000}
+			info := socket.Info{Bytes_acked: 1, Snd_wnd: 9000, Snd_mss: 1400, Min_rtt: 40_000, Rtt: 400_000, Rttvar: 250_000, Total_retrans: 1}
 			if now >= c.acked {
 				info.Bytes_acked = 1000
 			}
@@ -97,5 +97,25 @@ func TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: aborted after %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestARoundTripThatHasRisenAbortsNoConnectionThatHasStoppedLosing(t *testing.T) {
+	var acked uint64
+	got := abortedAfter(t, func(now time.Duration) socket.Info {
+		info := socket.Info{Bytes_acked: acked, Snd_wnd: 9000, Snd_mss: 1400, Min_rtt: 20_000, Rtt: 500_000, Total_retrans: 3}
+		if now >= 2500*time.Millisecond {
+			info.Bytes_acked = 1000
+		}
+		return info
+	}, func(s *Session) {
+		acked = s.sock.Written()
+		s.ExpireFirmly(time.Now().Add(time.Second))
+		time.Sleep(2 * time.Second)
+		s.Ping()
+		s.ExpireFirmly(time.Now().Add(200 * time.Millisecond))
+	})
+	if got != 0 {
+		t.Errorf("aborted after %v", got)
 	}
 }

@@ -37,7 +37,6 @@ type stream struct {
 	pings    uint64 // how many must be answered to confirm the last write
 	writable sync.Cond
 	writeBy  deadline
-	lossyBy  time.Time // see SetLossyDeadline; owned by the writer
 
 	recv       intake
 	chunks     []chunk
