@@ -14,4 +14,4 @@ The first guess was that the relay's timer ran late. It was under 10 ms late.
 **The last moment.** An end that is written just before its expiry still gets two least round trips and 50 ms for its answer. Behind a card that dropped packets, on lines of 80 ms, repairs in that time were up to 79 ms late, in eight seeds of eight.
 That is open. Writing no end so late cured it, but failed four tests of slow lines. Doing so only after a loss passed those, and was undone too: an independent test showed that it left viewers on modest lines dark for good.
 
-**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`, which is marked for 80 ms. No test of overload there lets a breach of P3 by any more.
+**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`, which is marked for what is open. No other test of overload there lets a breach of P3 by any more.
