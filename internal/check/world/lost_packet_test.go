@@ -3,14 +3,12 @@ package world_test
 import (
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
 // The line brings each group in time, but with less than a round trip to spare.
 func TestALostPacketCostsAStockViewerNoLaterGroup(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `[1-9]\d* groups were missed, and 0 were stale`)
 	const scenario = `
 duration: 36s
 mesh:
