@@ -132,3 +132,11 @@ func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
 		t.Errorf("the earlier finish stands: %+v", m.at("a").Words("c"))
 	}
 }
+
+func TestTheNextProgrammeEndsThoughItBeganBeforeItsRelayHadLinked(t *testing.T) {
+	knownbug.Always(t, "the last programme's loss stands")
+	m := play(t, "lose spare@b, finish main@a, wait main@a, reborn main@a, finish main@a")
+	if m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the last programme's loss stands: %+v", m.at("e").Words("c"))
+	}
+}
