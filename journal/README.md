@@ -18,6 +18,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [cache-memory](cache-memory.md) | Caches fit the process's memory, and the oldest groups go first |
 | [engine](engine.md) | What was taken from under the engine's lock |
 | [shards](shards.md) | The engine is sharded by channel, and routing has a loop of its own |
+| [last-words](last-words.md) | Each source's last word decides whether a channel has ended |
 
 ## Time and splicing
 
@@ -36,6 +37,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [declared-time](declared-time.md) | Sources declare their timing, and guessing is fenced off |
 | [one-clock](one-clock.md) | Each track has one clock, chosen by what is declared |
 | [counts](counts.md) | Whose numbers count when a source restarts them |
+| [events-follow-the-lead](events-follow-the-lead.md) | Events and state follow the picture's source |
+| [names-of-sound](names-of-sound.md) | What a sound track's name means follows from the sources' records |
 
 ## Sending to viewers
 
@@ -100,6 +103,10 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [master-control](master-control.md) | Takes, manual failback and previews |
 | [line-up](line-up.md) | The operator states a channel's sources, relays and tracks |
 | [configuration](configuration.md) | One mesh file, and how it is reloaded |
+| [who-gives-way-in-a-pair](who-gives-way-in-a-pair.md) | The newcomer gives way when a pair's times differ |
+| [trial-of-a-source](trial-of-a-source.md) | A source is checked before it has any effect |
+| [takes](takes.md) | Only operators write takes, and relays save them |
+| [breaks](breaks.md) | One tracker of breaks, and where a cancellation goes |
 
 ## Checking
 
@@ -123,6 +130,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [one-machine](one-machine.md) | The reference mesh on one machine, beside the last release and `baseline`, and what got worse |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
 | [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md), [seen-once](seen-once.md), [cost-of-the-fixes](cost-of-the-fixes.md), [figures-between-releases](figures-between-releases.md), [release-figures](release-figures.md) | The builds that later ones are measured against |
+| [eased-checks](eased-checks.md) | Which changed tests are as strict as before |
 
 ## Bugs
 
@@ -130,54 +138,93 @@ One entry for each: who found it, how it showed, its cause, the fix, its test an
 Those that are still open are under [known issues](../docs/known-issues.md).
 
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
+- [A QUIC viewer goes dark beside one download](bugs/quic-viewer-goes-dark-beside-a-download.md)
 - [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
+- [A UDP sender that returns from a new port loses its first group](bugs/new-udp-port-loses-a-group.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
 - [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
-- [A backlog of sound passed for live if the video's came first](bugs/backlog-of-sound-passes-for-live-after-the-videos.md)
+- [A backlog of sound passed for live if the video's came first (partly open)](bugs/backlog-of-sound-passes-for-live-after-the-videos.md)
 - [A backlog of sound passes for live at an ingress that has not seen its pace](bugs/backlog-of-sound-at-a-new-ingress-passes-for-live.md)
 - [A backlog of whole groups without timestamps was dated a group too young](bugs/backlog-of-whole-groups-is-dated-a-group-too-young.md)
 - [A backlog on a narrow link costs a fresh group](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
-- [A backlog teaches a young track its pace, and the live source then looks slow](bugs/backlog-teaches-a-young-track-its-pace.md)
-- [A backlog that outlasts the opening 40 ms is dated before its end](bugs/opening-backlog-is-dated-before-its-end.md)
+- [A backlog teaches a young track its pace, and the live source then looks slow (partly open)](bugs/backlog-teaches-a-young-track-its-pace.md)
+- [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
+- [A bridge outlives its removal from the line-up](bugs/bridge-outlives-its-removal.md)
+- [A bridge stays on the source that it should avoid](bugs/bridge-stays-on-the-source-that-it-should-avoid.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's screen is dark after a still picture](bugs/browser-screen-is-dark-after-a-still.md)
 - [A browser's track that has not started is called ended](bugs/track-that-has-not-started-is-called-ended.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
+- [A cancelled break is played](bugs/cancelled-break-is-played.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
 - [A channel is withdrawn just before a standby's group comes](bugs/channel-is-withdrawn-just-before-a-standbys-group.md)
+- [A channel never ends after an ingress restarts in a mixed mesh](bugs/no-end-after-a-restart-in-a-mixed-mesh.md)
 - [A channel that ends while a transit relay is silent is `unavailable`](bugs/end-beside-a-silent-transit-relay-is-unavailable.md)
-- [A clean handover to a standby that started beyond a cut skips groups of an undeclared source](bugs/handover-beyond-a-cut-skips-a-group.md)
+- [A clean handover to a standby that started beyond a cut skips groups of an undeclared source (open)](bugs/handover-beyond-a-cut-skips-a-group.md)
+- [A client that acknowledges only some packets grows a relay's memory without end](bugs/lost-packets-are-remembered-for-ever.md)
+- [A confirmed take is lost when relays and publishers restart](bugs/take-is-lost-at-a-reboot.md)
+- [A congested receiver takes its feed for restarted, and doubles every cue](bugs/congested-receiver-passes-for-a-restart.md)
+- [A copy that is dropped during `Close` outranks the finish](bugs/copy-dropped-during-close-outranks-the-finish.md)
+- [A copy that was lost beyond a cut outranks a later finish](bugs/lost-copy-beyond-a-cut-outranks-a-finish.md)
+- [A crash during a cut counts as a finish](bugs/crash-during-a-cut-counts-as-a-finish.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
+- [A crash within 40 s of a namesake's clean exit is called `ended`](bugs/crash-after-a-namesakes-exit-is-called-ended.md)
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd of older libraries resumes late where relays have no public address](bugs/older-libraries-get-no-room-to-move.md)
 - [A crowd takes up to 29 s to find a relay that has returned](bugs/crowd-is-slow-to-find-a-relay-that-returns.md)
 - [A crowd that fits is refused while spares are being made](bugs/a-crowd-that-fits-is-refused-while-spares-are-made.md)
+- [A crowd that waits for a programme takes all the room that is kept for a neighbour](bugs/a-waiting-crowd-takes-the-whole-reserve.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
+- [A cue is misplaced by a step while the picture is out](bugs/cue-misses-a-step-while-the-picture-is-out.md)
+- [A cue replaces or cancels another that only looks like it](bugs/one-cue-replaces-another.md)
+- [A cue that opens a step in the timestamps lands on another picture](bugs/cue-at-a-step-lands-on-another-picture.md)
 - [A cut ends one of two encoders that share a name](bugs/cut-ends-one-of-two-encoders-with-one-name.md)
 - [A cut that frames still cross is noticed only when the link closes](bugs/one-way-cut-is-noticed-late.md)
+- [A dead channel's viewers fill every relay that they ask](bugs/a-dead-channel-fills-every-relay.md)
 - [A dip of a wide link slows a later failover](bugs/dip-of-a-wide-link-slows-a-later-failover.md)
+- [A discontinuity flag hides a loss that RTP has reported](bugs/discontinuity-flag-hides-a-reported-loss.md)
 - [A drain of many sources takes twice as long](bugs/a-drain-of-many-sources-takes-twice-as-long.md)
+- [A drained viewer asks only its full successor](bugs/a-drained-viewer-asks-only-its-full-successor.md)
 - [A draining relay ignores a revocation](bugs/draining-relay-ignores-a-revocation.md)
+- [A drill hangs on a scenario from a pipe](bugs/drill-hangs-on-a-piped-scenario.md)
+- [A drill overwrites the operator's `mesh.yaml`](bugs/drill-overwrites-the-mesh-file.md)
+- [A drill passes though a relay crashed as it drained, or hung](bugs/drill-passes-a-relay-that-crashed-or-hung.md)
+- [A drill passes with no viewers, no fault, or missing records of relays](bugs/drill-passes-without-running-its-scenario.md)
+- [A drill's judge allows for a slower port than the relays were given](bugs/judge-allows-for-a-slower-port.md)
+- [A drill's relays read the operator's `HITLESS_CONFIG`](bugs/drill-inherits-the-operators-settings.md)
 - [A failback on a lossy link cuts a group](bugs/failback-on-a-lossy-link-cuts-a-group.md)
-- [A failover on a narrow link can resume late](bugs/failover-on-a-narrow-link-resumes-late.md)
+- [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
+- [A failover outlives manual failback](bugs/failover-outlives-manual-failback.md)
 - [A failover prefers a source that is seconds late to a healthy one](bugs/failover-prefers-a-late-source.md)
 - [A failover withdraws the copy that would be in time](bugs/failover-withdraws-the-copy-that-is-in-time.md)
+- [A fault in the first rendition takes the others off the air](bugs/first-rendition-takes-the-others-off-the-air.md)
 - [A feed that is away for 10 s ends the publisher](bugs/feed-outage-ends-the-publisher.md)
+- [A feed that loops is taken for duplicates, and the channel goes dark](bugs/looping-feed-is-taken-for-repeats.md)
 - [A few viewers on slow lines shut a nearly empty relay to everybody](bugs/slow-lines-are-taken-for-a-full-port.md)
+- [A finish during a cut counts as a loss](bugs/finish-during-a-cut-counts-as-a-loss.md)
 - [A first group of few frames without timestamps is served too old](bugs/first-group-of-few-unstamped-frames-is-too-old.md)
 - [A flapping source without a fixed name is never damped](bugs/flapping-source-without-a-name-is-never-damped.md)
 - [A flood closes a cache's connection](bugs/a-flood-closes-a-caches-connection.md)
+- [A flood of newcomers harms the viewers of a weak relay](bugs/a-flood-of-newcomers-harms-a-weak-relay.md)
 - [A frame that never comes keeps the standby out for good](bugs/frame-that-never-comes-keeps-the-standby-out.md)
+- [A fresh cue is not sent with its pictures](bugs/fresh-cue-is-not-sent-with-its-pictures.md)
 - [A full core that slows makes its viewers skip, and refuses movers](bugs/full-core-that-slows-breaks-the-promises.md)
+- [A full edge is late with its second copies](bugs/a-full-edge-is-late-with-its-second-copies.md)
+- [A full gateway refuses stock viewers while its site has room](bugs/full-gateway-refuses-stock-viewers.md)
+- [A gap in the standby's input at a step repeats the main source's sound](bugs/standbys-gap-repeats-the-main-sound.md)
+- [A group in doubt is served, though the partner has it whole](bugs/group-in-doubt-is-served-though-the-partner-has-it.md)
 - [A group is delivered as whole with frames missing and others doubled](bugs/group-with-frames-missing-and-doubled.md)
 - [A group is skipped on a link that was narrow a while ago](bugs/recovered-link-is-denied-a-hedge.md)
 - [A group that is known to be short is delivered as whole](bugs/short-group-is-delivered-as-whole.md)
 - [A group that the main source's feed damaged is delivered, though the standby has it whole](bugs/lost-datagram-spoils-a-group.md)
 - [A group that was cut holds up the next for 1 s](bugs/cut-group-holds-up-the-next.md)
+- [A group that was lost while it waited keeps a track from ending](bugs/group-that-was-lost-keeps-a-track-from-ending.md)
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
+- [A half-upgraded mesh fails back under manual failback](bugs/half-upgraded-mesh-fails-back-under-manual.md)
 - [A healthy channel is `off_air` for six minutes after a track is removed](bugs/removed-track-raises-off-air.md)
+- [A hello in two packets is not asked to prove its address](bugs/hello-in-pieces-passes-the-retry.md)
 - [A joiner at an isolated ingress starts late](bugs/joiner-at-an-isolated-ingress-starts-late.md)
 - [A joiner behind a narrow link starts late, beside a source with another count](bugs/joiner-behind-a-narrow-link-starts-late-beside-another-count.md)
 - [A joiner changes path behind a narrow link, and skips a group](bugs/joiner-changes-path-behind-a-narrow-link.md)
@@ -195,141 +242,233 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A joiner's edge flips between a stalled count and a new one](bugs/joiners-edge-flips-between-two-counts.md)
 - [A joiner's first group is passed over, or kept too long](bugs/first-group-is-passed-over-or-kept-too-long.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
+- [A ladder at 29.97 fps ends when its first rendition stops](bugs/ladder-at-29.97-ends-when-its-first-rendition-stops.md)
 - [A lag outlasts a source that has caught up, and the channel is dark for 17 s](bugs/lag-outlasts-a-source-that-has-caught-up.md)
+- [A lag that no frame shows, and a pause that looks like one (open)](bugs/lag-that-no-frame-shows.md)
 - [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
-- [A late group can be 0.5 s over the budget if no running relay has heard of the earlier source](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
+- [A late group could be 0.5 s over the budget if no running relay had heard of the earlier source](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
 - [A late heir moves the live edge](bugs/late-heir-moves-the-live-edge.md)
 - [A late or slow source without timestamps is served over the budget](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
+- [A late source and one behind an overfull link change places once a minute](bugs/late-source-and-narrow-link-change-places.md)
 - [A late source of batches is dated ahead of a punctual one](bugs/late-source-of-batches-is-dated-ahead.md)
 - [A late source of single frames passes for one that has rested](bugs/late-single-frames-pass-for-a-rest.md)
-- [A late source of whole groups without timestamps passed for punctual](bugs/whole-groups-without-timestamps-teach-no-pace.md)
+- [A late source of whole groups without timestamps passed for punctual (partly open)](bugs/whole-groups-without-timestamps-teach-no-pace.md)
 - [A late source or a slow path is not left in time](bugs/late-source-is-not-left-in-time.md)
 - [A late source that raises its frame rate looks younger](bugs/late-source-that-raises-its-frame-rate-looks-younger.md)
 - [A late source whose groups get shorter looks younger than it is](bugs/late-source-whose-groups-get-shorter-looks-younger.md)
+- [A late source's dates crept younger](bugs/late-sources-dates-creep-younger.md)
 - [A late standby costs viewers every group that a scene cut shortens](bugs/late-standby-costs-groups-that-a-scene-cut-shortens.md)
 - [A late standby ends a viewer with a tight budget for good, as `too long`](bugs/late-standby-gives-a-false-too-long.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
+- [A legal duplicate packet costs a group](bugs/legal-duplicate-packet-costs-a-group.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
 - [A link of nine tenths carries too few groups of small frames](bugs/link-of-nine-tenths-carries-too-few-small-groups.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
-- [A link that is too narrow for the channel changes source, or wastes room](bugs/overfull-link-changes-source-or-wastes-room.md)
+- [A link that is too narrow for the channel changes source, or wastes room (open in part)](bugs/overfull-link-changes-source-or-wastes-room.md)
 - [A link that was once narrow counts as narrow for good](bugs/link-that-was-once-narrow-counts-as-narrow-for-good.md)
+- [A link that was slow loses a cue, and brings its pictures](bugs/slow-link-loses-a-fresh-cue.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lite-04 source that stalls for 10 s as it connects is never announced](bugs/source-that-stalls-as-it-connects-is-never-announced.md)
-- [A live group is dated too old after a stall and a reconnect](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
+- [A live group is dated too old after a stall and a reconnect (partly open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
 - [A lone source stays on an ingress whose link has slowed](bugs/source-stays-behind-a-slow-link.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
 - [A loss in a still picture passes for a repeat](bugs/loss-in-a-still-picture-passes-for-a-repeat.md)
+- [A lost programme table hides a damaged picture](bugs/lost-table-hides-a-damaged-picture.md)
+- [A lost source that is no longer in the line-up keeps its channel from ending](bugs/source-that-left-the-line-up-keeps-a-channel-from-ending.md)
+- [A manual failover can't be ended between programmes](bugs/failover-cannot-be-ended-between-programmes.md)
+- [A misaligned standby's cue stops all later ones](bugs/misaligned-standby-stops-all-cues.md)
+- [A missing rendition lists gaps if the nearest in size has another codec](bugs/missing-rendition-lists-gaps-beside-another-codec.md)
+- [A moment's packet loss leaves a stock viewer dark for good](bugs/brief-loss-darkens-a-stock-viewer-for-good.md)
+- [A moved source's first date becomes a lag](bugs/rough-first-date-becomes-a-lag.md)
 - [A mover loses a group that the standby has](bugs/mover-loses-a-group-that-the-standby-has.md)
+- [A mover on QUIC stays slow after a jam](bugs/a-quic-mover-stays-slow-after-a-jam.md)
 - [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
 - [A new count behind a long link changes source twice too often](bugs/new-count-behind-a-long-link-changes-source-twice.md)
 - [A new count that answers first after an outage renumbers the track](bugs/new-count-that-answers-first-renumbers-the-track.md)
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
 - [A new token key voids every token that has no `kid`](bugs/new-token-key-voids-tokens-without-a-key-id.md)
 - [A new track's first groups are never sent, and `Close` returns nil](bugs/first-groups-of-a-new-track-are-never-sent.md)
+- [A packet is made of the datagrams around a lost one](bugs/packet-is-made-of-two-datagrams.md)
 - [A pair flaps behind an overfull link](bugs/pair-flaps-behind-an-overfull-link.md)
+- [A pair loses or repeats a cue that its sources saw differently](bugs/pair-loses-or-repeats-a-cue.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
+- [A pair that starts together gives `audio` two languages](bugs/pair-that-starts-together-splits-the-names.md)
+- [A parameter set that ends early darkens the channel](bugs/cut-off-parameter-set-darkens-the-channel.md)
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
+- [A period that is stated too long darkens a channel that has begun to play](bugs/period-stated-too-long-darkens-a-playing-channel.md)
+- [A picture that is lost at a step moves the healthy source](bugs/loss-at-a-step-moves-the-healthy-source.md)
+- [A picture with 16 flagged or scrambled packets passes for whole](bugs/unreadable-packets-pass-for-whole.md)
+- [A player starts with another language](bugs/default-sound-is-another-language.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
-- [A port that drops packets delivers old groups on TCP](bugs/dropping-port-delivers-old-groups.md)
+- [A port that drops packets delivers old groups on TCP (fixed; a few ms are left)](bugs/dropping-port-delivers-old-groups.md)
+- [A publisher exits when its relay answers late](bugs/publisher-exits-when-its-relay-answers-late.md)
 - [A publisher fills its uplink with its own copies](bugs/publisher-fills-its-uplink-with-its-own-copies.md)
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
 - [A publisher sends a copy to every relay that is cut off, and replaces itself without end](bugs/publisher-sends-a-copy-to-every-relay-that-is-cut-off.md)
 - [A publisher that has moved does not end its channel](bugs/publisher-that-has-moved-never-ends.md)
+- [A punctual source of two frames a group is left as late](bugs/punctual-source-of-long-frames-is-left.md)
+- [A quick restart of a pair's encoder ends every viewer's subscription](bugs/encoder-restart-renumbers-a-pair.md)
+- [A radio sender's restart loses two groups](bugs/radio-restart-loses-a-second-group.md)
 - [A receiver of a feed over 20 Mbit/s fails to start](bugs/receiver-of-a-heavy-feed-fails-to-start.md)
+- [A receiver that restarts renumbers the healthy source](bugs/receiver-that-restarts-renumbers-its-partner.md)
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
+- [A refused source binds the name `audio` to its language](bugs/refused-source-takes-the-name-audio.md)
+- [A refused source retries for ever while one of its relays is down](bugs/refused-source-retries-for-ever.md)
+- [A refused source takes the good one off the air](bugs/refused-source-ousts-the-good-one.md)
+- [A refused source's catalog is served](bugs/refused-sources-catalog-is-served.md)
+- [A refused standby keeps its channel from ending](bugs/refused-source-keeps-the-channel-from-ending.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
 - [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)
 - [A relay gives no warning that a changed `address` waits for a restart](bugs/changed-address-waits-for-a-restart-unannounced.md)
 - [A relay refuses viewers with half of its port free, or movers by a hair](bugs/port-is-underrated-for-half-a-minute.md)
+- [A relay that announces groups and sends none is left late](bugs/relay-that-only-announces-is-left-late.md)
 - [A relay that announces short groups and sends none is not left](bugs/relay-that-announces-groups-and-sends-none-is-not-left.md)
+- [A relay that drained, and is back beyond a cut, is not missed](bugs/drained-relay-that-returns-beyond-a-cut-is-not-missed.md)
 - [A relay that is behind gives an HLS player the header from before a restart](bugs/hls-relay-that-is-behind-serves-the-old-header.md)
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
+- [A relay that starts while its only peer hangs never becomes ready](bugs/relay-beside-a-hung-peer-is-never-ready.md)
 - [A relay that was drained and starts again beyond a cut is never looked for](bugs/drained-relay-returns-behind-a-cut.md)
+- [A relay that was removed can still make passes (closed)](bugs/removed-relay-can-still-make-passes.md)
+- [A relay whose authority was removed stays linked](bugs/retired-authority-keeps-its-links.md)
+- [A relay whose peers all dial it is ready before it has a link](bugs/relay-whose-peers-only-dial-is-ready-with-no-link.md)
 - [A relay's crash costs groups to the viewers of sources that never used it](bugs/a-crash-sends-every-source-to-its-other-relays-at-once.md)
 - [A relay's name is taken for a client's purpose](bugs/a-relays-name-is-taken-for-a-purpose.md)
+- [A relay's pause passes for a restart of every source](bugs/relays-pause-passes-for-restarts-of-sources.md)
+- [A relay's pause shifts the numbers of a receiver that restarts elsewhere](bugs/paused-relay-shifts-a-restarted-receivers-numbers.md)
+- [A relay's restart, or a long outage, changes a viewer's language](bugs/restart-changes-a-viewers-language.md)
+- [A reload replaces a valid public certificate with an expired one](bugs/reload-takes-an-expired-public-certificate.md)
 - [A replaced publisher takes its name back](bugs/replaced-publisher-takes-its-name-back.md)
 - [A restart during an ingress's outage keeps a channel from ever ending](bugs/restart-during-an-outage-keeps-a-channel-from-ending.md)
+- [A retired channel raises `off_air` at a relay that restarts](bugs/retired-channel-is-off-air-after-a-restart.md)
 - [A revoked or expired token goes on playing behind nginx](bugs/revoked-token-plays-on-behind-nginx.md)
+- [A rise in bitrate leaves a relay overfull for good](bugs/a-risen-bitrate-overfills-a-relay.md)
 - [A rise in the round trip starves a QUIC viewer](bugs/a-rise-in-the-round-trip-starves-a-quic-viewer.md)
+- [A rollback undoes a manual failover, and the next upgrade brings it back](bugs/rollback-undoes-a-manual-failover.md)
 - [A route is dropped just after it has been asked](bugs/route-is-dropped-just-after-it-is-asked.md)
+- [A run of groups that are cut short passes for whole, if `frames` is declared](bugs/run-of-cut-groups-passes-for-whole.md)
 - [A scene cut just before a boundary costs a group, and two end the publisher](bugs/scene-cut-beside-a-boundary-ends-the-publisher.md)
 - [A screen that had just gone still was misdated at a new ingress](bugs/still-screen-is-misdated-at-a-new-ingress.md)
+- [A second copy that goes unconfirmed can reach a stock viewer past its budget](bugs/unconfirmed-second-copy-is-over-the-budget.md)
+- [A second copy that just misses on a tight line makes playback resume late](bugs/second-copy-just-misses-on-a-tight-line.md)
 - [A second group of two batched frames is dated too young](bugs/second-group-of-two-batched-frames-is-dated-late.md)
 - [A second path through an older relay hides a source's cover](bugs/second-path-through-an-older-relay-hides-the-cover.md)
 - [A second relay with a name in use raises no alert](bugs/name-conflict-raises-no-alert.md)
+- [A second track got no room at a failover on a narrow link](bugs/second-track-gets-no-room-at-a-failover.md)
 - [A sender that restarts within a minute darkens the channel for up to a minute](bugs/sender-that-restarts-soon-darkens-the-channel.md)
+- [A sender that returns replays a cue whose picture has passed](bugs/returning-sender-replays-a-cue-that-has-passed.md)
+- [A short jump in a feed that has become late costs a group (open)](bugs/short-jump-in-a-late-feed-costs-a-group.md)
 - [A short pause of the relay is blamed on the viewer's line](bugs/relays-pause-is-blamed-on-the-line.md)
 - [A short second group of a source without timestamps passes, though the standby has all of it](bugs/short-second-group-without-timestamps-passes.md)
+- [A sign of life follows a request's signal](bugs/sign-of-life-follows-a-signal.md)
+- [A slow host gives stock viewers stale groups](bugs/slow-host-gives-stock-viewers-stale-groups.md)
 - [A slow source is left late after a link was narrow](bugs/slow-source-is-left-late-after-a-link-was-narrow.md)
+- [A slow source is left too late for a busy edge](bugs/a-slow-source-is-left-too-late.md)
 - [A slow source without timestamps is served however late it runs](bugs/slow-source-without-timestamps-is-served-stale.md)
+- [A slowed relay harms viewers before it has shed them](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md)
 - [A small leap in the timestamps hides that much of an undeclared source's lateness](bugs/leap-hides-an-undeclared-sources-lateness.md)
 - [A small port is overfilled, and its viewers skip with no fault](bugs/small-port-is-overfilled.md)
 - [A small port that a crowd has overfilled stays dark for everybody](bugs/overfilled-port-never-recovers.md)
+- [A small relay that movers have filled stays so](bugs/a-small-relay-that-movers-filled-stays-so.md)
+- [A small step in the timestamps costs a pair a group](bugs/small-step-costs-a-pair-a-group.md)
 - [A source at 29.97 frames a second waits before it publishes](bugs/source-at-29.97-waits-before-it-publishes.md)
 - [A source leaves a sound relay for one that has just started](bugs/source-moves-to-a-relay-that-has-just-started.md)
 - [A source leaves its side of a cut for one that has its partner](bugs/source-leaves-its-side-of-a-cut-for-its-partners.md)
 - [A source of many channels never catches up on TLS](bugs/a-source-of-many-channels-never-catches-up-on-tls.md)
 - [A source of single frames that has slowed twice is dated ever earlier](bugs/single-frames-that-slowed-twice-are-dated-ahead.md)
 - [A source of two frames a group that drops out in its first groups is taken for late](bugs/source-of-few-frames-that-drops-out-early-is-taken-for-late.md)
+- [A source of whole groups seems silent at its second group](bugs/source-of-whole-groups-seems-silent-at-its-start.md)
 - [A source stays on an ingress that is cut off, and the channel is dark](bugs/source-stays-on-a-cut-off-ingress.md)
 - [A source stays on its side of a cut that its relay does not count](bugs/source-misses-a-cut-that-its-relay-does-not-count.md)
 - [A source takes a relay that wakes for another side of a cut](bugs/source-takes-a-relay-that-wakes-for-another-side.md)
 - [A source that changes its relay loses a long group](bugs/sources-move-loses-a-long-group.md)
 - [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
-- [A source that is stalled when it is first heard opens with an old group, which passes for fresh](bugs/stalled-source-opens-with-an-old-group.md)
+- [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
 - [A source that lists several relays finds the far side of a cut after more than 3 s](bugs/long-list-finds-the-far-side-late.md)
 - [A source that makes up a gap, or catches up, went dark](bugs/source-that-makes-up-a-gap-goes-dark.md)
-- [A source that skips groups passes for one whose numbers rise by more than one](bugs/source-that-skips-groups-passes-for-a-stride.md)
+- [A source that never met its predecessor does not go on from its numbers](bugs/restarted-ingress-forgets-the-timeline.md)
+- [A source that skips groups passes for one whose numbers rise by more than one (open for small steps of single frames)](bugs/source-that-skips-groups-passes-for-a-stride.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
-- [A young track waits longer for a silent source](bugs/young-track-waits-longer-for-a-silent-source.md)
 - [A source whose numbers rise by more than one loses most groups](bugs/numbers-that-rise-by-more-than-one.md)
 - [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
 - [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)
 - [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
+- [A source's name may be blank, or end in a space](bugs/blank-source-name-is-accepted.md)
 - [A source's next group holds up the standby's copy of one that it gave up](bugs/next-group-holds-up-the-one-that-is-fetched-again.md)
 - [A sparse frame's time on a narrow link starts a second copy](bugs/sparse-frame-on-a-narrow-link-starts-a-second-copy.md)
+- [A sparse track gets the wrong signal, or none](bugs/sparse-track-gets-the-wrong-signal.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
 - [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
-- [A splice that sets the times back a little costs a group of each track](bugs/splice-a-little-backwards-costs-a-group.md)
+- [A splice that sets the times back a little costs a group of each track (partly open)](bugs/splice-a-little-backwards-costs-a-group.md)
+- [A splice within a GOP also loses the whole GOP after it](bugs/rough-splice-loses-the-next-gop.md)
 - [A stall in a track of few frames costs a group on a narrow link](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
-- [A standby that is numbered a few groups ahead takes a healthy channel off the air](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
+- [A stall that recurs makes failback oscillate](bugs/recurring-stall-makes-failback-oscillate.md)
+- [A standby has the viewer's language, and supplies another or none](bugs/standby-with-the-language-does-not-supply-it.md)
+- [A standby that is ahead at a heal renumbers viewers](bugs/standby-that-is-ahead-at-a-heal-renumbers-viewers.md)
+- [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby that joins costs viewers a group that a scene cut shortened](bugs/joining-standby-holds-up-a-scene-cut.md)
+- [A standby that starts a moment sooner names the sound](bugs/standby-that-starts-a-moment-sooner-names-the-sound.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
 - [A standby without timestamps that begins with a backlog takes the channel off the air](bugs/standbys-backlog-darkens-the-channel.md)
+- [A standby's last state never comes if it leaves just after the lead dies](bugs/standbys-last-state-never-comes.md)
+- [A standby's late picture stops the main source's captions](bugs/standbys-late-picture-stops-the-main-sources-captions.md)
+- [A standby's own name for a language is listed for a moment](bugs/standbys-name-for-a-language-is-listed-for-a-moment.md)
 - [A standby's punctual group is passed over as too late for players](bugs/doubt-passes-over-a-punctual-group.md)
+- [A standby's visit takes a sound track out of the catalog](bugs/standbys-visit-hides-a-sound-track.md)
 - [A starved edge is slow to leave a source that sends whole groups](bugs/starved-edge-is-slow-to-leave-a-batching-source.md)
 - [A starved edge resumes late after a batching source skips a group](bugs/starved-edge-resumes-late-after-a-skipped-batch.md)
 - [A starved relay makes a wide link slow](bugs/starved-relay-makes-a-wide-link-slow.md)
+- [A starved relay's own pauses contradicted a declared period (fixed)](bugs/relays-own-pauses-contradict-a-period.md)
+- [A steered hls.js stops at a short outage if its own relay is dead](bugs/steered-hls-js-ends-on-its-dead-relay.md)
+- [A step in the timestamps misplaces a subtitle that is waiting](bugs/step-misplaces-a-waiting-subtitle.md)
+- [A step in the timestamps, or a reconnect, loses or moves a cue](bugs/step-or-reconnect-loses-a-cue.md)
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
 - [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
+- [A stock source changes its language before its catalog (open)](bugs/stock-source-changes-language-before-its-catalog.md)
+- [A stock viewer is disconnected when its round trip rises](bugs/stock-viewer-is-cut-off-when-its-round-trip-rises.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
-- [A second copy that goes unconfirmed can reach a stock viewer past its budget](bugs/unconfirmed-second-copy-is-over-the-budget.md)
-- [A second copy that just misses on a tight line makes playback resume late](bugs/second-copy-just-misses-on-a-tight-line.md)
+- [A stock viewer on a tight line skips its first groups](bugs/stock-joiner-on-a-tight-line-skips.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
 - [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
 - [A stock viewer that is held as a channel ends takes a cut group for a whole one](bugs/held-stock-viewer-takes-a-cut-group-for-whole.md)
+- [A stock viewer with a long budget gets `unavailable` a hundred times a second](bugs/long-budget-spins-on-unavailable.md)
 - [A stock viewer with a long budget has no signal for 20 s when its line collapses](bugs/long-budget-puts-off-the-signal.md)
+- [A stock viewer's raised budget has no room for a failover](bugs/raised-budget-has-no-room-for-a-failover.md)
+- [A stream key or a passphrase is logged after a small slip](bugs/stream-key-is-logged-after-a-slip.md)
+- [A streaming stock viewer loses a track's first group](bugs/streaming-stock-viewer-loses-a-tracks-first-group.md)
+- [A streaming viewer who resumes skips a group, if the main source has just returned](bugs/streaming-viewer-skips-when-the-main-source-has-just-returned.md)
+- [A subtitle that the feed keeps sending vanishes](bugs/repeated-subtitle-vanishes.md)
 - [A switch blames the wrong relay or link, or forgets which it was](bugs/switch-blames-the-wrong-part.md)
+- [A switch that `prefer` causes is reported as a take](bugs/prefer-is-reported-as-a-take.md)
+- [A take back to a source that trails comes a group late](bugs/take-back-comes-a-group-late.md)
+- [A take beside a slow link changes the source four times (open)](bugs/take-beside-a-slow-link-changes-source-four-times.md)
+- [A take is refused for twice the standby's delay](bugs/take-is-refused-for-twice-the-delay.md)
+- [A take of a source that trails is confirmed, and moves nobody](bugs/take-of-a-trailing-source-moves-nobody.md)
+- [A take that a retired relay has sealed is lost at the next restart](bugs/retired-relays-seal-loses-a-take.md)
+- [A take that is held up before its reading undoes a later one](bugs/held-up-take-undoes-a-later-one.md)
+- [A take that timed out replaces a later one](bugs/timed-out-take-applies-later.md)
+- [A token whose `nbf` is huge is accepted now](bugs/token-with-a-huge-nbf-is-accepted.md)
 - [A token with `"exp": null` never expires](bugs/token-with-null-expiry-never-expires.md)
+- [A token with one seat takes all of a relay's room](bugs/one-seat-fills-a-relay.md)
 - [A track marked `State` goes stale unless the relays know its name](bugs/state-track-goes-stale-under-another-name.md)
+- [A track never fails back behind a link with no room for two copies (open)](bugs/no-failback-behind-a-narrow-link.md)
 - [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
-- [A viewer finds the one good relay of a long list late](bugs/long-list-of-silent-relays-is-searched-late.md)
+- [A viewer can freeze when a crowded relay drains](bugs/viewer-freezes-at-a-crowded-drain.md)
+- [A viewer finds the one good relay of a long list late (partly open)](bugs/long-list-of-silent-relays-is-searched-late.md)
 - [A viewer is never told of its token's expiry while one relay is away](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
@@ -337,106 +476,161 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A viewer of several tracks takes a move for a jam, and is late for the next](bugs/a-viewer-of-several-tracks-takes-a-move-for-a-jam.md)
 - [A viewer of state tracks alone waits ever longer after refusals](bugs/a-viewer-of-a-catalog-waits-ever-longer.md)
 - [A viewer on QUIC resumes late after its only relay wakes](bugs/quic-viewer-resumes-late-after-its-only-relay-wakes.md)
-- [A viewer skips a group, or resumes late, when it moves on a lossy line](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
 - [A viewer on QUIC whom its relay can't hear gets thin groups 3.5 s late](bugs/unheard-viewer-of-thin-groups-plays-late.md)
-- [Two rare seeds of overlapping faults](bugs/two-rare-seeds-of-overlapping-faults.md)
-- [Viewers of 3 Mbit/s on a long, lossy line freeze when their relay goes silent](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md)
+- [A viewer skips a group, or resumes late, when it moves on a lossy line](bugs/viewer-skips-at-a-move-on-a-lossy-line.md)
 - [A viewer stays dark after a silence, if most of its relays are cut off](bugs/viewer-stays-dark-after-its-line-freezes.md)
 - [A viewer stays too long on a count that can't serve it, beside a punctual one](bugs/viewer-stays-on-a-count-that-is-too-late.md)
 - [A viewer stops for good on a token that a relay would take](bugs/refusal-that-would-pass-ends-a-watch.md)
-- [A viewer that has had a signal throws away up to 30 s of a new count](bugs/viewer-throws-away-a-new-count.md)
+- [A viewer that has had a signal throws away up to 30 s of a new count (partly open)](bugs/viewer-throws-away-a-new-count.md)
+- [A viewer that has vanished keeps its seat, and locks itself out](bugs/vanished-viewer-keeps-its-seat.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins amid two faults starts late](bugs/joiner-amid-two-faults-starts-late.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
 - [A viewer who raises its budget after `too long` hangs with no signal](bugs/raised-budget-hangs-after-too-long.md)
+- [A viewer who was away over the end never hears of it](bugs/viewer-away-over-the-end-never-hears-it.md)
 - [A viewer who was waiting misses the first captions of a burst](bugs/a-waiting-viewer-misses-the-first-captions.md)
 - [A viewer whose relay dies as the channel ends is never told `ended`](bugs/mover-is-never-told-that-the-channel-ended.md)
 - [A viewer with a budget of 3 s lost a group 8 s after a backlog](bugs/backlog-after-a-stalled-opening-teaches-a-short-period.md)
-- [A viewer with a short budget stays dark on a source that the others can use](bugs/short-budget-among-longer-ones-stays-dark.md)
+- [A viewer with a short budget stays dark on a source that the others can use (open in part)](bugs/short-budget-among-longer-ones-stays-dark.md)
 - [A viewer with a short budget stays dark on a source that trails, and no risk is shown](bugs/short-budget-stays-on-a-source-that-trails.md)
 - [A web page can get past the admin port's guard](bugs/web-page-reaches-the-admin-port.md)
 - [A whole group is reset as `cut`, and sent again, for a fault in the next](bugs/whole-group-is-cut-for-a-fault-in-the-next.md)
+- [A whole group was passed over until playback was late](bugs/whole-group-is-passed-over-until-playback-is-late.md)
+- [A woken edge says `ended` of a source that has come back](bugs/woken-edge-says-ended.md)
 - [A wrong guess outvotes a declared period, and makes groups stale](bugs/guess-outvotes-a-declared-period.md)
+- [A wrong track that a source adds later takes the channel off the air](bugs/late-misfit-takes-the-channel-off-the-air.md)
+- [A young track waits longer for a silent source (fixed but for its first group)](bugs/young-track-waits-longer-for-a-silent-source.md)
+- [AAC with a layout of its own is dropped (open)](bugs/aac-with-a-layout-of-its-own-is-dropped.md)
+- [After `renumbered`, a viewer misses a group that the standby has](bugs/renumbered-viewer-misses-the-standbys-group.md)
 - [After a channel that was too big for the line, the next takes up to 20 s](bugs/next-channel-is-slow-after-one-too-big-for-the-line.md)
+- [After a failover in a break, relays list it differently](bugs/relays-list-a-break-differently.md)
 - [After a move, the Go library gives timestamps with the wrong timescale](bugs/wrong-timescale-after-a-move.md)
+- [After a renewal of certificates, a relay's next crash stalls its QUIC clients](bugs/quic-clients-resume-late-after-a-renewal-and-a-crash.md)
 - [After a site goes silent, the later dials come too late](bugs/late-dials-after-a-site-goes-silent.md)
+- [After an edit of the line-up, an HLS player that chooses English gets German](bugs/hls-index-keeps-the-language-from-before-an-edit.md)
 - [After both relays of a pair pause, half of their viewers stay dark](bugs/earlier-viewers-stay-dark-after-both-relays-pause.md)
+- [After every relay restarts, viewers first get the source that the operator left](bugs/restart-plays-the-source-that-was-left.md)
 - [After one track drops out, a stock player never gets it back](bugs/stock-player-never-gets-one-track-back.md)
+- [After three short cuts, a clean exit never ends the channel](bugs/clean-exit-after-three-cuts-never-ends.md)
 - [An HLS feed that ffmpeg reads without `-re` is `unavailable`](bugs/hls-feed-without-re-misses-the-budget.md)
 - [An HLS player stops between a relay that saw a discontinuity and one that missed it](bugs/hls-player-stops-between-relays-that-count-differently.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
 - [An HLS viewer who chooses another language freezes](bugs/hls-viewer-freezes-at-a-change-of-language.md)
+- [An RTMP sender that doesn't read is cut off](bugs/rtmp-sender-that-does-not-read-is-cut-off.md)
+- [An RTMP sender whose timestamps start at 2^30 ms publishes nothing](bugs/rtmp-with-high-timestamps-is-dark.md)
+- [An RTP sender that numbers afresh is ignored](bugs/rtp-restart-is-taken-for-old-packets.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
+- [An earlier programme's finish ends one that crashed](bugs/earlier-finish-ends-a-programme-that-crashed.md)
 - [An earlier source that returns late hides its lead](bugs/earlier-source-that-returns-late-hides-its-lead.md)
 - [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
+- [An edge forgot the lead of a source that had gone (open in part)](bugs/survivor-loses-groups-within-the-budget.md)
 - [An edge that is cut off goes on saying `ended` after the source has returned](bugs/cut-off-edge-repeats-ended.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
-- [An edge's first viewer starts behind if the backlog takes over 1 s](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
+- [An edge's first viewer starts behind if the backlog takes over 1 s (open)](bugs/first-viewer-starts-behind-on-a-slow-backlog.md)
 - [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
+- [An empty relay beside a large one admits nobody](bugs/an-empty-relay-beside-a-large-one-admits-nobody.md)
+- [An encoder that happens to restart at the timestamp where it stopped is dark (open)](bugs/restart-at-the-timestamp-where-it-stopped-is-dark.md)
+- [An encoder that is back within the group that it cut darkens a pair](bugs/quick-restart-darkens-a-pair.md)
+- [An encoder that restarts behind the manual's pipeline darkens the channel](bugs/restart-behind-ffmpeg-darkens-the-channel.md)
+- [An encoder that restarts with later boundaries is taken for up to 2 s late](bugs/restart-with-later-boundaries-passes-for-late.md)
+- [An encoder whose timestamps lose a few seconds over a restart is dark for 28 s more](bugs/encoder-that-loses-time-is-dark.md)
+- [An ended programme's state is served in the next](bugs/ended-programmes-state-is-served.md)
+- [An idle session that was once told `unavailable` never gives way](bugs/session-that-was-told-unavailable-never-gives-way.md)
 - [An ingress that pauses while it drains costs a group](bugs/relay-that-pauses-in-a-drain-costs-a-group.md)
 - [An ingress that wakes from a long pause serves its backlog as live](bugs/paused-ingress-forgives-its-own-pause.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
+- [An older take or release beats a later one when a cut heals](bugs/older-take-wins-at-a-heal.md)
+- [An older viewer gets a cue twice when the channel ends](bugs/older-viewer-gets-a-cue-twice-at-the-end.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
 - [An opening group of long frames is dated by a later partner](bugs/opening-group-of-long-frames-is-dated-by-a-later-partner.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
-- [An outage that was seen once on an overloaded machine](bugs/track-stops-on-an-overloaded-machine.md)
+- [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
 - [An undeclared channel goes dark if its groups change length soon after a failover](bugs/standby-goes-dark-when-groups-change-length.md)
 - [An undeclared source is misdated in three ways](bugs/undeclared-source-is-misdated-in-three-ways.md)
-- [An undeclared source that falls to one frame a group loses a group](bugs/fall-to-one-frame-a-group-loses-a-group.md)
+- [An undeclared source that falls to one frame a group loses a group (open)](bugs/fall-to-one-frame-a-group-loses-a-group.md)
 - [An undeclared source that sent whole groups at once lost its first](bugs/source-of-whole-groups-loses-its-first.md)
-- [An undeclared source's short group passes for whole if no standby has more](bugs/undeclared-short-group-passes-for-whole.md)
+- [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
 - [An upgrade step does not say that it takes a channel off the air](bugs/upgrade-step-hides-its-outage.md)
+- [An upgrade under manual failback can replace a take](bugs/upgrade-replaces-a-take.md)
+- [Any viewer passes by nginx's cache with a malformed preview](bugs/malformed-preview-passes-by-the-cache.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
 - [Behind the nginx recipe, a short pause of the last relay ends players](bugs/nginx-answers-502-after-a-short-pause.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
-- [Captions are lost for 10 s and more after a source reconnects](bugs/captions-are-lost-after-a-reconnect.md)
+- [Captions are lost for 10 s and more after a source reconnects (open)](bugs/captions-are-lost-after-a-reconnect.md)
+- [Captions are lost or repeated when a pair's counts overlap](bugs/captions-are-lost-or-repeated-when-counts-overlap.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
-- [Captions that have come evenly are dated an interval too old](bugs/even-captions-are-dated-an-interval-too-old.md)
+- [Captions from a pause pass for fresh, and can end a subscription](bugs/captions-from-a-pause-pass-for-fresh.md)
+- [Captions from a source of their own are `unavailable` at each rest](bugs/captions-of-their-own-source-are-unavailable.md)
+- [Captions that have come evenly are dated an interval too old (partly open)](bugs/even-captions-are-dated-an-interval-too-old.md)
+- [Changes to a heavier channel take the movers' room](bugs/heavier-channels-take-the-movers-room.md)
+- [Changing back to a channel overfills a relay for good](bugs/changing-back-overfills-a-relay.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
+- [Cues are lost or repeated while an edge waits for a taken source](bugs/tracks-pass-for-state-while-a-take-waits.md)
+- [Cues for one picture are lost, with no fault](bugs/cues-for-one-picture-are-lost.md)
 - [Draining an ingress freezes viewers, or costs them a group](bugs/draining-an-ingress-is-a-crash-to-the-edge.md)
 - [Draining an ingress skips groups when a source's uplink is narrow](bugs/drain-on-a-narrow-uplink-skips-groups.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
+- [Each change of state opens detours](bugs/each-change-of-state-opens-detours.md)
+- [Events hide that the video is missing](bugs/events-hide-that-video-is-missing.md)
+- [Events stop with no signal after their numbers go back](bugs/events-stop-after-numbers-go-back.md)
 - [Every MPEG-TS receiver dies after 26.5 hours, and a pair dies together](bugs/receivers-die-together-after-26-hours.md)
+- [Failback takes over a minute when the feed of both sources turns bursty](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md)
+- [Finished streams and cancelled requests on HTTP/3 fill a relay's memory](bugs/finished-streams-fill-a-relays-memory.md)
 - [Frame rates that fall or differ are misdated behind relays of version 3](bugs/frame-rates-are-misdated-behind-older-relays.md)
-- [Groups after an undeclared source's rest are lost](bugs/groups-after-a-rest-are-lost.md)
+- [Frequent captions stay on a source that has stalled](bugs/frequent-captions-stay-on-a-stalled-source.md)
+- [Groups after an undeclared source's rest are lost (partly open)](bugs/groups-after-a-rest-are-lost.md)
 - [Groups of 3.8 to 3.95 s never play](bugs/groups-that-nearly-fill-the-budget-never-play.md)
 - [Groups of 8 s or more bring a false `unavailable`](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
-- [Groups that an undeclared source means to be short are lost](bugs/groups-that-are-meant-to-be-short-are-lost.md)
+- [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
+- [HLS ends the wrong break](bugs/hls-ends-the-wrong-break.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
+- [HLS players with valid tokens stop when their channel ceases to be public](bugs/closing-a-public-channel-stops-players-with-tokens.md)
 - [HLS playlists bend four rules of the specification](bugs/hls-playlists-bend-four-rules.md)
 - [HLS plays the wrong language of a radio channel](bugs/hls-plays-the-wrong-language-of-a-radio-channel.md)
 - [HLS viewers behind a cache stay dark while its relay is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md)
 - [Half a mesh file expels peers and lifts revocations](bugs/half-a-mesh-file-is-obeyed.md)
+- [Half a mesh file is obeyed if it was saved as UTF-16](bugs/half-a-mesh-file-in-utf-16-is-obeyed.md)
 - [Half a mesh file lifts a recent revocation](bugs/half-a-file-lifts-a-recent-revocation.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
+- [Hellos that name the mesh darken a relay's viewers](bugs/hellos-that-name-the-mesh-darken-a-relay.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
+- [Idle sessions that once watched never give way](bugs/sessions-that-once-watched-never-give-way.md)
 - [If its input stalls in the first group, `hitless publish` replays the backlog as fresh](bugs/stall-in-the-first-group-replays-a-backlog.md)
-- [In a dense site, one relay's failure freezes its neighbours' viewers too](bugs/dense-site-freezes-when-a-relay-fails.md)
+- [Immediate cues keep the time at which the first rendition stopped](bugs/immediate-cues-keep-the-time-of-a-stopped-rendition.md)
+- [In a dense site, faults and slow hosts freeze some viewers](bugs/dense-site-freezes-when-a-relay-fails.md)
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
-- [Lost packets cut a group, with no fault](bugs/lost-packets-cut-a-group.md)
+- [Keyframes that move a little raise both sources' numbers, and the next move costs a group](bugs/moved-keyframes-raise-a-pairs-numbers.md)
+- [Lost packets cut a group, with no fault (open)](bugs/lost-packets-cut-a-group.md)
+- [Manual failback acts as automatic while most relays are down](bugs/manual-failback-needs-a-majority.md)
 - [Many viewers leaving at once darken a site](bugs/many-viewers-leaving-darken-a-site.md)
 - [Muting a publisher's page tells viewers `ended`](bugs/muted-page-ends-the-channel.md)
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
+- [New viewers have no sound after a channel changes its language](bugs/new-viewers-have-no-sound-after-a-new-language.md)
 - [No alert when the link to a relay without an address is down](bugs/no-alert-for-a-relay-that-only-dials.md)
 - [No revocation applies while the mesh file keeps changing](bugs/file-that-keeps-changing-revokes-nothing.md)
+- [Old cues pass for fresh after a reconnect](bugs/old-cues-pass-for-fresh.md)
+- [Old word of a backlog kept a good detour idle](bugs/old-word-of-a-backlog-keeps-a-detour-idle.md)
 - [Older viewers are refused for the sake of an ingress that they never use](bugs/older-viewers-are-refused-for-an-ingress.md)
 - [On QUIC only a name's first address is dialled](bugs/on-quic-only-a-names-first-address-is-dialled.md)
 - [On QUIC, a source's clean exit becomes a loss](bugs/clean-exit-on-quic-becomes-a-loss.md)
 - [On a full port, other channels' stalls make untouched viewers skip](bugs/untouched-viewers-skip-on-a-full-port.md)
 - [On many cores a crowd slips past the slow start, and overfills the port](bugs/crowd-slips-past-the-slow-start-on-many-cores.md)
 - [Once the earlier source has gone, slow readers get groups up to 0.5 s over their budget](bugs/groups-over-budget-after-the-earlier-source-has-gone.md)
+- [One address fills the handshake queue](bugs/one-address-fills-the-handshake-queue.md)
 - [One damaged fragment can exhaust a relay's memory](bugs/damaged-fragment-exhausts-memory.md)
 - [One feed too many closes a gateway's link, for every channel](bugs/one-feed-too-many-closes-a-link.md)
 - [One high group number crashes every edge that has a viewer of the channel](bugs/high-group-number-crashes-the-edge.md)
 - [One lost keyframe also costs the group before it, picture and sound](bugs/lost-keyframe-costs-the-group-before.md)
 - [One publisher's catalogs stall other channels](bugs/catalogs-stall-other-channels.md)
+- [One relay with an old mesh file undoes a revocation for the rest](bugs/old-mesh-file-undoes-a-revocation.md)
 - [One relay with old keys stops a source, or a viewer, whose own relay restarts](bugs/one-relay-with-old-keys-stops-a-client.md)
 - [One relay's wrong wall clock makes HLS players replay](bugs/wrong-wall-clock-makes-hls-players-replay.md)
+- [One scrambled packet of teletext panics the publisher](bugs/scrambled-teletext-panics-the-publisher.md)
 - [One session that reads nothing takes every seat](bugs/session-that-reads-nothing-takes-every-seat.md)
 - [One slow batch makes a viewer's line slow for good](bugs/one-slow-batch-makes-a-line-slow-for-good.md)
 - [One source at two relays passes for a pair](bugs/one-source-at-two-relays-passes-for-a-pair.md)
@@ -447,124 +641,176 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [One viewer's long budget keeps the other viewers dark](bugs/long-budget-keeps-other-viewers-dark.md)
 - [One viewer's loop of subscribing and leaving runs a relay out of memory](bugs/subscribe-loop-exhausts-memory.md)
 - [One viewer's short budget moves every viewer to a flapping or dearer source](bugs/one-short-budget-moves-every-viewer.md)
+- [Opus's header is read backwards, and is needed](bugs/opus-header-is-read-backwards.md)
+- [Overlaps of faults resume just after 3 s (open in part)](bugs/two-overlaps-resume-just-late.md)
 - [Pings and tiny frames run a relay out of memory](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md)
+- [Playback resumes late after faults of both sources](bugs/both-sources-fail-and-playback-resumes-late.md)
+- [QUIC fails where the MTU is small, or shrinks](bugs/quic-fails-on-a-small-mtu.md)
+- [QUIC plays nothing behind a short queue, and is slow to recover from loss](bugs/quic-plays-nothing-behind-a-short-queue.md)
 - [QUIC viewers who go silent take a relay past its memory](bugs/silent-quic-viewers-hold-memory.md)
+- [RTMP senders that start a moment apart are no pair](bugs/rtmp-senders-that-start-a-moment-apart-are-no-pair.md)
+- [Receivers that place a restart differently repeat a group](bugs/receivers-that-place-a-restart-differently-repeat-a-group.md)
 - [Refused newcomers make admitted viewers skip](bugs/refused-newcomers-make-admitted-viewers-skip.md)
+- [Relays disagree on one playlist](bugs/relays-disagree-on-a-playlist.md)
+- [Relays that have renewed their certificates lose all their links at once](bugs/renewed-relays-lose-all-their-links-at-once.md)
 - [Relays that play different sources of a pair answer 404 for each other's initialization segment](bugs/hls-relays-refuse-each-others-initialization-segment.md)
+- [Removing a link puts viewers on the source that the operator left](bugs/removing-a-link-leaves-the-taken-source.md)
+- [Reports and detours keep a gateway overloaded (fixed in part)](bugs/reports-keep-a-gateway-overloaded.md)
 - [SIGTERM does nothing while a read of the mesh file hangs](bugs/sigterm-does-nothing-while-a-read-hangs.md)
 - [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
-- [Segments of several groups without timestamps never play](bugs/segments-without-timestamps-never-play.md)
+- [Segments of several groups without timestamps never play (partly open)](bugs/segments-without-timestamps-never-play.md)
 - [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
-- [Single frames without timestamps are dark for up to 20 s after their source reconnects](bugs/single-frames-are-dark-after-a-reconnect.md)
-- [Single frames without timestamps that lower their rate go dark](bugs/single-frames-that-lower-their-rate-go-dark.md)
+- [Short groups never catch up after one is given up](bugs/short-groups-never-catch-up-after-one-is-given-up.md)
+- [Single frames without timestamps are dark for up to 20 s after their source reconnects (open if it had sent only a backlog)](bugs/single-frames-are-dark-after-a-reconnect.md)
+- [Single frames without timestamps that lower their rate go dark (open)](bugs/single-frames-that-lower-their-rate-go-dark.md)
+- [Slow hosts change the source again and again (open)](bugs/slow-hosts-change-the-source-again-and-again.md)
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some feeds of a full link get a third of their share](bugs/some-feeds-of-a-full-link-get-a-third-of-their-share.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
+- [Sound is dropped in silence, or takes the picture with it](bugs/sound-is-dropped-in-silence.md)
+- [Sound stays ahead of its picture after a sender restarts with later timestamps](bugs/sound-misses-a-jump-after-a-pause.md)
 - [Sound stops for 20 s after its source restarts its count](bugs/restarted-count-of-short-groups-is-taken-for-late.md)
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
-- [Sound that is cut short and then late passes for a mute](bugs/sound-that-is-cut-and-late-passes-for-a-mute.md)
+- [Sound that is cut short and then late passes for a mute (open)](bugs/sound-that-is-cut-and-late-passes-for-a-mute.md)
+- [Sound that the standby lacks stays silent after the main source returns](bugs/sound-that-the-standby-lacks-stays-silent.md)
 - [Sound without timestamps that comes in batches goes dark](bugs/sound-in-batches-without-timestamps-goes-dark.md)
 - [Sources behind one link that is too narrow take turns](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
+- [State goes back at a failover or a move](bugs/state-goes-back.md)
+- [State goes back behind a slow link](bugs/state-goes-back-behind-a-slow-link.md)
+- [State stays on a stalled source's old value](bugs/state-stays-on-a-stalled-source.md)
+- [Stock newcomers take the room that is kept for a neighbour's viewers](bugs/stock-newcomers-take-the-reserve.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
 - [Tests in real time starve on a shared host](bugs/tests-starve-on-a-shared-host.md)
+- [Tests of overload hid breaches](bugs/tests-of-overload-hid-breaches.md)
 - [The Go library hands over stale groups after its machine sleeps](bugs/stale-groups-after-a-viewer-sleeps.md)
 - [The RTMP recipe rounds pictures' times, and groups are delivered short](bugs/encoding-again-rounds-times-and-shortens-groups.md)
+- [The advice that a take gives for misaligned sources takes the channel off the air](bugs/advice-of-a-take-darkens-the-channel.md)
 - [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
 - [The alert for low headroom is too late for a site of two or three relays](bugs/headroom-alert-is-too-late-for-a-small-site.md)
 - [The backlog of a source that had become the live edge was replayed](bugs/backlog-of-a-forgiven-source-is-replayed.md)
+- [The bridge is late to change after a failback (open)](bugs/bridge-is-late-after-a-failback.md)
 - [The browser library drops groups with negative timestamps, or numbers from 2^53](bugs/browsers-cannot-read-negative-timestamps.md)
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
 - [The browser library loses a channel's last group, and says `ended`](bugs/browser-loses-the-last-group-at-the-end.md)
 - [The browser library never says `unauthorized` if its token expires during a pause](bugs/browser-is-not-told-of-a-refused-token.md)
 - [The browser library stays dark when nine of its ten relays are cut off](bugs/browser-misses-its-one-good-relay.md)
 - [The browser library's WebSocket gets nothing more after some changes of channel](bugs/browser-websocket-dies-after-channel-changes.md)
-- [The captions of a source that returns late pass for fresh](bugs/captions-of-a-late-source-pass-for-fresh.md)
+- [The captions of a source that returns late pass for fresh (open)](bugs/captions-of-a-late-source-pass-for-fresh.md)
 - [The channel `.hitless` can be published](bugs/notices-path-can-be-published.md)
+- [The crowd of a site that is lost resumes late](bugs/a-lost-sites-crowd-resumes-late.md)
+- [The cue track is renumbered after a pause](bugs/cue-track-is-falsely-renumbered.md)
 - [The demo begins on the backup, and its first fault misses the viewers](bugs/demo-begins-on-the-backup.md)
+- [The demo crashes "the viewers' relay" when it has none](bugs/demo-crashes-a-relay-with-no-viewers.md)
 - [The documented copy leaves a mesh file that the service cannot read](bugs/deployment-steps-fail-with-a-strict-umask.md)
+- [The events miss a quick restart and a second stall, and invent a recovery](bugs/events-miss-or-invent-changes.md)
 - [The example player never starts at time 0, and dies of a long pause](bugs/example-player-never-starts-or-dies-of-a-pause.md)
 - [The first HLS player of a channel with long groups is refused](bugs/first-hls-player-of-long-groups-is-refused.md)
-- [The first viewer of a source with no period starts badly](bugs/first-viewer-of-a-source-with-no-period.md)
+- [The first stock viewer of a pair's long groups is refused with `too long`](bugs/first-stock-viewer-of-a-pairs-long-groups-is-refused.md)
+- [The first viewer of a source with no period starts badly (open in part)](bugs/first-viewer-of-a-source-with-no-period.md)
+- [The judge of recorded runs accepts slow failovers, and voids too much](bugs/recorded-check-accepts-slow-failovers.md)
 - [The judge passes a region that a starved gateway has darkened](bugs/judge-passes-a-dark-region.md)
 - [The last group of a standby that has left gets the wrong timescale](bugs/departed-standby-has-the-wrong-timescale.md)
 - [The last groups before `Close` are lost, and it returns nil](bugs/last-groups-before-close-are-lost.md)
+- [The last programme's loss holds back the next one's end](bugs/last-programmes-loss-holds-back-the-next-end.md)
+- [The limits on HTTP requests held on only some versions](bugs/http-limits-differ-by-version.md)
 - [The live page blames links for stalled sources, hides the ends of names, and counts HLS oddly](bugs/live-page-misleads-in-small-ways.md)
+- [The live page keeps old answers and dead monitors, and marks no source as on the air](bugs/desk-shows-stale-answers-and-dead-monitors.md)
 - [The live page leaves dead relays, links and sources out of its totals](bugs/live-page-leaves-the-dead-out-of-its-totals.md)
+- [The manual's pipeline hangs after a step back, holds cues back, and misplaces them before a wrap](bugs/recipe-hangs-after-a-step-back.md)
+- [The next programme's `audio` is unavailable](bugs/names-outlast-the-end.md)
 - [The nginx recipe drops a player's bookmark](bugs/cache-drops-a-bookmark-with-a-minus-sign.md)
 - [The one relay beyond a cut skips several short groups](bugs/far-side-of-a-cut-misses-its-first-groups.md)
 - [The outside check blames the relay for a late reader on QUIC](bugs/check-blames-the-relay-for-a-late-reader.md)
+- [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)
+- [The picture oscillates between sources when only the standby has captions](bugs/picture-oscillates-when-only-the-standby-has-captions.md)
+- [The player hides a missing token](bugs/player-hides-a-missing-token.md)
+- [The player is dark while only its lowest rendition is dead](bugs/player-is-dark-while-a-rendition-plays.md)
+- [The player says nothing if it has no relays](bugs/player-with-no-relays-says-nothing.md)
 - [The receiver recipes lose a channel, or its sound, when the feed's streams change](bugs/receiver-loses-a-channel-when-streams-change.md)
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
 - [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
-- [Viewers of a small site with full ports and lossy lines skip](bugs/full-ports-on-lossy-lines-skip.md)
-- [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
-- [A full gateway refuses stock viewers while its site has room](bugs/full-gateway-refuses-stock-viewers.md)
-- [The crowd of a site that is lost resumes late](bugs/a-lost-sites-crowd-resumes-late.md)
-- [A flood of newcomers harms the viewers of a weak relay](bugs/a-flood-of-newcomers-harms-a-weak-relay.md)
-- [A viewer can freeze when a crowded relay drains](bugs/viewer-freezes-at-a-crowded-drain.md)
-- [A slowed relay harms viewers before it has shed them](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md)
-- [Short groups never catch up after one is given up](bugs/short-groups-never-catch-up-after-one-is-given-up.md)
-- [A woken edge says `ended` of a source that has come back](bugs/woken-edge-says-ended.md)
+- [The runbook's restore puts back old certificates](bugs/restore-puts-back-old-certificates.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
+- [The simulator's slow link holds up a catalog's end (fixed)](bugs/simulated-link-holds-up-a-catalogs-end.md)
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
+- [The third clean finish in 40 s gives `unavailable` for ever](bugs/third-clean-finish-is-unavailable.md)
+- [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)
 - [Two cuts in a row skip several short groups](bugs/two-cuts-in-a-row-skip-short-groups.md)
+- [Two encoders that restart within 30 s of each other leave the standby useless](bugs/encoders-that-restart-in-turn-pass-for-one-feed.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
+- [Two keyframes off the grid within a minute make both publishers exit](bugs/advert-break-stops-both-sources.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
-- [Overlaps of faults resume just after 3 s](bugs/two-overlaps-resume-just-late.md)
 - [Two paths to a source date it differently, and requests spin](bugs/two-paths-to-a-source-date-it-differently.md)
+- [Two rare seeds of overlapping faults (one is open)](bugs/two-rare-seeds-of-overlapping-faults.md)
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a 29.97 feed that start a moment apart repeat a group](bugs/receivers-that-start-a-moment-apart-repeat-a-group.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
-- [Uneven frames of sound without timestamps hide that a standby trails](bugs/uneven-sound-hides-that-a-standby-trails.md)
+- [Under manual failback, a cut between two equal sites replaces the take](bugs/even-split-replaces-a-take.md)
+- [Under manual failback, a failed source comes back if its own relay has a viewer](bugs/failed-source-returns-if-its-relay-has-a-viewer.md)
+- [Under manual failback, a main source that starts late takes over by itself](bugs/late-main-source-takes-over-under-manual-failback.md)
+- [Under manual failback, a stall of both sources replaces the take](bugs/shared-stall-replaces-a-take.md)
+- [Under manual failback, a stall on one edge's links moves the whole mesh](bugs/one-edges-stall-moves-the-mesh.md)
+- [Under manual failback, no source can be taken while a track is silent on both](bugs/silent-track-blocks-takes.md)
+- [Under manual failback, relays that wake from a pause replace the take](bugs/paused-relays-replace-a-take.md)
+- [Under manual failback, status reports a failover that never was](bugs/failover-that-never-was-is-reported.md)
+- [Under manual failback, viewers return by themselves to a taken source that stalled](bugs/short-stall-of-a-taken-source-fails-back.md)
+- [Uneven frames of sound without timestamps hide that a standby trails (open)](bugs/uneven-sound-hides-that-a-standby-trails.md)
 - [Uneven groups come over the budget once the earlier source has died](bugs/uneven-groups-are-over-the-budget-after-the-earlier-source-dies.md)
-- [Uneven groups without timestamps hide that their source is late](bugs/uneven-groups-without-timestamps-hide-lateness.md)
+- [Uneven groups without timestamps hide that their source is late (open)](bugs/uneven-groups-without-timestamps-hide-lateness.md)
 - [Upgrading an ingress breaks a channel that is numbered in milliseconds](bugs/strides-break-in-a-half-upgraded-mesh.md)
 - [Video on lite-04 was dark if its payloads did not keep time as its catalog said](bugs/payloads-that-keep-no-time-darken-video.md)
 - [Viewers are refused for the sake of a twin that is not there](bugs/newcomers-are-refused-for-a-twin-that-is-not-there.md)
 - [Viewers are told `ended` while a source is live behind a partition](bugs/ended-while-a-source-is-live-behind-a-partition.md)
 - [Viewers are told `ended`, or move late, while a source that their relay never heard of is live beyond a cut](bugs/ended-while-an-unknown-source-is-live-beyond-a-cut.md)
+- [Viewers get `ended` while a source that their relay knew is live beyond a long cut](bugs/source-beyond-a-cut-is-forgotten.md)
+- [Viewers get `ended` while a standby is reconnecting to a relay that restarted](bugs/ended-while-a-partner-reconnects.md)
 - [Viewers get `unavailable` for `ended` when the ingress fails during `Close`](bugs/end-is-lost-with-the-ingress-during-close.md)
+- [Viewers of 3 Mbit/s on a long, lossy line freeze when their relay goes silent](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md)
+- [Viewers of a small site with full ports and lossy lines skip](bugs/full-ports-on-lossy-lines-skip.md)
 - [Viewers pass through a third source on their way to the second](bugs/viewers-pass-through-a-third-source.md)
+- [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
 - [Viewers stay at an edge whose link has slowed, and lose every other group](bugs/viewers-stay-behind-a-slow-link.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
+- [Viewers who left during a relay's pause keep their seats](bugs/viewers-who-left-during-a-pause-keep-their-seats.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
 - [When a restarted source dies again, the run before it is replayed](bugs/dead-run-is-replayed.md)
+- [When the video's clock restarts alone, the sound stays apart from the picture](bugs/video-clock-restarts-alone.md)
 - [While one relay is down, a source's move costs more groups and handshakes](bugs/moves-cost-more-while-a-relay-is-missing.md)
+- [With `finish=1`, an RTMP sender that just closes gives `unavailable`](bugs/rtmp-close-ignores-finish.md)
 - [With channels of 500 kbit/s, a relay is full at 47% of its port](bugs/small-groups-fill-half-a-port.md)
+- [With content steering, hls.js stops for good at a rolling restart](bugs/steered-hls-js-stops-at-a-rolling-restart.md)
+- [With content steering, hls.js stops for good at an outage](bugs/steered-hls-js-stops-at-an-outage.md)
 - [With groups of over 4 s, the signal comes after more than 10 s](bugs/long-groups-get-a-late-signal.md)
 - [With half the viewers on poor lines, a trial of the pace builds a queue of over 100 ms](bugs/trial-of-the-pace-runs-long-past-poor-lines.md)
 - [With no fault, the recipes lose a group a minute at 29.97 frames a second, and exit at 59.94](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md)
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
+- [`certs --new-token-key` drops every earlier key](bugs/new-token-key-drops-earlier-keys.md)
 - [`go test` passes when a run of test/promises is void](bugs/void-run-of-the-promises-passes.md)
+- [`hitless certs` prints `kept` for credentials that no relay can load](bugs/certs-keeps-unusable-credentials.md)
+- [`hitless certs` prints `kept`, and erases a key from a relay's file](bugs/certs-erases-a-relays-own-keys.md)
 - [`hitless check --strict` passes a mesh that is too wide for a route](bugs/check-passes-a-mesh-too-wide-for-a-route.md)
+- [`hitless init` overwrites a running relay's credentials](bugs/init-overwrites-a-relays-credentials.md)
 - [`hitless mend` takes the stamp of a 192-byte packet for its start](bugs/mend-takes-a-stamp-for-a-packet.md)
 - [`hitless publish` advises `--group 501ms`, which loses pictures](bugs/advised-group-length-loses-pictures.md)
+- [`hitless status MATCH --json` exits with 0 when nothing matches](bugs/status-json-hides-no-match.md)
 - [`hitless status` shows no risk for a standby that has sent nothing](bugs/status-shows-no-risk-for-a-standby-with-no-input.md)
 - [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
 - [`hitless watch --track` writes text into its pipe if a named track is missing at the start](bugs/watch-writes-text-for-a-missing-track.md)
+- [`hitless watch` leaves sound out in silence, or waits for ever for cues](bugs/watch-leaves-sound-out-in-silence.md)
 - [`off_air` clears at each restart of a source that never makes a group](bugs/restarting-source-clears-off-air.md)
+- [`off_air` clears while a listed channel is still dark](bugs/off-air-clears-while-a-listed-channel-is-dark.md)
+- [`prefer` is ignored while the taken source is dead](bugs/prefer-is-ignored-while-the-taken-source-is-dead.md)
+- [`token --stream-key` makes the key file unreadable](bugs/stream-key-spoils-the-file.md)
+- [`unavailable` came just before the group that followed a shed one](bugs/unavailable-just-before-the-group-after-a-shed-one.md)
 - [`unavailable` comes twice, with nothing between](bugs/unavailable-comes-twice.md)
 - [ffmpeg loses its sound at a relay that missed a restart](bugs/ffmpeg-loses-its-sound-at-a-relay-that-missed-a-restart.md)
 - [hls.js stops at a failover from AAC to Opus](bugs/hls-js-stops-at-a-new-sound-codec.md)
 - [hls.js stops at a relay that has only seen a standby without sound](bugs/hls-player-loses-a-track-that-the-standby-lacks.md)
-- [A standby's own name for a language is listed for a moment](bugs/standbys-name-for-a-language-is-listed-for-a-moment.md)
 - [hls.js stops at a relay that missed a restart, if the source had run for hours](bugs/hls-js-stops-at-a-leap-after-hours-on-air.md)
+- [hls.js stops when a source returns with slightly shorter groups](bugs/hls-js-stops-at-slightly-shorter-groups.md)
 - [hls.js stops when it moves to a relay that once played the standby](bugs/hls-js-stops-at-a-relay-that-once-played-the-standby.md)
-- [A starved relay's own pauses contradicted a declared period](bugs/relays-own-pauses-contradict-a-period.md)
-- [The simulator's slow link holds up a catalog's end](bugs/simulated-link-holds-up-a-catalogs-end.md)
-- [After `renumbered`, a viewer misses a group that the standby has](bugs/renumbered-viewer-misses-the-standbys-group.md)
-- [Reports and detours keep a gateway overloaded](bugs/reports-keep-a-gateway-overloaded.md)
-- [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)
-- [Playback resumes late after faults of both sources](bugs/both-sources-fail-and-playback-resumes-late.md)
-- [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)
-- [A moved source's first date becomes a lag](bugs/rough-first-date-becomes-a-lag.md)
-- [A punctual source of two frames a group is left as late](bugs/punctual-source-of-long-frames-is-left.md)
-- [A take back to a source that trails comes a group late](bugs/take-back-comes-a-group-late.md)
-- [A relay that announces groups and sends none is left late](bugs/relay-that-only-announces-is-left-late.md)
-- [A source of whole groups seems silent at its second group](bugs/source-of-whole-groups-seems-silent-at-its-start.md)
-- [The bridge is late to change after a failback](bugs/bridge-is-late-after-a-failback.md)
-- [A relay that was removed can still make passes](bugs/removed-relay-can-still-make-passes.md)
+- [nginx answers with another source's picture, or another player's index](bugs/nginx-answers-with-another-requests-file.md)

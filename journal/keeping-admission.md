@@ -55,3 +55,12 @@ A site that keeps to the documented (n-1)/n of its capacity is refused nothing. 
 Two cases of the independent test put 120 and 132 viewers on a pair of edges, of which one alone carries about 85. They held at dcde4000, and now the excess is refused, even by an edge that is nearly idle. With a third edge both hold.
 
 A single edge admits 74 as before, unless [sources are skewed or budgets are short](bugs/a-full-edge-is-late-with-its-second-copies.md), and the limits on cores have not changed.
+
+## Viewers a core
+
+`bench/capacity 2 tls 5000 350` and `bench/capacity 1 quic 1900 130` ran side by side on an idle machine of 32 cores. The two builds alternated, three times each. Every promise held, and nobody froze or skipped.
+
+| Admitted per core | dcde4000 | db100236 |
+|---|---|---|
+| TLS | 1,679, 1,940, 1,927 | 1,847, 1,889, 1,901 |
+| QUIC | 978, 1,163, 1,097 | 1,038, 1,059, 1,153 |
