@@ -72,6 +72,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [thin-viewers](thin-viewers.md) | The garbage and packets of a crowd on thin channels, and of its handshakes |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
+| [keeping-admission](keeping-admission.md) | Admission is tested again after it was given |
+| [hls-periods](hls-periods.md) | A player's playlist after a change of period |
 
 ## Moves between relays
 

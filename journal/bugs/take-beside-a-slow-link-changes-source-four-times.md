@@ -4,6 +4,8 @@
 
 **How it shows.** Both sources enter at one relay, whose cheapest path has all but stopped. An operator takes the source that trails and sends its frames in batches. Viewers change source four times within 5 s, which breaks P5. Nothing is skipped.
 
-**Cause.** It is a regression: dcde4000 passes, and bisecting leads to the commit "Damp a source that relapses, and keep a take through a shared burst". It was not traced further, and no fix was tried.
+**Cause.** It is a regression: dcde4000 passes, and bisecting leads to the commit "Damp a source that relapses, and keep a take through a shared burst". Since then `keepsGroup` gives a taken source its grace before it has supplied anything, and the test passes without that.
+
+**Tried.** Giving that grace only while the rival is delayed too passes this test, but undoes a take when a shared feed turns bursty (`TestATakeIsObeyedAsTheFeedOfBothSourcesTurnsBursty`), which is worse.
 
 **Test.** `TestATakeBesideASlowLinkChangesTheSourceOnce` in `internal/check/sim`, marked as expected to fail.
