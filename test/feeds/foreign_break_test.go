@@ -1,0 +1,26 @@
+package feeds
+
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/cuetest"
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+func TestASourceRestatesNoBreakOfAnotherFeed(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `the main source restates the standby's break`)
+	onAir(t, pal, usualStart, func(st *station) {
+		st.backup.kill()
+		st.play(2 * s)
+		st.backup.ownEncoder()
+		st.backup.start()
+		st.backup.encoder.start(9000 * s)
+		st.play(10 * s)
+		st.backup.announce(cuetest.Break)
+		if st.play(12 * s); st.restated() != "" {
+			st.t.Error("the main source restates the standby's break")
+		}
+		st.viewer.wantOnly("main", 10*s)
+	})
+}
