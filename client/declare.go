@@ -58,7 +58,10 @@ func (t *Track) keepTime(g *outgoing) {
 		if !t.timed {
 			begun, t.timed = t.soonest.due(stamp, begun), true
 		}
-		t.timetable.Begin(begun, media.Seq(g.seq), stamp)
+		forgiven := t.timetable.Forgiven()
+		if t.timetable.Begin(begun, media.Seq(g.seq), stamp); t.timetable.Forgiven() > forgiven {
+			t.p.lateness.forgive()
+		}
 	}
 	g.reach = min(max(g.reach, stamp-g.first), t.cfg.Period)
 	t.timetable.Frame(g.written, media.Seq(g.seq), g.reach)

@@ -45,6 +45,12 @@ func (l *lateness) note(t *Track, now time.Time, by time.Duration) {
 	}
 }
 
+func (l *lateness) forgive() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.peak = 0
+}
+
 // explains reports whether the media has just been so late.
 func (l *lateness) explains(late time.Duration) bool {
 	l.mu.Lock()

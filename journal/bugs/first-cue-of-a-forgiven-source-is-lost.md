@@ -6,6 +6,8 @@
 
 **Cause.** The library [dates an event by its timestamp](old-cues-pass-for-fresh.md) if the media has just been as late. `lateness.peak` keeps that figure for up to a period after a pardon, so the cue is dated 4.5 s earlier than its picture, and is stale.
 
-**Fix.** None yet.
+**Fix.** A pardon clears that figure.
 
-**Test.** `TestACueInAForgivenSourcesFirstGroupIsDelivered` in `test/feeds` is marked as expected to fail.
+**Test.** `TestACueInAForgivenSourcesFirstGroupIsDelivered` in `test/feeds`.
+
+**Cost.** None.

@@ -7,6 +7,8 @@ With `failback: manual` and no take, such a gap at the main source moved an edge
 
 **Cause.** The ingress flags [a group in doubt](group-in-doubt-is-served-though-the-partner-has-it.md) as it does a short one. To the edge that is a failure of the source, which must then prove itself again.
 
-**Fix.** None yet.
+**Fix.** An edge heeds no doubt about a taken source, or on a channel with manual failback. `TestAGapInTheSoundIsNoFailoverUnderManualFailback` has the second case.
 
-**Test.** `TestAGapInTheSoundLeavesViewersOnTheTakenSource` in `test/feeds` is marked as expected to fail.
+**Test.** `TestAGapInTheSoundLeavesViewersOnTheTakenSource` in `test/feeds`.
+
+**Cost.** There a group in doubt is served as a lone source's is, as it was before.

@@ -6,6 +6,8 @@
 
 **Cause.** A publisher [takes up its partner's breaks](relays-list-a-break-differently.md), and restates them in its groups. `runClock.adopt` compares their shifts only if the partner has stopped.
 
-**Fix.** None yet.
+**Fix.** A source takes up only the breaks of one with its own shift.
 
-**Test.** `TestASourceRestatesNoBreakOfAnotherFeed` in `test/feeds` is marked as expected to fail.
+**Test.** `TestASourceRestatesNoBreakOfAnotherFeed` in `test/feeds`.
+
+**Cost.** None that is known.

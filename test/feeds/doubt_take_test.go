@@ -4,14 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/pattern"
 )
 
-// The group in doubt may come from either source.
 func TestAGapInTheSoundLeavesViewersOnTheTakenSource(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `audio came from main at 2[56]`)
 	onAir(t, pal, usualStart, func(st *station) {
 		take := status.Take{Channel: "tv", Source: "backup", Holder: "alice", Version: status.Stamp(time.Now(), status.Take{})}
 		taken := make(chan error, 1)
@@ -22,6 +21,18 @@ func TestAGapInTheSoundLeavesViewersOnTheTakenSource(t *testing.T) {
 		st.backup.strike(25*s, harms["sound is lost"])
 		st.play(25 * s)
 		st.must(<-taken)
-		st.viewer.wantOnly("backup", 25*s)
+		st.viewer.wantOnly("backup", 20*s)
+	})
+}
+
+func TestAGapInTheSoundIsNoFailoverUnderManualFailback(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) {
+		for _, m := range st.sites {
+			m.relay.SetLineup(lineup.New(lineup.Unstated, lineup.Rule{Match: pattern.Subtree("tv"), Entry: lineup.Entry{Manual: true}}))
+		}
+		st.main.strike(25*s, harms["sound is lost"])
+		st.play(25 * s)
+		st.viewer.wantOnly("main", 20*s)
 	})
 }

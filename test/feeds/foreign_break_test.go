@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/cuetest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestASourceRestatesNoBreakOfAnotherFeed(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the main source restates the standby's break`)
 	onAir(t, pal, usualStart, func(st *station) {
 		st.backup.kill()
 		st.play(2 * s)

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 func TestACueInAForgivenSourcesFirstGroupIsDelivered(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the cue came 0 times`)
 	onAir(t, pal, usualStart, func(st *station) {
 		st.backup.kill()
 		st.must(st.main.source.ExpectCues())

@@ -34,7 +34,7 @@ func (c *runClock) note(sent cue) {
 
 // adopt takes up the breaks that the channel's timeline has. This source may have started during one, or lost its cue.
 func (c *runClock) adopt(channel client.Timeline) {
-	if (channel.Reached-c.latest).Abs() > media.DefaultBudget || !channel.Live && (channel.Shift-c.run.Shift).Abs() > rounding {
+	if (channel.Reached-c.latest).Abs() > media.DefaultBudget || (channel.Shift-c.run.Shift).Abs() > rounding {
 		return // its times are not this feed's
 	}
 	since := c.adopted

@@ -23,6 +23,7 @@ type Feed struct {
 	Want      wire.Want
 	CouldSend time.Time // since when: it was asked to carry then, or this relay woke
 	Astray    bool      // on a track of events or state, its source's media is misaligned
+	Kept      bool      // an operator decides when to leave its source, so its publisher's doubts don't count
 
 	Report wire.Report   // as last observed
 	Clock  *Clock        // of Report.Life

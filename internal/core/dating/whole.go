@@ -88,7 +88,8 @@ func (e *Edge) Overrun(g *feed.Copy) bool { return e.overrun.is(g) }
 
 // suspect reports whether a copy may have been finished early.
 func (e *Edge) suspect(c *Feed, g *feed.Copy) bool {
-	return g.Short || g.Whole && e.Steady && !c.Report.Steady && len(g.Frames)+1 < e.position.Frames || e.Overrun(g) || e.Outlasted(c, g)
+	return g.Short && (!c.Kept || undoubted(g) == len(g.Frames)) ||
+		g.Whole && e.Steady && !c.Report.Steady && len(g.Frames)+1 < e.position.Frames || e.Overrun(g) || e.Outlasted(c, g)
 }
 
 // Short reports whether a copy is suspect, and some other source may have more of it.
