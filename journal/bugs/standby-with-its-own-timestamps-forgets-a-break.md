@@ -1,0 +1,11 @@
+# A standby with its own timestamps forgets a break
+
+**Found by** an independent test of the fixes. The last release loses the break at every relay.
+
+**How it showed.** The standby's encoder had its own timestamps, and started during a break. Then the main source died. A relay that began to serve HLS after that listed no break, and gave its end another `ID` than the first relay did.
+
+**Cause.** `runClock.adopt` takes up [only the breaks of a source with the same shift](hls-lists-the-break-of-another-feed.md). A second encoder of the same programme has another shift, as another feed does, so its source [does not restate the break](relays-list-a-break-differently.md).
+
+**Fix.** None yet.
+
+**Test.** `TestABreakOutlastsAFailoverToAnEncoderWithOtherTimestamps` in `test/feeds` is marked as expected to fail.
