@@ -216,6 +216,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A full edge is late with its second copies](bugs/a-full-edge-is-late-with-its-second-copies.md)
 - [A full gateway refuses stock viewers while its site has room](bugs/full-gateway-refuses-stock-viewers.md)
 - [A gap in the standby's input at a step repeats the main source's sound](bugs/standbys-gap-repeats-the-main-sound.md)
+- [A gap of 30 ms in the sound overrides a take](bugs/gap-in-the-sound-overrides-a-take.md)
 - [A group in doubt is served, though the partner has it whole](bugs/group-in-doubt-is-served-though-the-partner-has-it.md)
 - [A group is delivered as whole with frames missing and others doubled](bugs/group-with-frames-missing-and-doubled.md)
 - [A group is skipped on a link that was narrow a while ago](bugs/recovered-link-is-denied-a-hedge.md)
@@ -296,6 +297,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A new track's first groups are never sent, and `Close` returns nil](bugs/first-groups-of-a-new-track-are-never-sent.md)
 - [A packet is made of the datagrams around a lost one](bugs/packet-is-made-of-two-datagrams.md)
 - [A pair flaps behind an overfull link](bugs/pair-flaps-behind-an-overfull-link.md)
+- [A pair is dark after its feed loses a little and is then late](bugs/pair-is-dark-after-a-shared-loss-and-delay.md)
 - [A pair loses or repeats a cue that its sources saw differently](bugs/pair-loses-or-repeats-a-cue.md)
 - [A pair of relays refuses an audience that it once carried](bugs/a-pair-refuses-an-audience-that-it-once-carried.md)
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
@@ -423,6 +425,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A standby that starts a moment sooner names the sound](bugs/standby-that-starts-a-moment-sooner-names-the-sound.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
+- [A standby with its own timestamps forgets a break](bugs/standby-with-its-own-timestamps-forgets-a-break.md)
 - [A standby without timestamps that begins with a backlog takes the channel off the air](bugs/standbys-backlog-darkens-the-channel.md)
 - [A standby's last state never comes if it leaves just after the lead dies](bugs/standbys-last-state-never-comes.md)
 - [A standby's late picture stops the main source's captions](bugs/standbys-late-picture-stops-the-main-sources-captions.md)
@@ -590,6 +593,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [HLS ends the wrong break](bugs/hls-ends-the-wrong-break.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
+- [HLS lists the break of a standby that has another feed](bugs/hls-lists-the-break-of-another-feed.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
 - [HLS players with valid tokens stop when their channel ceases to be public](bugs/closing-a-public-channel-stops-players-with-tokens.md)
 - [HLS playlists bend four rules of the specification](bugs/hls-playlists-bend-four-rules.md)
@@ -707,6 +711,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The events miss a quick restart and a second stall, and invent a recovery](bugs/events-miss-or-invent-changes.md)
 - [The example player never starts at time 0, and dies of a long pause](bugs/example-player-never-starts-or-dies-of-a-pause.md)
 - [The first HLS player of a channel with long groups is refused](bugs/first-hls-player-of-long-groups-is-refused.md)
+- [The first cue of a source that is forgiven is lost](bugs/first-cue-of-a-forgiven-source-is-lost.md)
 - [The first stock viewer of a pair's long groups is refused with `too long`](bugs/first-stock-viewer-of-a-pairs-long-groups-is-refused.md)
 - [The first viewer of a source with no period starts badly (open in part)](bugs/first-viewer-of-a-source-with-no-period.md)
 - [The judge of recorded runs accepts slow failovers, and voids too much](bugs/recorded-check-accepts-slow-failovers.md)

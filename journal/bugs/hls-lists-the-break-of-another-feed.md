@@ -10,4 +10,4 @@
 
 **Test.** `TestASourceRestatesNoBreakOfAnotherFeed` in `test/feeds`.
 
-**Cost.** None that is known.
+**Cost.** A standby with its own timestamps no longer restates a break that began before it did.
