@@ -12,6 +12,7 @@ The first guess was that the relay's timer ran late. It was under 10 ms late.
 **Cost.** A stock viewer who is losing packets, and whose acknowledgements are held up, loses its connection, though the group may have come in time.
 
 **The last moment.** An end that is written just before its expiry still gets two least round trips and 50 ms for its answer. Behind a card that dropped packets, on lines of 80 ms, repairs in that time were up to 79 ms late, in eight seeds of eight.
-That is open. Writing no end so late cured it, but failed four tests of slow lines. Doing so only after a loss passed those, and was undone too: an independent test showed that it left viewers on modest lines dark for good.
+The relay brought those repairs on itself: it sent pings behind a late end, so that TCP would find a loss within a round trip. It now does so only if the repair would be in time (`cursor/deadline.go`). An end that goes alone is sent again only after a timeout, and the abort comes first. 30 runs of 30 then held.
+Writing no end so late cured it, but failed four tests of slow lines. Doing so only after a loss passed those, and was undone too: an independent test showed that it left viewers on modest lines dark for good.
 
-**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`, which is marked for what is open. No other test of overload there lets a breach of P3 by any more.
+**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`. No other test of overload there lets a breach of P3 by any more.

@@ -22,9 +22,8 @@ func shortOfPackets(line string) crowd {
 
 func TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup(t *testing.T) {
 	t.Parallel()
-	const mark = `P1 held(?s:.*)P3 BREACHED\s+1?\d after no fault.*\(stock, TLS.* at the age of 4(\.[01]\d*)?s`
 	for _, rtt := range []string{"10ms", "80ms"} {
-		sweep(t, rtt, shortOfPackets("{rtt: "+rtt+"}").run(t), 3, mark, func(t *testing.T, r *judge.Report) {
+		sweep(t, rtt, shortOfPackets("{rtt: "+rtt+"}").run(t), 3, "", func(t *testing.T, r *judge.Report) {
 			if h := harmOf(r); h.p1+h.p3 > 0 || r.Groups < 100 || r.Missed < 100 {
 				t.Fatal(r)
 			}

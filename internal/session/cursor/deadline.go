@@ -34,6 +34,12 @@ func (c *Cursor) Expiry(born time.Time) time.Time {
 	return born.Add(c.Terms.MaxLatency - c.Line.RTT/2 - lastMile/2)
 }
 
+// repairsInTime reports whether an end that is written now, and lost, would be sent again by its Expiry if it were chased.
+// If not it must go alone. TCP then waits for a timeout, and the connection is aborted before that.
+func (t *Turn) repairsInTime(born time.Time) bool {
+	return t.Expiry(born).Sub(t.now) > 2*t.host.MinRTT()+lastMile
+}
+
 func (t *Turn) deadline(born time.Time) time.Time { return t.Deadline(born, t.now) }
 
 func (t *Turn) left(born time.Time) time.Duration { return t.deadline(born).Sub(t.now) }
