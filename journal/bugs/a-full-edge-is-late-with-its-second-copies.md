@@ -28,7 +28,16 @@
 
 **Fix, for a drained edge.** Slots are booked as if the port had (n-1)/n of its rate, in a site of n, and a mover keeps the hold that it states. 8 of 74 had frozen at a crash and 23 at a stall, and now none does. If the first edge crashed instead, 3 still freeze at a stall, where 27 did.
 
-[The slow source](a-slow-source-is-left-too-late.md) has its own entry.
+**Fix, for short budgets behind others.** Such a viewer took the slot of its deadline, where others already were, and 5 skipped. A hold leaves 450 ms for a standby's lag, which an aligned pair doesn't use.
+So its slot is now that much before its deadline, and it is admitted only while those behind it have that leeway (`makesWay`). Behind 45 other viewers, 23 with a budget of 3 s get in, and nobody is harmed.
+
+**Fix, for a stall beside a standby that lags by 200 to 400 ms.** The budget allowed the last copies, but the longest hold did not cover them, and 7 of 74 froze. The time for second copies now allows for that too.
+
+**Fix, for streams.** The next group's frames of 12 stream viewers overtook the last second copies, and 7 of 72 viewers froze. After a failover they now wait for those copies.
+
+**Fix, for skew that admission forgot.** While a lagging standby restarted, the edge saw no skew, and filled. It now remembers a source's skew for 15 minutes. And the room for a neighbour's viewers left the lag out, so a drain put 36 on an edge for 21. It now counts.
+
+[The slow source](a-slow-source-is-left-too-late.md) and [the still picture](../slots-for-a-peak.md) have their own entries.
 
 **Cost.** At a lightly loaded edge of a small site, groups' ends are held up to twice as long, and never over 750 ms. An idle one holds nothing. An edge with 74 seats admits fewer:
 
@@ -37,7 +46,7 @@
 | 4 s | in step | 74 | 74 | 59 or fewer | 74 |
 | 4 s | leads by 200 ms | 61 | 62 | 59 | 60 |
 | 4 s | leads by 480 ms | 50 | 59 | 49 | 50 |
-| 4 s | lags by 500 ms | 61 | 66 | 59 or fewer | not run |
+| 4 s | lags by 500 ms | 58 | 66 | 59 or fewer | not run |
 | 3 s | in step | 27 | 35 or more | 25 | 24 |
 | 2.8 s | in step | 16 | 26 | 16 | 15 |
 | 2.5 s | in step | 15 | 23 | 10 or fewer | 15 |
@@ -47,9 +56,8 @@ So the limits are no lower than the longest promised paths need, and up to a thi
 
 **Open.**
 
-- **The still picture.** It looks just like an idle relay, and a player's timing can't be changed later. Drawing every slot from the whole window cures it, but makes an idle relay's viewers up to 750 ms late, against a target of 150. Booking for the site does not, and so was kept.
-- **Short budgets.** Such a viewer can skip one group at a failover, if others fill the edge or its budget is under 2.8 s. Refusing it whenever the early slots are taken would keep it out of any edge that is over 28% full, which is worse.
+- **Budgets under 2.8 s.** Noticing a stall takes all the time that such a budget leaves, so the viewer can skip a group. Only admitting nobody would cure that.
 - **A stall just after the standby has ended a group.** The promise to resume then rests on the next group, so the port must send two, and has time for 62 viewers' at most. 24 of 74 skip the first, as P2 allows. Any lead opens that window, so a limit for it would take half of all pairs to 65% of a port.
-- **Skew that did not show at admission,** because a source was down, the port had not been found, or the viewers came as movers.
+- **Skew that did not show at admission,** because the edge had never seen both sources, or had not found its port. It then knows no more than beside an aligned pair. Assuming the worst would refuse over half of the stock viewers whenever a source is down, and dismissing 24 of 74 for good is worse than 13 skipping one group.
 
 **Tests.** Those in `second_copies_test.go`, in `internal/check/world`. `TestAFullEdgeHarmsNobodyWhomItHasAdmitted` and `TestAFullEdgeOutlastsEveryFaultOfASource` are marked for what is open.

@@ -22,6 +22,16 @@ These are 15 runs in virtual time, with 74 viewers on an edge for 74, speeds of 
 
 **Cost.** A source that loses time steadily for 250 ms, and would then have caught up, can be left needlessly. That makes the edge wary for an hour.
 
-**Open.** A source that falls to half its speed or less in the last fifth of a group shows it too late: 19 of 74 skip and resume late. Beside a standby that lags by 400 ms, 27 of 66 resume late, where 34 did.
+**Three more causes** showed in a sweep of skews, speeds and positions, one seed each:
 
-**Tests.** `TestAFullEdgeLeavesASlowSourceInTime`, in `internal/check/world`. `TestAFullEdgeOutlastsEveryFaultOfASource` marks the rest.
+| Case | Harm | Cause | Fix |
+|---|---|---|---|
+| The standby lags by 400 ms | 27 of 66 resumed late | It had to overtake the slow source, which took a whole group | Its usual lag is allowed for |
+| Half speed in the last third of a group | 19 of 74 skipped and resumed late | The fault was dated by the source's last frame, after the standby had ended the group. So the edge dropped second copies to make room for the next group, which it then held too long. | The fault is dated by when that frame was due (`fanout/failover.go`) |
+| A lag of 600 ms from 70% of a group | 1 skipped and resumed late, and 8 froze | The pace took 250 ms to measure, though the group was overdue | An overdue group's is measured over 90 ms |
+
+The right date alone left the last case as it is in the table, so that one needed the second span. Dating a fault by a count of frames alone failed a test whose source sends one late frame and dies, so timestamps must show the delay too.
+
+**Open.** A source that falls to half its speed or less in the last fifth of a group is left about 100 ms later than one that stalls. 3 or 4 of 74 then freeze, for under 100 ms.
+
+**Tests.** `TestAFullEdgeLeavesASlowSourceInTime` and `TestAFullEdgeOutlastsEveryFaultOfASource`, in `internal/check/world`. The second marks what is open.

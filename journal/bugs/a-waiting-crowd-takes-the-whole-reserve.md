@@ -11,6 +11,10 @@ If the channel is on the air as they come, 40 are admitted and none is harmed. d
 
 **Cost.** A rush at just one relay of a small site can wait up to 6 s for its last seats.
 
-**Open.** A rise in bitrate also uses up the reserve. Dismissing viewers would darken them at once, to spare them a fault that may never come, so that was not tried.
+**A lull in the bitrate** let newcomers into the reserve too, and the programme's return then used it up. A relay now reports its need at the highest bitrates that its tracks have kept for two groups, in the last 15 minutes (`admit/price.go`).
+So a small site whose channels vary admits viewers for their peaks, and gains nothing for 15 minutes from a bitrate that is lowered for good.
 
-**Tests.** `TestACrowdThatWaitedLeavesRoomForANeighboursViewers`, in `internal/check/world`. `TestARisenBitrateLeavesRoomForANeighboursViewers` marks the rest.
+**Open.** A rise beyond any bitrate that the edge has seen still uses up the reserve. Until it comes, the edge gets the same bytes as from a channel that stays thin, whose viewers must be admitted.
+Afterwards 60 viewers need 24 Mbit/s of a port of 20, so only dismissing some can restore the reserve. That would darken 19 at once, to spare 17 a fault that may never come.
+
+**Tests.** `TestACrowdThatWaitedLeavesRoomForANeighboursViewers` and `TestALullInTheBitrateLetsNobodyIntoANeighboursRoom`, in `internal/check/world`. `TestARisenBitrateLeavesRoomForANeighboursViewers` marks the rest.

@@ -30,20 +30,34 @@ const newsViewers = "at: [r0], channels: [news], "
 func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 	t.Parallel()
 	const kill = "do: kill, sources: {role: active}, "
+	const ofWholeGroups = newsViewers + "delivery: whole, "
+	for name, c := range map[string]struct {
+		crowd
+		served int
+	}{
+		"slow beside a lagging standby":  {brief(400, "slow, speed: 80%", 1, full), 60},
+		"stall beside a lagging standby": {brief(350, "stall", 92, full), 62},
+		"lag late in a group":            {brief(0, "lag, by: 600ms", 70, full), 74},
+		"slow late in a group":           {brief(0, "slow, speed: 50%", 70, full), 74},
+		"streams":                        {brief(0, "stall", 92, newsViewers+"count: 60, join: 1s..8s", newsViewers+"count: 12, join: 1s..8s, delivery: stream"), 72},
+		"filled by movers beside a lagging standby": {crowd{
+			edges: 2, seconds: 28, skewMS: 450, viewers: []string{ofWholeGroups + "count: 36, join: 1s..8s"},
+			faults: []string{"do: drain, relays: [r0-1], at: 10s", kill + "at: 20s, position: 1%"},
+		}, 18},
+		"filled while a lagging standby restarted": {crowd{
+			seconds: 36, skewMS: 450, viewers: []string{ofWholeGroups + "count: 5, join: 1s..2s", ofWholeGroups + "count: 37, join: 13s..16s"},
+			faults: []string{"do: kill, sources: {role: standby}, at: 8s, for: 12s", kill + "at: 28s, position: 1%"},
+		}, 19},
+	} {
+		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, c.seconds-2))
+	}
 	markAll(t, map[string]knownHarm{
-		"stall after the standby's end":  {brief(-100, "stall", 92, full), harm{skipped: 35, glitches: 40}},
-		"slow at a group's end":          {brief(0, "slow, speed: 50%", 80, full), harm{breaches{p2: 30}, 30, 35}},
-		"slow beside a lagging standby":  {brief(400, "slow, speed: 80%", 1, full), harm{breaches{p2: 40}, 0, 10}},
-		"stall beside a lagging standby": {brief(350, "stall", 92, full), harm{glitches: 15}},
-		"streams":                        {brief(0, "stall", 92, newsViewers+"count: 60, join: 1s..8s", newsViewers+"count: 12, join: 1s..8s, delivery: stream"), harm{glitches: 15}},
+		"stall after the standby's end": {brief(-100, "stall", 92, full), harm{skipped: 35, glitches: 40}},
+		"slow at a group's end":         {brief(0, "slow, speed: 50%", 80, full), harm{glitches: 8}},
 		"filled while the skew did not show": {crowd{
 			seconds: 58, skewMS: -450, viewers: []string{newsViewers + "count: 74, join: 9s..12s"},
 			faults: []string{kill + "at: 6s, position: 50%, for: 8s", kill + "at: 50s, position: 92%"},
 		}, harm{skipped: 25, glitches: 25}},
-		"filled by movers beside a lagging standby": {crowd{
-			edges: 2, seconds: 28, skewMS: 450, viewers: []string{newsViewers + "count: 36, delivery: whole, join: 1s..8s"},
-			faults: []string{"do: drain, relays: [r0-1], at: 10s", kill + "at: 20s, position: 1%"},
-		}, harm{breaches: breaches{p2: 12}}},
 	})
 	unfound := crowd{ // it is filled before it has found its port, by a margin that varies with the seed
 		seconds: 32, skewMS: 450, edits: []string{"machine: {egress: 20Mbit}", ""},

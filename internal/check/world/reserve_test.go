@@ -17,6 +17,19 @@ func TestACrowdThatWaitedLeavesRoomForANeighboursViewers(t *testing.T) {
 	}
 }
 
+func TestALullInTheBitrateLetsNobodyIntoANeighboursRoom(t *testing.T) {
+	t.Parallel()
+	const fans = "at: [r0], channels: [sport], "
+	lull := crowd{
+		edges: 2, seconds: 52, quiet: []string{"during: 10s..32s, share: 50%"},
+		viewers: []string{fans + "count: 10, join: 1s..2s", fans + "count: 50, join: 20s..28s"}, faults: []string{"do: kill, relays: [r0-1], at: 42s, position: 50%"},
+	}
+	r := run(t, lull.run(t))
+	if before, after := playingBy(r, 42), playingBy(r, 50); after < before || before < 38 {
+		t.Fatalf("%d played, and %d kept their picture", before, after)
+	}
+}
+
 func TestARisenBitrateLeavesRoomForANeighboursViewers(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, `\d+ played, and only \d+ kept their picture`)

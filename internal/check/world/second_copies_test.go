@@ -105,12 +105,28 @@ func TestADrainedEdgesViewersOutlastTheNextFailover(t *testing.T) {
 // A viewer's slot is fixed when it joins.
 func TestAFullEdgeHarmsNobodyWhomItHasAdmitted(t *testing.T) {
 	t.Parallel()
-	markAll(t, map[string]knownHarm{
-		"joined during a still picture": {crowd{
-			quiet: []string{"during: 0s..12s, share: 20%"}, viewers: []string{"count: 37, at: [r0], channels: [sport], join: 1s..8s"}, faults: []string{lateKill},
-		}, harm{glitches: 25}},
-		"short budgets behind others": {crowd{
-			viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}, faults: []string{lateKill},
-		}, harm{skipped: 25, glitches: 25}},
-	})
+	still := func(share string) crowd {
+		return crowd{quiet: []string{"during: 0s..12s, share: " + share}, viewers: []string{"count: 37, at: [r0], channels: [sport], join: 1s..8s"}}
+	}
+	for name, c := range map[string]struct {
+		crowd
+		served int
+	}{
+		"joined during a still picture": {still("20%"), 37},
+		"joined during a calm scene":    {still("50%"), 37},
+		"short budgets behind others":   {crowd{viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}}, 64},
+	} {
+		c.faults = []string{lateKill}
+		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, 54))
+	}
+}
+
+// servesUnharmed checks that so many played by some second, and that nobody froze or skipped.
+func servesUnharmed(viewers, by int) func(*testing.T, *judge.Report) {
+	return func(t *testing.T, r *judge.Report) {
+		t.Logf("%d were admitted", playingBy(r, by))
+		if harmsNobody(harm{})(t, r); playingBy(r, by) < viewers {
+			t.Fatalf("only %d were admitted, not %d", playingBy(r, by), viewers)
+		}
+	}
 }

@@ -1,6 +1,9 @@
 package room
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // The limits leave second copies lastSlot. A short budget leaves a viewer less, and so does a standby that
 // leads, since a group's age runs from the earlier source. One that lags has its copy later. Only so many such copies fit.
@@ -14,11 +17,14 @@ func Within(left, lag, period time.Duration) time.Duration {
 		path  = 175 * time.Millisecond // from the source, which the limits leave time for
 		stall = 250 * time.Millisecond // a standby may lag by this while a stall is being noticed
 	)
-	left -= max(lag-stall, 0)
-	if left+path-lost >= lastSlot || period > cycle*21/20 {
+	within := max(ResumeWithin-period, 0) + playersMargin - lag - 2*slotStep // or the longest hold would not keep a player from freezing
+	if left -= max(lag-stall, 0); left+path-lost < lastSlot {
+		within = min(within, max(left-lost, least))
+	}
+	if within >= lastSlot || period > cycle*21/20 {
 		return 0
 	}
-	return max(left-lost, least).Truncate(slotStep)
+	return within.Truncate(slotStep)
 }
 
 // meetsDeadlines reports whether the port could start one more copy within a time, and every other within its own.
@@ -34,6 +40,11 @@ func (r *Room) meetsDeadlines(within time.Duration) bool {
 		}
 	}
 	return true
+}
+
+// makesWay reports whether the copies that one with a Price.Within must go before have the leeway for that.
+func (r *Room) makesWay(p Price) bool {
+	return p.Within == 0 || r.schedule.earliestWith(p.leeway(), demand{r.port().Trusted(), math.Inf(1)}) <= p.latestSlot(false)
 }
 
 // lagWeight is how many times a group's end counts towards a burst that its standby begins late, or 0 if the

@@ -6,9 +6,16 @@ var surplusLimits = func(l limits) limits {
 	return l
 }(moverLimits)
 
+// portNeeded is the rate of the port that the viewers would need at a neighbour: at the bitrates that they have lately had, and beside standbys that lag.
+func (r *Room) portNeeded() float64 {
+	now := r.leastPort(surplusLimits, 0)
+	worst := max(now, r.lagging.needs(newcomerLimits.burst).bits) * (1 + r.lulled/max(r.mean.bits, 1))
+	return max(now, min(worst, r.port().Load.Ceiling)) // more would pass for a larger port
+}
+
 // PortShares returns the rate of the port that the viewers need, and what is left of it for movers. known is false if the port's rate is not set.
 func (r *Room) PortShares() (needed, free float64, known bool) {
-	set, needed := r.port().Load.Ceiling, r.leastPort(surplusLimits, 0)
+	set, needed := r.port().Load.Ceiling, r.portNeeded()
 	return needed, max(set-needed, 0), set > 0
 }
 
@@ -21,7 +28,7 @@ func (r *Room) Reserve(rate float64) {
 		rate = set / 2
 	}
 	copy(r.pastNeeds[:], r.pastNeeds[1:])
-	r.reported, r.pastNeeds[len(r.pastNeeds)-1] = rate, r.leastPort(surplusLimits, 0)
+	r.reported, r.pastNeeds[len(r.pastNeeds)-1] = rate, r.portNeeded()
 	if r.reserve, r.reservedPort = 0, 0; rate > 0 {
 		r.reserve, r.reservedPort = rate+unreported*set, r.port().Rate()
 	}
@@ -32,12 +39,12 @@ func (r *Room) reservedUse() float64 {
 	if r.reserve <= 0 {
 		return 0
 	}
-	return (r.leastPort(surplusLimits, 0) + r.reserve) / r.port().Load.Ceiling
+	return (r.portNeeded() + r.reserve) / r.port().Load.Ceiling
 }
 
 // outrunsReports reports whether the reserve would be short, if each neighbour had just admitted as many as this relay has.
 func (r *Room) outrunsReports() bool {
-	set, needed := r.port().Load.Ceiling, r.leastPort(surplusLimits, 0)
+	set, needed := r.port().Load.Ceiling, r.portNeeded()
 	grown := needed - r.pastNeeds[0]
 	return set > 0 && r.neighbours > 0 && grown > 0 && needed+r.reported+float64(r.neighbours)*grown > set
 }

@@ -1,9 +1,6 @@
 package room
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 const (
 	// slotStep is the grain of the slots. Viewers of one track in one step are served
@@ -23,9 +20,18 @@ const (
 	ResumeWithin = 2750 * time.Millisecond
 )
 
+// leeway is how long after its slot a second copy may start, and freeze nobody: what the standby's lag leaves of its part of the margin.
+func (p Price) leeway() time.Duration {
+	const forLag = 450 * time.Millisecond
+	return max(forLag-p.Lag, 0).Truncate(slotStep)
+}
+
 // latestSlot is the last that suits a viewer. A mover who says how long its ends were held keeps that hold.
 func (p Price) latestSlot(mover bool) time.Duration {
-	latest := cmp.Or(p.Within, lastSlot)
+	latest := lastSlot
+	if p.Within > 0 {
+		latest = max(p.Within-p.leeway(), 0)
+	}
 	switch {
 	case !mover || p.Untimed:
 		return latest
@@ -47,32 +53,48 @@ func (r *Room) ownShare() float64 {
 	return float64(r.neighbours) / float64(r.neighbours+1)
 }
 
-// schedule holds the second copies that start in each step.
-type schedule [lastSlot/slotStep + 1]demand
+const steps = lastSlot/slotStep + 1
 
-// book returns the earliest slot in which a copy makes no other miss its own, or else latest.
+// schedule holds the second copies that start in each step.
+type schedule [steps]demand
+
+// earliest returns the first slot in which one more copy makes no other miss its own. It may be beyond the last.
 // So newcomers take the places of those who have left, and nobody's slot has to move.
-func (s *schedule) book(group, rate demand, latest time.Duration) time.Duration {
+func (s *schedule) earliest(rate demand) time.Duration { return s.earliestWith(0, rate) }
+
+// earliestWith is earliest, if every copy may be late by leeway.
+func (s *schedule) earliestWith(leeway time.Duration, rate demand) time.Duration {
 	step, before := 0, demand{}
 	for i := range s {
-		if s[i].work > 0 || i == step {
+		if s[i].bits >= 1 || i == step { // less is a rounding error
 			before.add(s[i], 1)
 			// The copy would start once those up to this step are through.
 			busy := before.work / rate.work
 			if rate.bits > 0 {
 				busy = max(busy, before.bits/rate.bits)
 			}
-			if busy >= (time.Duration(i+1) * slotStep).Seconds() {
+			if busy >= (time.Duration(i+1)*slotStep + leeway).Seconds() {
 				step = i + 1
 			}
 		}
 	}
-	slot := min(time.Duration(step)*slotStep, latest)
-	s[slot/slotStep].add(group, 1)
-	return slot
+	return time.Duration(step) * slotStep
 }
 
-func (s *schedule) free(slot time.Duration, group demand) { s[slot/slotStep].add(group, -1) }
+// seat adds n viewers of a class to a slot.
+func (s *schedule) seat(c *Class, slot time.Duration, n int32) {
+	c.slots[slot/slotStep] += n
+	s[slot/slotStep].add(c.price.of(c.price.Size), float64(n))
+}
+
+// reprice gives a class's copies the size that they have at another price.
+func (s *schedule) reprice(c *Class, p Price) {
+	change := p.of(p.Size)
+	change.add(c.price.of(c.price.Size), -1)
+	for i, n := range c.slots {
+		s[i].add(change, float64(n))
+	}
+}
 
 // Hold is how long the end of a group is kept back from a viewer who has been sent the rest.
 // It is just long enough that a whole second copy, which starts in the viewer's slot and takes

@@ -180,12 +180,13 @@ func (s *Splicer) learnSkews(now time.Time, g *feed.Copy, born time.Time) {
 	}
 }
 
-// standbyLag is media.Group.StandbyLag, for a group of c's.
-func (s *Splicer) standbyLag(c *candidate) (lag time.Duration) {
+// standbyLag is media.Group.StandbyLag and Alone, for a group of c's.
+func (s *Splicer) standbyLag(now time.Time, c *candidate) (lag time.Duration, alone bool) {
+	alone = true
 	for _, other := range s.candidates {
 		if other.Source != c.Source && other.Live() {
-			lag = max(lag, s.edge.Trails(other.Feed)-s.edge.Trails(c.Feed))
+			lag, alone = max(lag, s.edge.Trails(other.Feed)-s.edge.Trails(c.Feed)), alone && !other.Progressing(now)
 		}
 	}
-	return min(lag, media.MaxSkew)
+	return min(lag, media.MaxSkew), alone
 }

@@ -1,12 +1,16 @@
 package splice
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
 
 // A source that runs slow loses its group when the long grace is over. By then a busy relay has
 // too little time left for second copies, so it is given up as soon as its pace shows that.
 
-// sinkingSpan is the least time over which that pace is measured.
-const sinkingSpan = 250 * time.Millisecond
+// sinkingSpan is the least time over which that pace is measured. Once the group is overdue, the second copies can spare only overdueSpan.
+const sinkingSpan, overdueSpan = 250 * time.Millisecond, 90 * time.Millisecond
 
 // sinking is the frame at which the active route was least behind, since it fell behind.
 type sinking struct {
@@ -31,14 +35,19 @@ func (s *Splicer) sinks(now time.Time) bool {
 		*least = sinking{c, g.Grew, by}
 	}
 	span, lost := g.Grew.Sub(least.at), by-least.by
-	if span < sinkingSpan || lost >= span || s.wary(now) || c.queues() || c.insisted() || c.indulgence() > 0 {
+	telling := sinkingSpan
+	if now.After(s.lastFrame(c)) {
+		telling = overdueSpan
+	}
+	if span < telling || lost >= span || s.wary(now) || c.queues() || c.insisted() || c.indulgence() > 0 {
 		return false
 	}
 	return by.Seconds()+s.lacks(c, g).Seconds()*lost.Seconds()/(span-lost).Seconds() > longGrace.Seconds()
 }
 
-// hasOvertaken reports whether a standby of another source is on time, and has brought more of the group than the active route.
+// hasOvertaken reports whether a standby of another source is on time, and has brought more of the group than the active route, but for its usual lag.
 func (s *Splicer) hasOvertaken(now time.Time, standby *candidate) bool {
 	lacks := func(c *candidate) time.Duration { return s.lacks(c, c.Hold.Copy(s.output.Next)) }
-	return standby.Source != s.active.Source && lacks(standby) < lacks(s.active) && !s.late(now, standby) && !s.isNoWider(now, standby)
+	lag := min(max(s.edge.Trails(standby.Feed)-s.edge.Trails(s.active.Feed), 0), media.MaxSkew)
+	return standby.Source != s.active.Source && lacks(standby)-lag < lacks(s.active) && !s.late(now, standby) && !s.isNoWider(now, standby)
 }

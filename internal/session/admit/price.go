@@ -21,15 +21,21 @@ type tariff struct {
 	budget    time.Duration // see Seat.PriceBudget
 }
 
+// remembered is how long a bitrate that has fallen, or the skew of a source that is down, is expected to return.
+const remembered = 15 * time.Minute
+
 // Prices follows what a seat on one track costs.
 type Prices struct {
-	gate    *Gate
-	track   *fanout.Track
-	classes map[tariff]*room.Class // this and the rest are guarded by Meter.mu
-	last    float64                // room.Cut.Last
-	age     time.Duration          // of a group when it is whole
-	lag     time.Duration          // media.Group.StandbyLag
-	skew    time.Duration          // and that, or what it will be after a failback
+	gate     *Gate
+	track    *fanout.Track
+	classes  map[tariff]*room.Class // this and the rest are guarded by Meter.mu
+	last     float64                // room.Cut.Last
+	age      time.Duration          // of a group when it is whole
+	lag      time.Duration          // media.Group.StandbyLag
+	skew     time.Duration          // and that, or what it will be after a failback
+	pairedAt time.Time              // when two sources were last seen
+	peak     float64                // the highest bitrate that has lasted,
+	peakAt   time.Time              // and when
 }
 
 // NewPrices returns the Prices of a track that is being started.
@@ -41,6 +47,7 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	size := v.Rate * v.Period.Seconds()
 	p := room.Price{Period: v.Period, Whole: v.UsuallyWhole.Sub(t.gate.started), Size: size, AtEnd: size, Weight: weight(by.kind), Unordered: by.kind.OverQUIC()}
 	p.Passing = max(v.Rate-v.Sustained, 0) * v.Period.Seconds()
+	p.Lulled = max(t.peak-v.Rate, 0) * v.Period.Seconds()
 	if g := v.Latest(); g != nil {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
@@ -70,6 +77,7 @@ func (s *Seat) PriceBudget(budget time.Duration) {
 func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
 	t.gate.Meter.ForSend(func(r *room.Room, now time.Time) {
 		t.noteAge(v)
+		t.notePeak(v, now)
 		t.sizeBatches(r, v)
 		for tariff, class := range t.classes {
 			r.Reprice(class, t.price(tariff, v))
@@ -81,9 +89,24 @@ func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
 
 // noteAge passes over a failover, whose second copies are no time to let more in, and over lateness that no skew explains.
 func (t *Prices) noteAge(v *fanout.View) {
-	if g := v.Latest(); g != nil && (t.age == 0 || v.FailedAt.IsZero()) {
-		t.age = min(v.Due.Sub(g.Born)-v.Period, v.Period+media.MaxSkew)
-		t.lag, t.skew = g.StandbyLag, min(g.StandbyLag+g.Lag, media.MaxSkew)
+	g := v.Latest()
+	if g == nil || t.age > 0 && !v.FailedAt.IsZero() {
+		return
+	}
+	if !g.Alone {
+		t.pairedAt = v.WholeAt
+	}
+	if !g.Alone || v.WholeAt.Sub(t.pairedAt) > remembered {
+		t.age, t.lag, t.skew = 0, 0, 0
+	}
+	t.age = max(t.age, min(v.Due.Sub(g.Born)-v.Period, v.Period+media.MaxSkew))
+	t.lag, t.skew = max(t.lag, g.StandbyLag), max(t.skew, min(g.StandbyLag+g.Lag, media.MaxSkew))
+}
+
+// notePeak passes over single large groups.
+func (t *Prices) notePeak(v *fanout.View, now time.Time) {
+	if rate := min(v.Rate, v.Sustained); rate >= t.peak || now.Sub(t.peakAt) > remembered || !v.Steady {
+		t.peak, t.peakAt = rate, now
 	}
 }
 

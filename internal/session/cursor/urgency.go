@@ -68,6 +68,8 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		return v.Due, offset.Truncate(batchGrain)
 	case c.Delivery == fanout.Ahead && len(v.Open.Batches) > 0, c.hasOwnBatches(v):
 		from = v.Due
+	case c.Delivery == fanout.Early && !v.FailedAt.IsZero(): // the second copies have no time to spare for these frames
+		return later(now.Add(earlyPatience), v.UsuallyWhole.Add(min(v.Period, usualPeriod))), 0
 	case c.Delivery == fanout.Early:
 		return now.Add(earlyPatience), 0
 	default:

@@ -39,6 +39,7 @@ func (v *View) settleFailover(g *media.Group) {
 func (v *View) noteFailover(g, previous *media.Group, now time.Time) {
 	// A standby seems to end its groups later than it does, by its distance from its ingress.
 	const unseenDelay = 40 * time.Millisecond
+	const slowBy = 100 * time.Millisecond // is more than frames are late by chance
 	earlierFault := v.FailedAt
 	v.UsuallyWhole, v.FailedAt = now, time.Time{}
 	if previous == nil {
@@ -48,6 +49,9 @@ func (v *View) noteFailover(g, previous *media.Group, now time.Time) {
 		v.UsuallyWhole = v.Due
 	}
 	if cut := v.Open.CutAt; !cut.IsZero() {
+		if due := v.Due.Add(-v.lacked(previous)); g.Seq == previous.Seq+1 && due.Add(slowBy).Before(cut) {
+			cut = due // it was failing while it still sent
+		}
 		v.FailedAt = cut
 		// The source had failed by the time it was cut, and before its next frame was due. Both are later here by its frames' way.
 		nextFrame := cut.Add(max(v.Period/time.Duration(max(len(g.Frames), 1)), 2*unseenDelay))
@@ -61,5 +65,14 @@ func (v *View) noteFailover(g, previous *media.Group, now time.Time) {
 	} else if v.ResumesWith == lite.At(g.Seq) {
 		v.FailedAt = earlierFault
 	}
-	v.Open.CutAt = time.Time{}
+	v.Open.CutAt, v.Open.cutAfter = time.Time{}, nil
+}
+
+// lacked returns how far from its end the attempt that was cut had got, at least: by its frames, and by its timestamps. It is 0 if those don't tell.
+func (v *View) lacked(previous *media.Group) time.Duration {
+	had, usual := Span(&media.Group{Frames: v.Open.cutAfter}, v.Info), len(previous.Frames)
+	if had == 0 || usual == 0 {
+		return 0
+	}
+	return max(v.Period-max(had, v.Period*time.Duration(len(v.Open.cutAfter))/time.Duration(usual)), 0)
 }
