@@ -12,4 +12,7 @@ Within 2 s every playlist is answered with 401, and ffmpeg exits. `hitless watch
 **Test.** `TestAPlayerWithATokenGoesOnWhenItsChannelStopsBeingPublic` in `internal/session/hls`.
 
 **Cost.** That index is `private`. `TestTokens` had required it to be the same as one without a token, which no fix can meet. It now requires that of an invalid token.
-A segment that was listed before the change and is asked for after it still gets 401, until the player reloads its playlist.
+
+**The segments in between.** One that was listed before the change, and asked for after it, still got 401. A token in every link would stop caches from sharing a public channel.
+So for 10 s after a relay has left a player's token out of a playlist, it serves the media that it had by then without one. Caches were already free to keep that for longer. The same test has the case.
+A relay that gave out no such playlist still answers 401.

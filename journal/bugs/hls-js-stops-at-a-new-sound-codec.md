@@ -2,8 +2,6 @@
 
 **Found by** a tester with real encoders and players.
 
-This is open.
-
 **How it showed.** A standby's sound was Opus and the main source's AAC. At the failover hls.js stopped with `mediaSourceRequiresReset`. `mismatched` had been raised beforehand.
 It can also stop with no fault. A player that joins in the pair's first seconds may start on the standby, and the relay then goes back to the main source.
 
@@ -17,7 +15,11 @@ authoring rules, for every channel. `docs/playing.md` names the limit. The cure 
 The relay then can't tell a channel whose standby will bring Opus from one that will never have any, so it must give both the same index. That index either names only AAC, and hls.js stops in the first case,
 or it is one of the two above, and is wrong in the second.
 
-**Test.** "with a standby whose sound is Opus" in `test/interop/hls-trouble.test.ts` is marked as expected to fail.
+**Narrowed since.** A line-up that names the codec refuses such a standby. Without one the playlists ended, though the channel was live, and the player stopped there.
 
-**Closed since.** A line-up that names the codec refuses such a standby. Without one the playlists end cleanly, and the index names new ones, which the test now shows.
-The player still stops there, and `TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound` in `internal/session/hls` is marked as expected to fail.
+**Fix.** To a player, such a standby is one without sound. Its playlists go on, with silence in its own codec, and its sound returns at the failback. A new index has the standby's sound.
+The playlists still end if a source changes its own codec, which no failback will undo, if there is no picture, or if the codec has no silent frame.
+
+**Tests.** `TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound`, `TestAStandbysSoundInAnotherCodecIsSilenceUntilTheFailback`, and "with a standby whose sound is Opus" in `test/interop/hls-trouble.test.ts`.
+
+**Cost.** A page that reloaded the index at the end had sound again within seconds. It now has the picture without a break, and no sound until the failback or a reload.

@@ -28,3 +28,6 @@ That would be 60 times as common, and an encoder's drift of 17 s a day would add
 It can't if the player joined in the old count's first 32 s, or once the new count has passed that number. ae1f77f5 let hls.js leap there instead: `TestAPlayerGoesOnAtARelayThatMissedANewCount` is marked as expected to fail.
 
 **Considered again.** The URL now [states a publisher's period](../hls-periods.md). For a new count it would also need the origin, and the number at timestamp 0. Those don't fit in any part of `from` that an older relay keeps.
+
+**Why more in the URL would not do.** Take two players with one URL. For one, the source counted again a minute after it joined, and for the other an hour after. Ten seconds later each comes to a relay that has just started, and which has the same groups in both cases.
+They need numbers 1,770 apart. Only the wall clocks of two relays could tell them apart, and [a wrong one made players replay](wrong-wall-clock-makes-hls-players-replay.md). The end of the playlist is true for both.

@@ -13,9 +13,8 @@
 The new sweep then found three more. A starting relay listed gaps in the sound if that came before the picture. One that nobody had asked during a long silence left most of it out of an older player's playlist.
 And after two changes, a segment of the period between them was 404 for a player that had joined elsewhere.
 
-**Test.** `internal/session/hls/agreement_test.go`, and `TestRelaysAgreeWhateverTheirPasts`, which draws pauses, restarts, silences, joins and changes of period. `-seeds 600` fails on one seed.
+**Test.** `internal/session/hls/agreement_test.go`, and `TestRelaysAgreeWhateverTheirPasts`, which draws pauses, restarts, silences, joins and changes of period.
 
-**Open.** That seed is `TestTwoPeriodsNeverShareASegmentsURL`. While timestamps are under a few minutes, two periods can use one number within a playlist's time, and a URL then has two meanings.
-The period in every segment's URL would mend it, but hls.js would stop between an older relay and a newer one, since a number would change its URL.
-
-**Cost.** After a pause, and at a starting relay whose sound has a true gap, a playlist can take 1 s longer. A host that pauses a relay every few seconds keeps it from listing gaps.
+**One URL for two periods.** One seed of 600 failed, which is `TestTwoPeriodsNeverShareASegmentsURL`. While timestamps are small, two periods can use one number within a playlist's time, and a URL then had two meanings.
+The period in a segment's path would stop hls.js between an older relay and a newer one. But it ignores the query when it compares them, so in the first two hours of timestamps the period is there.
+The nginx file now keys media by `from` too, as the manual's rules ask. A copy of the older file does not, and keeps the bug.

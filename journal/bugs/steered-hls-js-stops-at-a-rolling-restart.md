@@ -17,4 +17,4 @@ One crash is enough after an outage. With players at both edges, stop the only s
 
 **Not built.** Pathway clones would keep it short, but by its source hls.js 1.7.5 repeats the sound's renditions for each clone after the first.
 
-**Left.** An outage uses up every pathway. If the player's own relay then fails within 5 minutes, hls.js still stops. Only a manifest that a relay keeps renewing could mend that.
+**Since.** An outage used up every pathway, so hls.js still stopped if its own relay failed within 5 minutes of one. [The second round now lists no outage](steered-hls-js-ends-on-its-dead-relay.md).

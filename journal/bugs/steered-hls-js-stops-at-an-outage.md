@@ -12,5 +12,13 @@ without a source. It answers the playlist with 503 after 6 s, and the player run
 
 **Test.** "in an outage, and plays when that is over", in `test/interop/hls-steering-twice.test.ts`.
 
-**Open.** The neighbour still answers 503, so a player that a balancer sends there for the whole outage gives up. With no source, that relay has no number, period or format to list gaps by.
-`TestAPlayerThatIsSteeredAwayInAnOutageGetsAPlaylist` in `internal/session/hls` is marked as expected to fail.
+**A relay that never had the channel** has no number, period or format to list gaps by, and answered 503. hls.js gave up there after three tries, behind a balancer or once its own relay had died. Two answers now keep it waiting:
+
+- A playlist that ends in a gap has an entity tag. A browser sends that back, such a relay answers 304, and the player gets the browser's copy.
+- The last pathway has `wait=always`, and gets one gap, at a number from its URL. No other URL gets that, since for a player that had it from another relay the numbers would fall.
+
+The tests are in `internal/session/hls/steered_outage_test.go`, with "behind a balancer whose relay restarts in an outage" in `test/interop/hls-trouble.test.ts`.
+A player on the last pathway is not told if the channel ended while no relay that it could reach had it.
+
+**Open.** A player with no steering still gets 503 if it sends no tag: it is no browser, is behind a cache, or had seen no gap. Its request is the same after a minute of watching as after a day, and it needs other numbers in each case.
+`TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage` is marked as expected to fail.

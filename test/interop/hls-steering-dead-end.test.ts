@@ -1,14 +1,13 @@
-// hls.js talks straight to two relays. Its own crashes, and then the channel has a short outage.
+// hls.js talks straight to two relays. Its own crashes, and the channel has an outage.
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { knownBug } from "../../web/test/known-bug.ts";
+import { describe, test, type TestContext } from "node:test";
 import { sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { startRelay } from "./harness/mesh.ts";
 import { until } from "./harness/process.ts";
 import { startSources } from "./harness/sources.ts";
 import { channel, frameRate } from "./harness/studio.ts";
 
-void test("hls.js whose own relay has crashed plays again after an outage", knownBug(/it gave up: .*LoadError/, "sometimes", async (t) => {
+async function startPlaying(t: TestContext) {
   const neighbour = await startRelay(t, "neighbour", [], ["--public-address", "localhost:{port}"]);
   const own = await startRelay(t, "own", [neighbour.listen], ["--public-address", "127.0.0.1:{port}"]);
   const encoding = () => ["-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", String(frameRate), "-sc_threshold", "0", "-c:a", "aac"];
@@ -18,22 +17,39 @@ void test("hls.js whose own relay has crashed plays again after an outage", know
   const index = `http://${own.listen}/hls/${channel}/index.m3u8`;
   await until("an index that names a neighbour", async () => (await (await fetch(index)).text()).includes("//localhost:"));
   const page = await open("hls", `test/interop/pages/hls.html?url=${index}`);
-  const seen = { host: "", gaps: 0, fatal: "" };
+  const seen = { host: "", last: false, fatal: "" };
   page.on("response", (response) => {
-    const { hostname, pathname } = new URL(response.url());
+    const { hostname, pathname, searchParams } = new URL(response.url());
     if (response.ok() && pathname.endsWith(".m4s")) seen.host = hostname;
+    seen.last ||= searchParams.get("wait") === "always";
   });
   page.on("console", (message) => {
-    if (message.text().includes("fragGap")) seen.gaps++;
     if (message.text().endsWith("fatal")) seen.fatal = message.text();
   });
   await until("a picture", async () => (await sourceOnScreen(page)) === "a");
+  const resumes = async (): Promise<void> => {
+    publish("b");
+    await until("the player to go on or give up", async () => seen.fatal !== "" || (await sourceOnScreen(page)) === "b");
+    assert.ok(seen.fatal === "", `it gave up: ${seen.fatal}`);
+  };
+  return { own, neighbour, source, seen, resumes };
+}
 
-  own.process.kill("SIGKILL");
-  await until("a segment from the neighbour", () => seen.host === "localhost");
-  source.kill("SIGKILL");
-  await until("a few gaps", () => seen.gaps >= 4 || seen.fatal !== "");
-  publish("b");
-  await until("the player to go on or give up", async () => seen.fatal !== "" || (await sourceOnScreen(page)) === "b");
-  assert.ok(seen.fatal === "", `it gave up: ${seen.fatal}`);
-}));
+void describe("hls.js whose own relay has crashed plays again after an outage", { concurrency: 2 }, () => {
+  void test("that begins later", async (t) => {
+    const { own, neighbour, source, seen, resumes } = await startPlaying(t);
+    own.process.kill("SIGKILL");
+    await until("a segment from the neighbour", () => seen.host === "localhost");
+    source.kill("SIGKILL");
+    await until("a playlist of gaps", async () => (await (await fetch(`http://${neighbour.listen}/hls/${channel}/video.list.m3u8`)).text()).split("#EXT-X-GAP").length > 6);
+    await resumes();
+  });
+
+  void test("that began before the neighbour had the channel", async (t) => {
+    const { own, source, seen, resumes } = await startPlaying(t);
+    source.kill("SIGKILL");
+    own.process.kill("SIGKILL");
+    await until("an answer on the last pathway", () => seen.last || seen.fatal !== "");
+    await resumes();
+  });
+});

@@ -46,12 +46,15 @@ void describe("hls.js goes back to its own relay", { concurrency: 2 }, () => {
   });
 
   void test("in an outage, and plays when that is over", async (t) => {
-    const { source, publish, page, last } = await startPlaying(t);
+    const { source, publish, own, page, last } = await startPlaying(t);
     source.kill("SIGKILL");
     await until("the neighbour to refuse", () => last.refused);
     await until("the player to go back or give up", () => last.listHost === "127.0.0.1" || last.fatal !== "");
     assert.ok(last.fatal === "", `it gave up: ${last.fatal}`);
     publish("b");
     await until("the new picture", async () => (await sourceOnScreen(page)) === "b");
+    own.process.kill("SIGKILL");
+    await until("the player to find a pathway left, or give up", () => last.host === "localhost" || last.fatal !== "");
+    assert.equal(last.fatal, "");
   });
 });

@@ -1,13 +1,17 @@
 // hls.js and ffmpeg, both with their defaults, play on through what happens to real feeds. Neither is reloaded.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, get, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
 import { availableParallelism } from "node:os";
 import { createInterface } from "node:readline";
+import { pipeline } from "node:stream";
 import { describe, type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { inPage, isPlaying, recordVideo, sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { type Relay, startRelay, untilBothFillAPlaylist, untilRoutes } from "./harness/mesh.ts";
-import { start, until } from "./harness/process.ts";
+import { hitless, start, until } from "./harness/process.ts";
 import { type Source, startSources } from "./harness/sources.ts";
 import { channel, frameRate } from "./harness/studio.ts";
 
@@ -83,6 +87,20 @@ async function retryRequests(t: TestContext, page: Page): Promise<void> {
   });
 }
 
+/** Is such a balancer for a page that needs its browser's cache, which Playwright's routes turn off. It records the relay's answers. */
+async function startBalancer(t: TestContext, relay: Relay): Promise<{ port: number; statuses: number[] }> {
+  const statuses: number[] = [];
+  const pass = (request: IncomingMessage, response: ServerResponse): void => {
+    get(`http://${relay.listen}${request.url ?? ""}`, { headers: request.headers }, (answer) => {
+      statuses.push(answer.statusCode ?? 0);
+      pipeline(answer, response.writeHead(answer.statusCode ?? 0, answer.headers), () => undefined);
+    }).on("error", () => t.signal.aborted || response.headersSent || setTimeout(pass, 50, request, response));
+  };
+  const server = createServer(pass).listen({ host: "127.0.0.1", port: 0, signal: t.signal });
+  await once(server, "listening");
+  return { port: (server.address() as AddressInfo).port, statuses };
+}
+
 // These wait far more than they work, but each keeps several cores busy while its browser starts.
 void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableParallelism() / 6), 3) }, () => {
   void test("after an outage that outlasts the playlist", async (t) => {
@@ -118,6 +136,42 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
       });
     }
   }
+
+  void test("in hls.js, on a relay that has only seen a standby without sound", async (t) => {
+    const { relay, main, players } = await onAir(t, {}, { rate: 0 });
+    await retryRequests(t, players.page);
+    main.kill("SIGKILL");
+    await playOn(players, "b", 2);
+    await relay.restart();
+    const read = await recordVideo(players.page);
+    await until("hls.js to play on", async () => (await read()).frames > 10 * frameRate);
+  });
+
+  void test("in hls.js, with the picture of a channel whose only sound is AC-3", async (t) => {
+    const [relay, open] = [await startRelay(t, "relay", []), await startBrowser(t, ["test/interop/pages/hls.ts"])];
+    const encoding = "-v error -re -f lavfi -i color=red:s=160x90:r=10[out0];sine[out1] -c:v libx264 -tune zerolatency -g 10 -c:a ac3 -f mpegts -";
+    start(t, "ffmpeg", "ffmpeg", encoding.split(" ")).stdout.pipe(start(t, "publish", hitless, ["publish", "--relay", `ws://${relay.listen}`, "--group", "1s", channel]).stdin);
+    const index = `http://${relay.listen}/hls/${channel}/index.m3u8`;
+    const page = await open("hls.js", `test/interop/pages/hls.html?url=${index}`);
+    await until("hls.js to start", () => isPlaying(page));
+    assert.match(await (await fetch(index)).text(), /ac-3/);
+  });
+
+  void test("in hls.js, behind a balancer whose relay restarts in an outage", async (t) => {
+    const [relay, open] = [await startRelay(t, "relay", []), await startBrowser(t, ["test/interop/pages/hls.ts"])];
+    const main = startSources(t, source(relay, "a", { offset: 1000 }));
+    const { port, statuses } = await startBalancer(t, relay);
+    const page = await open("hls.js", `test/interop/pages/hls.html?url=http://127.0.0.1:${port}/hls/${channel}/index.m3u8`);
+    let gaps = 0;
+    page.on("console", (message) => (gaps += Number(message.text().includes("fragGap"))));
+    await until("hls.js to start", () => isPlaying(page));
+    main.kill("SIGKILL");
+    await until("a few gaps", () => gaps >= 4);
+    await relay.restart();
+    await until("more answers than hls.js has retries", () => statuses.filter((status) => status !== 200).length >= 6);
+    startSources(t, source(relay, "b", { offset: 1100 }));
+    await until("hls.js to show b", async () => (await sourceOnScreen(page)) === "b");
+  });
 
   void test("with a standby whose numbers are far behind", async (t) => {
     const { relay, main, players } = await onAir(t, {});
@@ -172,12 +226,12 @@ void describe("HLS players go on", { concurrency: Math.max(Math.floor(availableP
   }
 
   // No player changes codec, and a line-up would refuse this standby.
-  void test("to the end of their playlist, with a standby whose sound is Opus, and from there with a new index", async (t) => {
-    const { main, players: { page } } = await onAir(t, {}, { options: ["-c:a", "libopus"] });
+  void test("in silence, with a standby whose sound is Opus, and from there with a new index", async (t) => {
+    const { main, players, players: { page } } = await onAir(t, {}, { options: ["-c:a", "libopus"] });
     let stopped: string | undefined;
     page.on("console", (message) => (stopped ??= /^hls.js: (\w+), fatal/.exec(message.text())?.[1]));
     main.kill("SIGKILL");
-    await until("the programme to end", () => inPage(page, () => document.querySelector("video")?.ended === true));
+    await playOn(players, "b", 4);
     await page.reload();
     await until("hls.js to show b", async () => (await sourceOnScreen(page)) === "b");
     const read = await recordVideo(page);

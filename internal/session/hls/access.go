@@ -12,7 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// permit is how a request came to be allowed. It is zero for most requests for a public channel.
+// permit is how a request came to be allowed.
 type permit struct {
 	links        // has the token, if that was in the URL
 	bearer  bool // the token was in a header
@@ -33,13 +33,16 @@ func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, err
 				return p, nil
 			}
 		}
-		return permit{}, nil
+		return permit{links: links{tokenDropped: p.token != ""}}, nil
 	}
 	bearer, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if p.bearer = ok && p.token == ""; !ok {
 		bearer = ""
 	}
 	grant, err := h.authorize(channel, cmp.Or(p.token, bearer))
+	if err != nil && p == (permit{}) && h.table.listedInPublic(n) {
+		return permit{expires: time.Now()}, nil
+	}
 	if err != nil {
 		return p, refusal{http.StatusUnauthorized, err.Error()}
 	}
@@ -51,6 +54,20 @@ func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, err
 	}
 	p.expires = grant.Expires
 	return p, nil
+}
+
+// listedInPublic reports whether n asks for media that the channel already had a moment ago, when it was public
+// and so gave a player with a token links that have none.
+func (t *table) listedInPublic(n name) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return (n.kind == segmentSuffix || n.kind == initSuffix) && t.channels[n.channel].anyTrack(func(tr *track) bool {
+		if tr.name != n.track || time.Since(tr.public) > accessLifetime {
+			return false
+		}
+		s := tr.held(n)
+		return s != nil && !s.came.After(tr.public)
+	})
 }
 
 // allowOrigin lets any page ask, since tokens are never ambient. For one that sends cookies, a browser takes no wildcard.

@@ -40,10 +40,22 @@ func TestAPlayerWithATokenGoesOnWhenItsChannelStopsBeingPublic(t *testing.T) {
 		r.authorize = store.AuthorizeRequest
 		token := must(auth.Sign(mesh.Path(auth.SigningKeyFile), auth.Claims{Scope: auth.Scope{Watch: []string{"news"}}}))
 		list := listLinks.FindString(r.get(indexFile + "?jwt=" + token).Body.String())
-		expect(t, r.get(list), http.StatusOK)
+		w := r.get(list)
+		expect(t, w, http.StatusOK)
 
 		options.Public = nil
 		equal(t, store.Reload(options), nil)
+		listed := append(segmentLinks.FindAllString(w.Body.String(), -1), initLinks.FindStringSubmatch(w.Body.String())[1])
+		play(103, 103, "a", r)
+		for _, link := range listed {
+			expect(t, r.get(link), http.StatusOK, "Cache-Control", "public, max-age=0")
+		}
+		expect(t, r.get("video.103.m4s"), http.StatusUnauthorized)
+		expect(t, r.get("video.list.m3u8"), http.StatusUnauthorized)
+		play(104, 108, "a", r)
+		for _, link := range listed {
+			expect(t, r.get(link), http.StatusUnauthorized)
+		}
 		if code := r.get(list).Code; code != http.StatusOK {
 			t.Errorf("a player that joined with a valid token got %d", code)
 		}

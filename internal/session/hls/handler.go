@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -69,6 +70,7 @@ type file struct {
 	gzipped     func() []byte // of a playlist
 	etag        string        // of media
 	lifetime    time.Duration // in caches
+	inOutage    bool          // it is a playlist that ends in a gap
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
 
@@ -123,6 +125,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && strings.Contains("&"+r.URL.RawQuery, "&source=") { // a cache has taken it for a preview
 		return refusal{http.StatusBadRequest, "the query is malformed"}
 	}
+	n.readFrom(query.Get("from"))
 	p, err := h.permit(r, query, n)
 	if err != nil {
 		return err
@@ -136,7 +139,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	n.channel = media.Preview(n.channel, p.source)
 	if n.kind == indexFile {
-		p.ffmpeg = isFFmpeg(r)
+		p.ffmpeg, p.lacksAC3 = isFFmpeg(r), isChromeOrFirefox(r.UserAgent())
 		vary(w.Header(), "User-Agent")
 	}
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
@@ -151,16 +154,24 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	defer cancel()
 	var f file
 	if n.kind == listSuffix {
-		n.variant, _ = parseVariant(query.Get("from"))
-		p.language = query.Get(languageParam)
+		p.language, p.waits = query.Get(languageParam), parseWaiting(query.Get(waitParam))
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
 		f, err = h.openOrDecline(ctx, n, p.links)
 	} else {
 		f, err = h.open(ctx, n, p.links, a)
 	}
-	if err != nil {
+	switch unknown := errors.Is(err, errUnavailable) && n.kind == listSuffix; {
+	case unknown && knowsOfOutage(r):
+		w.Header().Set("ETag", outageTag)
+		w.WriteHeader(http.StatusNotModified)
+		return nil
+	case unknown && p.waits == always:
+		f = unknownOutage(n, p.links)
+	case err != nil:
 		return err
+	case f.inOutage:
+		w.Header().Set("ETag", outageTag)
 	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
 	if f.substitute {
@@ -178,6 +189,9 @@ func vary(h http.Header, name string) {
 func isFFmpeg(r *http.Request) bool {
 	return strings.HasPrefix(r.UserAgent(), "Lavf/") || strings.Contains(r.UserAgent(), "mpv")
 }
+
+// isChromeOrFirefox does not match Edge or televisions, which add words of their own.
+var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (Mobile )?Safari|Firefox)/[\d.]+$`).MatchString
 
 // send ignores Range: a download resumed at another relay could join the
 // halves of two sources' segments.

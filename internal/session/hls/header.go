@@ -47,10 +47,15 @@ func describe(init []byte) (*header, error) {
 	return newHeader(r)
 }
 
-// silentHeader returns that of a sound track which the line-up lists and no source has, if its entry says enough to make silence.
-func silentHeader(t lineup.Track) (*header, error) {
-	mp4 := &fmp4.Track{ID: 1, Timescale: uint32(cmp.Or(t.SampleRate, 48_000)), Language: t.Language}
+// mpegCodec stands for MP2 and MP3, whose players both take silence in MP2.
+const mpegCodec = "mpeg"
+
+// silentHeader returns that of a sound track which no source has, if its entry says enough to make silence.
+func silentHeader(t lineup.Track, timescale uint32) (*header, error) {
+	mp4 := &fmp4.Track{ID: 1, Timescale: cmp.Or(timescale, 48_000), Language: t.Language}
 	switch {
+	case t.Codec == mpegCodec:
+		mp4.Codec = &codecs.MPEG1Audio{SampleRate: t.SampleRate, ChannelCount: t.Channels}
 	case t.Codec == "opus" && t.Channels > 0 && t.Channels <= 2:
 		mp4.Codec = &codecs.Opus{ChannelCount: t.Channels}
 	case t.Codec == "aac" && t.SampleRate > 0 && t.Channels > 0:

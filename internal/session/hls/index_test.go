@@ -119,10 +119,12 @@ func TestOnlyAPlayerThatTalksStraightToARelayIsGivenOthers(t *testing.T) {
 		const direct = "https://a.example/hls/news/one/index.m3u8"
 		w := r.do(http.MethodGet, direct)
 		expect(t, w, http.StatusOK, "Cache-Control", "private, max-age=1")
-		manifest := base64.StdEncoding.EncodeToString([]byte(`{"PATHWAY-PRIORITY":["0","1","2","3","4"],"TTL":300,"VERSION":1}`))
+		manifest := base64.StdEncoding.EncodeToString([]byte(`{"PATHWAY-PRIORITY":["0","1","2","3","4","5"],"TTL":300,"VERSION":1}`))
 		want := preamble + `#EXT-X-CONTENT-STEERING:SERVER-URI="data:application/json;base64,` + manifest + `",PATHWAY-ID="0"` + "\n"
 		const own, other = "https://a.example/hls/news/one/", "https://b.example:443/hls/news/one/"
-		for id, folder := range []string{own, other, own, other, own} {
+		for id, folder := range []string{own, other, own, other, own, other} {
+			const quietly = "&wait=quietly"
+			plain := listLinks.ReplaceAllString(plain, "${0}"+[]string{"", "", quietly, quietly, quietly, "&wait=always"}[id])
 			want += strings.NewReplacer(
 				`GROUP-ID="audio"`, fmt.Sprintf(`GROUP-ID="audio-%d"`, id), `AUDIO="audio"`, fmt.Sprintf(`AUDIO="audio-%d",PATHWAY-ID="%d"`, id, id),
 				"audio.list", folder+"audio.list", "video.list", folder+"video.list", preamble, "",

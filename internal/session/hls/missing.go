@@ -100,7 +100,7 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 	if peer == nil {
 		return s
 	}
-	s.born, s.came, s.origin = s.bornBy(peer), peer.came, peer.origin
+	s.born, s.came, s.origin, s.counted = s.bornBy(peer), peer.came, peer.origin, peer.counted
 	inStep := s.born.Sub(peer.born).Abs() < duration/2 && (peer.duration-duration).Abs() < duration/4
 	if inStep {
 		s.born, s.duration = peer.born, min(peer.duration, t.longest())

@@ -168,7 +168,6 @@ func TestAPlayerMovesToARelayThatHasOnlySeenAStandbyWithoutItsTrack(t *testing.T
 }
 
 func TestSoundThatNoLineUpListsIsServedByARelayThatNeverSawIt(t *testing.T) {
-	knownbug.Always(t, "the channel's catalog has no such track")
 	synctest.Test(t, func(t *testing.T) {
 		cold := newRelay()
 		clear(cold.catalog.Audio.Renditions)

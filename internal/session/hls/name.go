@@ -13,7 +13,7 @@ import (
 )
 
 // The files of a channel. Those with a suffix start with a track's escaped name. They
-// differ by path and never by query, which a CDN may ignore.
+// differ by path wherever they can, since a CDN may ignore the query.
 const (
 	indexFile     = "index.m3u8"
 	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
@@ -30,23 +30,32 @@ type variant struct {
 	run uint64
 	// period is that run's, if it states one. It is written in the run's high bits, since an older relay would drop all of a variant with a new letter.
 	period time.Duration
+	// codec is that of sound. It is written above the period.
+	codec soundCodec
 	// floor is a number that the track had passed by then.
 	floor media.Seq
 	// copied marks a segment that was made for a past edition. No other segment's URL has the run.
 	copied bool
 	// silent asks for silence in place of a track's sound, with the same times and numbers.
 	silent bool
+	// counted is the period of a segment's number, which its query states as a period.
+	counted time.Duration
+	// absent marks the silence that absentSound lists.
+	absent bool
 	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so for it that must not change.
 	// Other players are given none: a segment's URL then depends on its source, and hls.js stops if a number's URL changes.
 	timescale uint32
 }
 
-// runBits is how many a run takes, stated or not.
-const runBits = 34
+const (
+	runBits    = 34 // that a run takes, stated or not
+	periodBits = 24
+)
 
 func (v variant) String() string {
 	var b []byte
-	for i, n := range [...]uint64{uint64(v.after), v.run | uint64(v.period/time.Microsecond)<<runBits, uint64(v.floor), uint64(v.timescale)} {
+	run := v.run | (uint64(v.period/time.Microsecond)|uint64(v.codec)<<periodBits)<<runBits
+	for i, n := range [...]uint64{uint64(v.after), run, uint64(v.floor), uint64(v.timescale)} {
 		if n > 0 {
 			b = strconv.AppendUint(append(b, '_', "ernt"[i]), n, 10)
 		}
@@ -56,6 +65,9 @@ func (v variant) String() string {
 	}
 	if v.silent {
 		b = append(b, "_s"...)
+	}
+	if v.absent {
+		b = append(b, "_a"...)
 	}
 	return strings.TrimPrefix(string(b), "_")
 }
@@ -67,8 +79,8 @@ func parseVariant(text string) (v variant, ok bool) {
 		case 'e':
 			v.after = media.Seq(n)
 		case 'r':
-			v.run = n & (1<<runBits - 1)
-			if period := time.Duration(n>>runBits) * time.Microsecond; period >= minPeriod && period <= budget {
+			v.run, v.codec = n&(1<<runBits-1), soundCodec(n>>runBits>>periodBits)
+			if period := time.Duration(n>>runBits&(1<<periodBits-1)) * time.Microsecond; period >= minPeriod && period <= budget {
 				v.period = period
 			}
 		case 'n':
@@ -79,6 +91,8 @@ func parseVariant(text string) (v variant, ok bool) {
 			v.copied = true
 		case 's':
 			v.silent = true
+		case 'a':
+			v.absent = true
 		}
 	}
 	if v.String() != text {
@@ -104,12 +118,25 @@ type name struct {
 	variant
 }
 
+// readFrom adds what ?from= says. For media that is what not every relay's playlists say: hls.js stops if a number's path changes.
+func (n *name) readFrom(text string) {
+	switch v, _ := parseVariant(text); {
+	case n.kind == listSuffix:
+		n.variant = v
+	case n.kind == indexFile:
+	case v.absent:
+		n.absent, n.codec, n.timescale = true, v.codec, v.timescale
+	default:
+		n.counted = v.period
+	}
+}
+
 // matches reports whether n asks for s, or for its initialization segment.
 func (n name) matches(s *segment) bool {
 	if n.kind == initSuffix {
 		return s.header.id == n.header
 	}
-	return s.number == n.number && s.copied == n.copied && !s.gap()
+	return s.number == n.number && s.copied == n.copied && !s.gap() && !otherPeriod(s.counted, n.counted)
 }
 
 // parseName reads a URL's escaped path.
@@ -158,14 +185,18 @@ func parseName(path string) (name, bool) {
 // links writes the relative URLs of a playlist. Players don't copy a playlist's
 // query to what it lists, so each carries the token.
 type links struct {
-	token     string
-	source    string // that an operator previews
-	subtitles string // as in a name
-	language  string // that a playlist was asked for in; see languageParam
+	token        string
+	source       string // that an operator previews
+	subtitles    string // as in a name
+	language     string // that a playlist was asked for in; see languageParam
+	tokenDropped bool   // the channel is public, so they leave out the one that the player has
+	waits        waiting
+	lostSound    string // the sound that a picture's playlist stands for; see absentSound
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
 	folders, folder string
-	ffmpeg          bool // the index is for that player
+	ffmpeg          bool // the index is for that player,
+	lacksAC3        bool // or for a browser with no such decoder
 }
 
 func (l links) to(track, suffix string) string {
@@ -186,16 +217,28 @@ func withQuery(link, key, value string) string {
 }
 
 func (l links) list(r rendition) string {
-	if l.floor, l.silent = r.floor, r.silent; l.ffmpeg {
+	if l.floor, l.silent, l.codec = r.floor, r.silent, r.soundCodec; l.ffmpeg {
 		l.timescale = r.timescale
 	}
-	return withQuery(withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String()), languageParam, r.label.Code())
+	link := withQuery(withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String()), languageParam, r.label.Code())
+	return withQuery(link, waitParam, string(l.waits))
 }
 
 // init names an initialization segment in one word, which is what a cache set up from packaging/nginx-hls.conf lets through.
 func (l links) init(track string, h *header) string {
-	return l.to(track, fmt.Sprintf(".init-%s_%d%s", h.id, cmp.Or(l.timescale, h.mp4.Timescale), initSuffix))
+	return l.media(track, fmt.Sprintf(".init-%s_%d%s", h.id, cmp.Or(l.timescale, h.mp4.Timescale), initSuffix), variant{})
 }
+
+// media writes what name.readFrom reads.
+func (l links) media(track, suffix string, from variant) string {
+	if l.lostSound != "" {
+		from = variant{absent: true, codec: l.codec, timescale: l.timescale}
+	}
+	return withQuery(l.to(track, suffix), "from", from.String())
+}
+
+// earlyTimes are the timestamps at which two periods can come to one number while a relay still holds the first.
+const earlyTimes = 2 * time.Hour
 
 func (l links) segment(track string, s *segment) string {
 	label := "." + strconv.FormatUint(uint64(s.number), 10)
@@ -203,14 +246,18 @@ func (l links) segment(track string, s *segment) string {
 	if l.packs(s.header) {
 		suffix = packedSuffix
 	}
-	if l.floor, l.copied = 0, s.copied; !s.copied {
-		l.run, l.period = 0, 0
+	path, from := l.variant, variant{}
+	if path.floor, path.codec, path.copied = 0, 0, s.copied; !s.copied {
+		path.run, path.period = 0, 0
 	}
-	if l.timescale == s.header.mp4.Timescale {
-		l.timescale = 0
+	if !s.copied && s.counted > 0 && s.number < media.Seq(earlyTimes/s.counted) {
+		from.period = s.counted
 	}
-	if l.variant != (variant{}) {
-		label += "_" + l.String()
+	if path.timescale == s.header.mp4.Timescale {
+		path.timescale = 0
 	}
-	return l.to(track, label+suffix)
+	if path != (variant{}) {
+		label += "_" + path.String()
+	}
+	return l.media(track, label+suffix, from)
 }

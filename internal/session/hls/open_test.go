@@ -32,7 +32,6 @@ func TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts(t *testing.T) {
 }
 
 func TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound(t *testing.T) {
-	knownbug.Always(t, "the live channel's playlist is 100 101 102 end")
 	watched(t, func(t *testing.T, r *relay) {
 		list := r.join(t, "video")
 		r.recatalog(func(c *catalog.Catalog) {
@@ -46,15 +45,20 @@ func TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound(t *testing.T) {
 }
 
 func TestAChannelWithOnlyAC3HasAVariantForPlayersThatLackIt(t *testing.T) {
-	knownbug.Always(t, "every variant needs AC-3")
 	synctest.Test(t, func(t *testing.T) {
 		r := newRelay()
 		sound := r.catalog.Audio.Renditions["audio"]
 		sound.Codec = "ac-3"
 		r.catalog.Audio.Renditions["audio"] = sound
 		play(100, 102, "a", r)
-		if index := r.get(indexFile).Body.String(); !strings.Contains(index, `CODECS="avc1.64001f"`) {
-			t.Errorf("every variant needs AC-3:\n%s", index)
+		const chrome = "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/156.0.0.0 Safari/537.36"
+		for agent, lacks := range map[string]bool{
+			chrome: true, "Mozilla/5.0 (X11; Linux x86_64; rv:157.0) Gecko/20100101 Firefox/157.0": true,
+			chrome + " Edg/156.0.0.0": false, "AppleCoreMedia/1.0.0": false, "Lavf/59.27.100": false,
+		} {
+			if index := r.get(indexFile, "User-Agent", agent).Body.String(); strings.Contains(index, `CODECS="avc1.64001f"`) != lacks {
+				t.Errorf("%s gets:\n%s", agent, index)
+			}
 		}
 	})
 }

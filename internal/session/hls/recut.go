@@ -36,8 +36,11 @@ func (c count) near(period time.Duration) bool {
 
 // departs reports whether the numbers are known not to be those of some period. A pair may state 2 s and 2.002 s for one count.
 func (c count) departs(period time.Duration) bool {
-	return period > 0 && c.period > 0 && ((c.period-period).Abs() > period/100 || !c.near(period))
+	return period > 0 && c.period > 0 && (otherPeriod(c.period, period) || !c.near(period))
 }
+
+// otherPeriod reports whether two periods are both known, and differ.
+func otherPeriod(a, b time.Duration) bool { return min(a, b) > 0 && (a-b).Abs() > b/100 }
 
 // recutFor returns the edition for players of another period than the present one, or nil if there is no room for it.
 func (c *channel) recutFor(period time.Duration) *edition {

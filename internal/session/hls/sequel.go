@@ -36,9 +36,11 @@ func (e *edition) carryOn(t *track) {
 			return
 		case q.joined && s.number <= q.taken:
 		case s.gap() && !e.fitted, !s.own() && slices.ContainsFunc(t.segments[i:], s.givesWayTo): // a leap takes no time here
-		case !t.video && !q.empty() && s.header.family != q.newest().header.family: // hls.js can change only the picture's codec
-			e.ended = true
 		default:
+			if s = q.playableAs(s, t); s == nil {
+				e.ended = true
+				return
+			}
 			e.fit(q, s, t)
 			e.ended = q.take(s) != nil
 			for _, c := range t.channel.cues {
@@ -48,6 +50,25 @@ func (e *edition) carryOn(t *track) {
 			}
 		}
 	}
+}
+
+// playableAs returns s, or silence if it is a standby's sound in another codec: hls.js can change only the picture's.
+// It returns nil if the playlist had better end: the change is the source's own, so it will last, or silence would be all of the programme.
+func (q *sequel) playableAs(s *segment, t *track) *segment {
+	if t.video || q.empty() || s.header.family == q.newest().header.family {
+		return s
+	}
+	h := q.newest().header
+	if _, length := h.silentFrame(); length == 0 || s.own() && s.source == q.source || len(t.channel.catalog.Video.Renditions) == 0 {
+		return nil
+	}
+	if quiet := s.silenceIn(h); quiet != nil && !s.gap() {
+		quiet.copied, quiet.source = true, q.source
+		return quiet
+	}
+	gap := s.gapAt(s.number, s.start, s.duration)
+	gap.header = h
+	return gap
 }
 
 // givesWayTo reports whether a gap or a stand-in may only fill a leap to the next group.
@@ -124,7 +145,7 @@ func (q *sequel) piecesOf(s *segment) (pieces []*segment, err error) {
 		return pieces, err
 	}
 	s.number = q.to + (s.number-q.from)*q.pieces
-	s.copied = !s.gap() && (q.shift != 0 || s.number != q.taken || q.pieces > 1) // after a failback it is not
+	s.copied = !s.gap() && (s.copied || q.shift != 0 || s.number != q.taken || q.pieces > 1) // after a failback it is not
 	if each := s.duration / time.Duration(q.pieces); s.gap() {
 		s.number, s.start, s.duration = s.number+q.pieces-1, s.end()-each, each
 	} else if q.pieces > 1 {

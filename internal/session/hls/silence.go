@@ -29,15 +29,18 @@ func (s *segment) silence(from, to time.Duration) *segment {
 	return quiet
 }
 
+// mpegRates are the sample rates of MPEG audio, in the order of their codes.
+var mpegRates = []int{44_100, 48_000, 32_000}
+
 // silentFrame is fmp4.Track.SilentFrame, and for MPEG audio a frame of layer II at 128 kbit/s in which no band has any bits.
 func (h *header) silentFrame() (frame []byte, length int64) {
 	const samples, mono = 1152, 0xc0
-	c, rates := h.mpegAudio(), []int{44_100, 48_000, 32_000}
-	if c == nil || !slices.Contains(rates, c.SampleRate) {
+	c := h.mpegAudio()
+	if c == nil || !slices.Contains(mpegRates, c.SampleRate) {
 		return h.mp4.SilentFrame()
 	}
 	frame = make([]byte, samples*128_000/8/c.SampleRate)
-	if copy(frame, []byte{0xff, 0xfd, 0x80 | byte(slices.Index(rates, c.SampleRate))<<2}); c.ChannelCount == 1 {
+	if copy(frame, []byte{0xff, 0xfd, 0x80 | byte(slices.Index(mpegRates, c.SampleRate))<<2}); c.ChannelCount == 1 {
 		frame[3] = mono
 	}
 	return frame, samples * int64(h.mp4.Timescale) / int64(c.SampleRate)

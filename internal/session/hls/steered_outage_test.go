@@ -2,18 +2,87 @@ package hls
 
 import (
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
-// hls.js takes its next pathway at the first gap, and gives up if that relay refuses the playlist.
+// steered returns a track's playlist in each pathway of a relay with one neighbour.
+func (r *relay) steered(track string) (lists []string) {
+	r.Steering = Steering{Address: "a.example:443", Refer: func(bool) (lite.Referral, bool) {
+		return lite.Referral{Near: []lite.Neighbour{{Address: "b.example:443", Public: true, RoomOnTCP: true}}}, true
+	}}
+	for _, link := range listLinks.FindAllString(r.do(http.MethodGet, "https://a.example/hls/news/one/index.m3u8").Body.String(), -1) {
+		if strings.HasPrefix(link, track) {
+			lists = append(lists, link)
+		}
+	}
+	return lists
+}
+
+// hls.js takes its next pathway at each gap or refusal, and gives up if the last refuses the playlist.
 func TestAPlayerThatIsSteeredAwayInAnOutageGetsAPlaylist(t *testing.T) {
+	onAir(t, func(t *testing.T, own *relay) {
+		lists, neighbour := own.steered("video"), newRelay()
+		own.gone, neighbour.gone = true, true
+		expect(t, own.get(lists[0]), http.StatusOK)
+		last := lists[len(lists)-1]
+		equal(t, neighbour.outlineAt(t, last), "gap")
+		expect(t, neighbour.get(last), http.StatusOK, "Cache-Control", "no-store")
+		equal(t, neighbour.tapped(), 0)
+		neighbour.gone = false
+		play(110, 112, "b", neighbour)
+		equal(t, neighbour.outlineAt(t, last), "110 111 112")
+	})
+}
+
+func TestAnOutageUsesUpNoPathwayOfTheSecondRound(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		lists := []string{r.steered("video")[2], r.steered("audio")[2]}
+		are := func(want string) {
+			t.Helper()
+			for _, list := range lists {
+				equal(t, r.outlineAt(t, list), want)
+				for _, link := range segmentLinks.FindAllString(r.get(list).Body.String(), -1) {
+					expect(t, r.get(link), http.StatusOK)
+				}
+			}
+		}
+		time.Sleep(4 * period)
+		equal(t, r.outline(t), "100 101 102 gap")
+		are("100 101 102")
+		for range 3 {
+			time.Sleep(10 * period)
+			are("102")
+		}
+		r.run(137, 138, "video", "audio")
+		are("137 138")
+	})
+}
+
+func TestARelayThatNeverHadTheChannelLetsAPlaylistWithAnOutageStand(t *testing.T) {
+	onAir(t, func(t *testing.T, own *relay) {
+		list, cold := own.join(t, "video"), newRelay()
+		expect(t, own.get(list), http.StatusOK, "ETag", "")
+		own.gone, cold.gone = true, true
+		time.Sleep(4 * period)
+		tag := own.get(list).Header().Get("ETag")
+		expect(t, own.get(list, "If-None-Match", tag), http.StatusOK)
+		expect(t, cold.get(list, "If-None-Match", tag), http.StatusNotModified)
+		cold.gone = false
+		play(110, 112, "b", cold)
+		expect(t, cold.get(list, "If-None-Match", tag), http.StatusOK, "ETag", "")
+	})
+}
+
+func TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage(t *testing.T) {
 	knownbug.Always(t, "status 503, want 200: the channel is unavailable: it has no source")
 	onAir(t, func(t *testing.T, own *relay) {
-		list, neighbour := own.join(t, "video"), newRelay()
-		own.gone, neighbour.gone = true, true
-		expect(t, own.get(list), http.StatusOK)
-		expect(t, neighbour.get(list), http.StatusOK)
+		list, cold := own.join(t, "video"), newRelay()
+		cold.gone = true
+		expect(t, cold.get(list), http.StatusOK)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/url"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -57,17 +56,24 @@ type pathway struct {
 	links
 }
 
-// pathways goes round the relays twice, from this one to this one. hls.js bars a pathway for 5 minutes
-// once it has failed or listed a gap, and gives up at a failure of the last.
-func (l links) pathways() []pathway {
+// pathways goes round the relays more than once. hls.js bars a pathway for 5 minutes once it has failed or listed a gap, and gives
+// up at a failure of the last. Gaps take it through the first round, in search of a relay that has the channel. In the second it
+// waits at one that had it. If that fails too it tries this one again, and at last waits at a neighbour that may never have had it.
+func (l links) pathways() (all []pathway) {
 	if l.folders == "" {
 		return []pathway{{links: l}}
 	}
-	var all []pathway
-	folders := strings.Fields(l.folders)
-	for _, l.folder = range slices.Concat(folders, folders, folders[:1]) {
-		all = append(all, pathway{strconv.Itoa(len(all)), l})
+	add := func(waits waiting, folders ...string) {
+		for _, l.folder = range folders {
+			l.waits = waits
+			all = append(all, pathway{strconv.Itoa(len(all)), l})
+		}
 	}
+	folders := strings.Fields(l.folders)
+	add("", folders...)
+	add(quietly, folders...)
+	add(quietly, folders[0])
+	add(always, folders[1])
 	return all
 }
 

@@ -11,7 +11,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -167,7 +166,6 @@ func TestRelaysAgreeWhateverTheirPasts(t *testing.T) {
 
 // Its timestamps are so small that two periods use one number within a playlist's time.
 func TestTwoPeriodsNeverShareASegmentsURL(t *testing.T) {
-	knownbug.Always(t, `video.135.m4s is from 4m30s at one relay`)
 	synctest.Test(t, func(t *testing.T) { sweep(t, rand.New(rand.NewPCG(326, 2))) })
 }
 

@@ -34,8 +34,9 @@ const (
 )
 
 var (
-	errFull    = errors.New("this relay serves as many HLS tracks as it can")
-	errUnknown = errors.New("the channel is unavailable: it has no source")
+	errFull        = errors.New("this relay serves as many HLS tracks as it can")
+	errUnavailable = errors.New("the channel is unavailable")
+	errUnknown     = fmt.Errorf("%w: it has no source", errUnavailable)
 )
 
 // memory counts the bytes in all windows.
@@ -164,7 +165,7 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 	case ok:
 	case listed.Kind == lineup.Audio:
 		t.label = catalog.NewLabel(listed.Language, listed.Role)
-		if t.header, err = silentHeader(listed); err == nil || name != list.Audio.Main.Track {
+		if t.header, err = silentHeader(listed, uint32(listed.SampleRate)); err == nil || name != list.Audio.Main.Track {
 			return t, err
 		}
 		fallthrough
@@ -173,7 +174,7 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 	case listed.Kind == lineup.Video && len(list.Video.Renditions) > 0:
 		r, t.video = list.Video.Renditions[list.Video.Names()[0]], true
 	default:
-		return nil, refusal{http.StatusNotFound, "the channel's catalog has no such track"}
+		return nil, errNoTrack
 	}
 	t.label = r.Label()
 	if t.header, err = newHeader(r); err != nil {

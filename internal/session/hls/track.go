@@ -25,6 +25,7 @@ type track struct {
 	since     time.Time // when it was first asked for, in this edition
 	reach     time.Time // the tap brings every group that was born since
 	signalled time.Time // when its condition last changed
+	public    time.Time // when its playlist was last given out without the token that a player had
 }
 
 // listing is a track's part in the present edition.
@@ -95,7 +96,7 @@ func (t *track) add(s *segment, now time.Time) error {
 	if held := t.find(func(other *segment) bool { return other.header.id == s.header.id }); held != nil {
 		s.header = held.header // whose bytes the URL already names
 	}
-	s.came, s.origin = now, c.originOf(s)
+	s.came, s.origin, s.counted = now, c.originOf(s), countOf(s).period
 	c.noteRun(s)
 	t.pace(s)
 	t.meter.add(s, t.period)

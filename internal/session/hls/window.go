@@ -23,6 +23,8 @@ type window struct {
 	target   time.Duration // whole seconds
 	period   time.Duration // a group's usual duration
 	size     int           // bytes in segments
+	whole    *segment      // the latest that is no gap, however long ago
+	source   string        // of the latest that is the track's own
 
 	templates map[links]*template // of its playlist,
 	written   playlistState       // as that was then
@@ -56,6 +58,12 @@ func (w *window) append(s *segment) {
 		}
 	}
 	w.segments, w.size = append(w.segments, s), w.size+s.size
+	if !s.gap() {
+		w.whole = s
+	}
+	if s.own() {
+		w.source = s.source
+	}
 
 	// The length depends on the media alone, so relays that have the same groups list the same ones.
 	listed, lasts, n := w.listed(), time.Duration(0), 0

@@ -1,0 +1,75 @@
+package hls
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// waiting is what a steering pathway's playlists ask for in an outage, in waitParam. Older relays ignore it.
+type waiting string
+
+const (
+	waitParam = "wait"
+	// quietly: the playlist lists no outage. It stands still during one, and begins anew after it.
+	quietly waiting = "quietly"
+	// always: the playlist is not refused by a relay that has never had the channel.
+	always waiting = "always"
+)
+
+func parseWaiting(text string) waiting {
+	if w := waiting(text); w == quietly || w == always {
+		return w
+	}
+	return ""
+}
+
+// withoutOutage returns what a playlist that waits quietly lists of one of the track's windows.
+func (t *track) withoutOutage(w *window) []*segment {
+	listed := w.listed()
+	if w.whole == nil {
+		return listed
+	}
+	// A gap in one picture takes a player to another, in the same pathway.
+	dark := func(s *segment) bool {
+		if !s.gap() || !t.video {
+			return s.gap()
+		}
+		peer := t.peer(s)
+		return peer == nil || peer.header.Height == 0
+	}
+	for len(listed) > 0 && dark(listed[len(listed)-1]) {
+		listed = listed[:len(listed)-1]
+	}
+	for i, s := range slices.Backward(listed) {
+		if dark(s) && s.duration > w.period/2 { // a number that was left out takes no time
+			return listed[i+1:]
+		}
+	}
+	if len(listed) == 0 {
+		return []*segment{w.whole}
+	}
+	return listed
+}
+
+// unknownOutage is the playlist of a relay that knows a channel only from a player's URL: one gap, at a number that the player has passed.
+func unknownOutage(n name, l links) file {
+	const usualPeriod = 2 * time.Second
+	target := targetFor(cmp.Or(n.period, usualPeriod))
+	l.subtitles = n.subtitles
+	gap := &segment{number: n.floor, duration: target}
+	f := playlistFile(appendSegment(playlistHead(target, gap.number), gap, l.to(n.track, "."+strconv.FormatUint(uint64(gap.number), 10)+l.suffix(segmentSuffix))), 0)
+	f.substitute = true
+	return f
+}
+
+// outageTag is the entity tag of every playlist that ends in a gap. A relay that has not had the channel can say that such
+// a playlist still holds, and a browser then gives its copy to the player, which would have given up at a refusal.
+const outageTag = `W/"outage"`
+
+func knowsOfOutage(r *http.Request) bool {
+	return strings.Contains(r.Header.Get("If-None-Match"), outageTag)
+}

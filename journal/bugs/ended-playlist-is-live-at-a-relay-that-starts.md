@@ -1,0 +1,12 @@
+# A relay that starts serves an ended playlist's URL as live (open)
+
+**Found by** [an independent check](../independent-check.md).
+
+**How it shows.** A channel ends and returns. A relay that saw the end keeps `EXT-X-ENDLIST` on the old URL for 40 s after its last request. One that starts later lists the new programme there.
+
+**Why it can't know.** It has a URL that names run 1, and groups of run 2 with higher numbers. It has just the same if run 1 crashed and never ended, and that player must go on: `TestARelayThatMissedAnEventListsWhatOneThatSawItDoes` has that case.
+A lone relay that has restarted has nobody to ask, and run 2's publisher never knew of the end.
+
+A player that has seen the end does not ask again. One that missed it goes on into the next programme.
+
+**Test.** `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` is marked as expected to fail.
