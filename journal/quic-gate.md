@@ -102,4 +102,4 @@ No wrong or lost byte, reused nonce, amplification, lost wake-up or panic was fo
 - A client's stateless reset has a random ID, so it finds no connection, which then times out.
 - Two running relays with the same name, key and listening address would give out each other's reset tokens.
 - `packet/initial.go` has an HMAC of its own, for the Initial keys, which are public.
-- A refusal both resets and stops its stream, so Firefox may not show its code. Safari was not tried.
+- [Firefox shows no code](bugs/firefox-shows-no-code-for-a-reset.md) for a refusal. Safari was not tried.

@@ -13,6 +13,11 @@ const (
 	pauseCheckEvery = 100 * time.Millisecond
 	// movedAfter is the silence by which our libraries have gone to another relay. One that has none dials again.
 	movedAfter = 3 * time.Second
+	// stockPatience is the longest that any other client waits: a keep-alive at the end of its idle timeout starts that afresh.
+	stockPatience = 2 * transport.QUICIdle
+	// Within backlogRead the packets from before the pause have been read, and cannot pass for an answer.
+	backlogRead = 500 * time.Millisecond
+	answerWait  = 1500 * time.Millisecond
 )
 
 // WatchPauses closes the QUIC sessions of viewers that cannot have waited out a pause of this
@@ -46,17 +51,22 @@ func (srv *Server) woke(since time.Time, pause time.Duration) {
 			continue
 		}
 		dismiss := func() { s.dismiss(lite.CodeTimeout, "this relay was paused for too long") }
-		switch patient := s.isReady() && s.viewer.Parks && s.conn.Kind() == transport.QUIC; {
-		case patient && s.isParked() && pause < transport.ParkedIdle:
-		case patient && pause < transport.ViewerIdle && srv.hub.Crowded(): // it waits unless it has found room elsewhere
+		ask := func(wait time.Duration) {
 			answered := s.conn.Ping()
-			time.AfterFunc(transport.QUICIdle, func() {
+			time.AfterFunc(wait, func() {
 				if !answered() {
 					dismiss()
 				}
 			})
-		case pause >= transport.QUICIdle || s.isReady() && s.viewer.LeavesSilence():
+		}
+		switch patient := s.isReady() && s.viewer.Parks && s.conn.Kind() == transport.QUIC; {
+		case patient && s.isParked() && pause < transport.ParkedIdle:
+		case patient && pause < transport.ViewerIdle && srv.hub.Crowded(): // it waits unless it has found room elsewhere
+			ask(transport.QUICIdle)
+		case pause >= stockPatience || s.isReady() && s.viewer.LeavesSilence():
 			go dismiss()
+		case pause >= transport.QUICIdle:
+			time.AfterFunc(backlogRead, func() { ask(answerWait) })
 		}
 	}
 }

@@ -1,10 +1,11 @@
 package session_test
 
 import (
+	"errors"
+	"net"
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
@@ -38,7 +39,7 @@ func TestAPauseClosesOnlyTheQUICViewersThatCannotHaveWaitedItOut(t *testing.T) {
 		r.expect("watch " + name)
 	}
 
-	r.server.Woke(paused, transport.QUICIdle)
+	r.server.Woke(paused, 2*transport.QUICIdle)
 	r.expectReset(control, lite.CodeTimeout)
 	raw.expectClose(lite.CodeTimeout)
 	web.expectClose(lite.CodeTimeout)
@@ -71,7 +72,6 @@ func TestACrowdOnQUICThatStillAnswersIsKeptThroughAPause(t *testing.T) {
 }
 
 func TestAStockViewerThatHasWaitedOutAPauseIsNotClosed(t *testing.T) {
-	knownbug.Always(t, "a viewer that was still there was closed")
 	r := newRig(t, nil)
 	p := r.dial("moqt", "/", lite.V05, lite.RoleSubscriber)
 	p.subscribe(0, "news", "video")
@@ -81,5 +81,35 @@ func TestAStockViewerThatHasWaitedOutAPauseIsNotClosed(t *testing.T) {
 	case <-p.Context().Done():
 		t.Error("a viewer that was still there was closed")
 	case <-time.After(20 * time.Second):
+	}
+}
+
+func TestAStockViewerThatHasGoneInAPauseIsClosedBeforeItsIdleTimeout(t *testing.T) {
+	r := newRig(t, nil)
+	line, relay := must(net.ListenPacket("udp", "127.0.0.1:0")), must(net.ResolveUDPAddr("udp", r.addr))
+	go func() {
+		var client net.Addr
+		for b := make([]byte, 2048); ; {
+			switch n, from, err := line.ReadFrom(b); {
+			case err != nil:
+				return
+			case from.String() == relay.String():
+				_, _ = line.WriteTo(b[:n], client)
+			default:
+				client = from
+				_, _ = line.WriteTo(b[:n], relay)
+			}
+		}
+	}()
+	r.addr = line.LocalAddr().String()
+	r.dial("moqt", "/", lite.V05, lite.RoleSubscriber).subscribe(0, "news", "video")
+	r.expect("watch news")
+	conn := r.server.Conn()
+	_ = line.Close()
+	r.server.Woke(time.Now(), 7600*time.Millisecond)
+	receive(t, conn.Context().Done())
+	var closed *transport.SessionError
+	if _, err := conn.OpenUni(t.Context()); !errors.As(err, &closed) || uint32(closed.Code) != lite.CodeTimeout.Closing() {
+		t.Errorf("the session ended with %v", err)
 	}
 }

@@ -127,6 +127,12 @@ func (c *Conn) Deadline() time.Duration {
 
 // Tick does what has fallen due.
 func (c *Conn) Tick(now time.Duration) {
+	// After our own pause the silence is not the client's, and it may have waited: its keep-alive started its own timeout afresh.
+	const overslept = time.Second
+	if c.shake == nil && passed(c.idleAt(), now) && now-c.Deadline() > overslept && now-c.heardAt < 3*c.idle {
+		c.askedAt = now
+		c.Ping()
+	}
 	switch {
 	case c.end != nil:
 		if passed(c.end.forgetAt, now) {

@@ -99,6 +99,17 @@ func TestASilentClientIsAskedAndThenForgotten(t *testing.T) {
 	}
 }
 
+func TestAClientIsAskedBeforeItIsForgottenForOurOwnPause(t *testing.T) {
+	c := connect(t)
+	c.now += 35 * time.Second
+	if c.wait(ms); len(c.take(packet.Ping)) == 0 || c.conn.Forgotten() {
+		t.Error("it was not asked")
+	}
+	if c.wait(30 * time.Second); !c.conn.Forgotten() {
+		t.Error("it is still there")
+	}
+}
+
 func TestAForgedAddressGetsNoMedia(t *testing.T) {
 	c := connect(t)
 	c.from = elsewhere
