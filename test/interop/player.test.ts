@@ -5,11 +5,12 @@ import { writeFileSync } from "node:fs";
 import { join, relative } from "node:path";
 import { test } from "node:test";
 import { inPage, sourceOnScreen, startBrowser } from "./harness/browser.ts";
-import { declaredTiming, freeAddress, startRelay, untilBothWork, withBridge } from "./harness/mesh.ts";
-import { assertPlays, example, observe, playerPage, steps } from "./harness/player.ts";
+import { declaredTiming, freeAddress, startRelay, untilBothWork, untilRoutes, withBridge } from "./harness/mesh.ts";
+import { assertPlays, example, followPlayer, observe, playerPage, steps } from "./harness/player.ts";
 import { artifact, hitless, start, until } from "./harness/process.ts";
 import { startSecuredMesh } from "./harness/secured.ts";
-import { channel, sourceFaults, startEncoder, startStudio } from "./harness/studio.ts";
+import { startSources } from "./harness/sources.ts";
+import { channel, frameRate, sourceFaults, startEncoder, startStudio } from "./harness/studio.ts";
 
 test("the player plays an ingest's ladder and languages in step, and is worked by keyboard", async (t) => {
   const open = await startBrowser(t, [example]);
@@ -159,4 +160,19 @@ test("the packed player takes a token, waits for a click to make sound, and says
   }
   const codes = (await seen()).events.filter(({ type }) => type === "error").map(({ detail }) => (detail as { code: string }).code);
   assert.deepEqual(codes, ["unsupported", "unauthorized", "invalid", "invalid", "invalid"]);
+});
+
+test("the player goes on with a new token, past the old one's expiry", async (t) => {
+  const open = await startBrowser(t, [example], { ignoreHTTPSErrors: true });
+  const { relays: { lon }, ca, token } = await startSecuredMesh(t, { lon: "127.0.0.1" });
+  const encoding = () => ["-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", String(frameRate), "-c:a", "aac"];
+  startSources(t, { name: "a", relay: lon, frameRate, rate: 48_000, offset: 1000, encoding, scheme: "tls", publishing: ["--group", "1s", "--ca", ca, "--token", token("--publish", channel)] });
+  await untilRoutes(lon, channel, 1);
+  const relays = (...more: string[]): string => `wss://${lon.listen}/?jwt=${token("--watch", channel, ...more)}`;
+  const [first, second] = [relays("--expires", "12s"), relays()];
+  const page = await open("player", playerPage({ relays: first }));
+  const playsOn = await followPlayer(t, "player", page);
+  await page.locator("hitless-player").evaluate((player, value) => player.setAttribute("relays", value), second);
+  const { events } = await playsOn(12);
+  assert.deepEqual(events.filter(({ type }) => type === "loading"), []);
 });

@@ -36,6 +36,7 @@ export interface ViewerOptions {
 export class Viewer {
   readonly #settings: Settings;
   readonly #drivers: Driver[] = [];
+  #tokens = new Map<string, string>();
 
   constructor(options: ViewerOptions) {
     const relays = options.relays.map((relay) => new URL(relay));
@@ -48,7 +49,7 @@ export class Viewer {
     const { inOrder = false, listedOnly = false, connect = {}, buffer } = options;
     if (buffer !== undefined) checkMilliseconds("buffer", buffer);
     const order = [...new Set((inOrder ? relays : shuffled(relays)).map(({ href }) => href))];
-    this.#settings = { relays: order, inOrder, listedOnly, buffer, dial: (...args) => dial(...args, connect), now: wakefulClock(), offline };
+    this.#settings = { relays: order, inOrder, listedOnly, buffer, dial: (url, ...rest) => dial(this.#renewed(url), ...rest, connect), now: wakefulClock(), offline };
   }
 
   /** Starts watching a track. */
@@ -64,6 +65,18 @@ export class Viewer {
   /** Closes every watch and every connection. */
   close(): void {
     for (const driver of this.#drivers) driver.close();
+  }
+
+  /** @internal Has the player's watches go on with other tokens, which are given by those that the viewer began with. */
+  renew(tokens: Map<string, string>): void {
+    this.#tokens = tokens;
+    for (const driver of this.#drivers) driver.reconnect();
+  }
+
+  #renewed(url: URL): URL {
+    const token = this.#tokens.get(url.searchParams.get("jwt") ?? "");
+    if (token) url.searchParams.set("jwt", token);
+    return url;
   }
 }
 

@@ -383,6 +383,29 @@ test("early frames are dated by the relay, and a second copy that overtakes the 
   assert.deepEqual([story(), subscribes], ["7@x", [7]]);
 });
 
+test("early frames have the source that the relay names, though its notice trails them", async (t) => {
+  const sources: (string | undefined)[] = [];
+  const { say, begin } = await scene(t, "x", { onEarly: ({ source }) => sources.push(source) });
+  begin(7, 1);
+  await settle();
+  await say({ kind: Kind.open, sequence: 7, age: 50, text: "main" });
+  assert.deepEqual(sources, [undefined, "main"]);
+});
+
+for (const fault of ["its relay dies", "its count is wrong", "it is stale"]) {
+  test(`a group's early frames are withdrawn when ${fault}`, async (t) => {
+    const told: string[] = [];
+    const { send, say, begin, video, notices } = await scene(t, "x y", { onEarly: ({ sequence, withdrawn }) => told.push(`${sequence}${withdrawn ? " withdrawn" : ""}`) });
+    await send("x", 7);
+    begin(8, 1).close();
+    await settle();
+    if (fault === "its relay dies") for (const track of [video, notices]) track.close();
+    else await say({ kind: Kind.group, sequence: 8, ...(fault === "it is stale" ? { frames: 1, age: 5000 } : { frames: 2, age: 2000 }) });
+    await settle();
+    assert.deepEqual([...new Set(told)], ["7", "8", "8 withdrawn"]);
+  });
+}
+
 test("no early frame is given of a group that another relay has delivered", async (t) => {
   const told: number[] = [];
   const { send, welcome, video, notices } = await scene(t, "x y", { onEarly: ({ sequence }) => told.push(sequence) });

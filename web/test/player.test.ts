@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { accessRefused } from "../src/event.ts";
 import { Resampler } from "../src/player/core/resampler.ts";
-import { knownBug } from "./known-bug.ts";
 import { Theatre } from "./theatre.ts";
 
 type Record = Theatre["shown"];
@@ -431,7 +430,7 @@ test("the bridge covers a source that fails in its first group after a failback"
   finish(theatre);
 });
 
-test("the bridge covers a stock source that fails in its first group after a failback", knownBug(/the longest still is [3-7]\d\d,/, "always", async () => {
+test("the bridge covers a stock source that fails in its first group after a failback", async () => {
   const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], source: "b", stock: true }).open(true);
   await theatre.run(11_992);
   theatre.source = "a";
@@ -439,7 +438,7 @@ test("the bridge covers a stock source that fails in its first group after a fai
   await theatre.failOver(740);
   await theatre.run(5000);
   assertUnbroken(theatre, theatre.now - 10_000);
-}));
+});
 
 test("the bridge plays on while a narrow line is slow to catch up", async () => {
   const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], line: 12e6 }).open(true);
@@ -486,9 +485,21 @@ test("a tone that is resampled in blocks has no seam", () => {
   }
 });
 
-test("the ladder steps down for a decoder that can't keep up", knownBug(/it showed \d{1,2} pictures of/, "always", async () => {
+test("the ladder steps down for a decoder that can't keep up", async () => {
   const theatre = Object.assign(withLadder(), { line: 100e6, decoding: 20 }).open();
   await theatre.run(60_000);
   const shown = since(theatre.shown, 50_000);
   assert.ok(shown.length >= 245, `it showed ${shown.length} pictures of ${runsOf(shown.map(({ track }) => track))} in 10 s`);
-}));
+});
+
+for (const [mode, early] of modes) {
+  for (const [decoding, fit] of [[8, "video1"], [15, "video1"], [40, "video2"]] as const) {
+    test(`with ${mode}, a decoder that takes ${decoding} ms for each Mbit/s settles on the most that it can play`, async () => {
+      const theatre = Object.assign(withLadder(), { decoding }).open(early);
+      await theatre.run(60_000);
+      assertUnbroken(theatre, theatre.now - 35_000);
+      assert.equal(runsOf(since(theatre.shown, theatre.now - 35_000).map(({ track }) => track)), fit);
+      finish(theatre);
+    });
+  }
+}

@@ -172,7 +172,7 @@ export class Theatre {
       for (let mark; (mark = this.#next(sub)) && sub.sent >= bits; sub.sent -= bits) {
         const [stamp, age] = [mark.time + (this.offset[mark.source] ?? 0), this.camera() - sub.sequence * period];
         sub.frames.push({ payload: fragment(mark, stamp, this.stock), timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
-        sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: this.cold && age > period ? Infinity : age, withdrawn: false });
+        sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, source: sub.source, age: this.cold && age > period ? Infinity : age, withdrawn: false });
         if (sub.frames.length < count) continue;
         sub.inbox.push({ type: "group", sequence: sub.sequence++, frames: sub.frames, source: sub.source, relay: sub.relay, born: this.now - age });
         sub.frames = [];

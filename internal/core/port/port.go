@@ -155,6 +155,9 @@ type Concluder interface {
 	Over(at time.Time)
 }
 
+// Attributor is a Sink that is told, just before each Open, whose copy that is.
+type Attributor interface{ From(source string) }
+
 // Rester is a Sink that is told whether a track of events has a source that would bring the next.
 type Rester interface{ Rests(bool) }
 

@@ -25,7 +25,7 @@ const (
 	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code, Only.
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
-	// To a viewer who has stated its buffer, Text is the source of the latest whole group.
+	// To a viewer who has stated its buffer, Text is its source, or from an older relay the latest whole group's.
 	// With Frames, it says that a group which was sent ahead is whole, and that its end is held. Text is then its source, and Only may be set.
 	NoticeOpen
 	// NoticeAlive says that the relay lives although no group has come: Next, and of its

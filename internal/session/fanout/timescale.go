@@ -101,6 +101,12 @@ func (c *converter) Over(at time.Time) {
 	}
 }
 
+func (c *converter) From(source string) {
+	if next, ok := c.next.(port.Attributor); ok {
+		c.do(func() { next.From(source) })
+	}
+}
+
 func (c *converter) Outdated() {
 	if next, ok := c.next.(port.Outdater); ok {
 		next.Outdated()

@@ -159,3 +159,16 @@ func TestOnAFullPortAFailoverCostsWholeGroupsNothingMoreBesideViewersWithABuffer
 		}
 	}
 }
+
+func TestAViewerWithABufferIsToldAGroupsSourceAsItStarts(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink := r.SinkWith("video", hubtest.Period)
+		hubtest.Play(sink, 0, 1)
+		c, _ := watchWithBuffer(r, 300*time.Millisecond)
+		sink.(port.Attributor).From("the next")
+		hubtest.Open(sink, 2, 3)
+		if !slices.ContainsFunc(c.Notices(), func(n lite.Notice) bool { return n.Kind == lite.NoticeOpen && n.Seq == 2 && n.Text == "the next" }) {
+			r.Errorf("it was told %+v", c.Notices())
+		}
+	})
+}

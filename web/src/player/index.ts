@@ -3,6 +3,7 @@ import { Viewer, type ViewerOptions } from "../viewer.ts";
 import type { Pace } from "./core/playhead.ts";
 import type { Network } from "./core/programme.ts";
 import { PlayerElement, type PlayerEvents } from "./page/element.ts";
+import { renewals } from "./page/tokens.ts";
 
 export type { Problem } from "./core/player.ts";
 export type { PlayerEvents };
@@ -18,6 +19,8 @@ export class HitlessPlayer extends PlayerElement {
   ) => void) & HTMLElement["addEventListener"];
 
   #connect: ViewerOptions["connect"];
+  /** The relays that playback began with, their tokens since, and its connections. */
+  #links = { relays: [] as URL[], tokens: new Map<string, string>(), viewers: new Set<Viewer>() };
 
   /** URLs with spaces between them, each with its token in `?jwt=`. */
   get relays(): string {
@@ -36,20 +39,45 @@ export class HitlessPlayer extends PlayerElement {
     this.restart();
   }
 
+  override attributeChangedCallback(name: string, before: string | null, value: string | null): void {
+    const plays = this.state === "playing" || this.state === "waiting";
+    const tokens = name === "relays" && value !== before && plays && renewals(this.#links.relays, this.#listed ?? []);
+    if (!tokens) {
+      super.attributeChangedCallback(name, before, value);
+      return;
+    }
+    this.#links.tokens = tokens;
+    for (const viewer of this.#links.viewers) viewer.renew(tokens);
+  }
+
+  get #listed(): string[] | null {
+    return this.relays.match(/\S+/g);
+  }
+
   protected override network({ early, buffer }: Pace): Network {
-    const relays = this.relays.match(/\S+/g)?.map((relay, i) => {
+    const relays = this.#listed?.map((relay, i) => {
       // A message must not show the token.
       if (!/^(http|ws)s?:\/\/[^,]+$/i.test(relay) || !URL.canParse(relay)) throw new TypeError(`relays must be URLs such as https://HOST:PORT/, with spaces between them, and number ${i + 1} is not`);
       return new URL(relay);
     });
     if (!relays) throw new TypeError("relays names no relay");
     const options = { relays, inOrder: this.hasAttribute("in-order"), listedOnly: this.hasAttribute("listed-only"), connect: this.#connect, buffer: early ? buffer : undefined };
+    const links = (this.#links = { relays, tokens: new Map<string, string>(), viewers: new Set<Viewer>() });
     return {
       several: new Set(relays.map(({ host }) => host)).size > 1,
       connect(avoid) {
         // Those after it come first, so that bridges are spread as their viewers are.
         const next = relays.findIndex(({ host }) => host === avoid) + 1;
-        return new Viewer(next === 0 ? options : { ...options, inOrder: true, relays: [...relays.slice(next), ...relays.slice(0, next)] });
+        const viewer = new Viewer(next === 0 ? options : { ...options, inOrder: true, relays: [...relays.slice(next), ...relays.slice(0, next)] });
+        viewer.renew(links.tokens);
+        links.viewers.add(viewer);
+        return {
+          watch: (...args) => viewer.watch(...args),
+          close() {
+            links.viewers.delete(viewer);
+            viewer.close();
+          },
+        };
       },
     };
   }

@@ -20,14 +20,14 @@ export interface Context {
   pace: Pace;
   playback: Playback;
   now: () => number;
-  /** The run that each source's last whole group stated. A relay names a group's source only at its end, but the run tells at its start. */
+  /** The run that each source's last whole group stated. An older relay names a group's source only at its end, but the run tells at its start. */
   runs: Map<string, number>;
 }
 
 export interface IntakeListener {
   /** With the frame's own timestamp. */
   frame?: (intake: Intake, at: number) => void;
-  /** A copy has begun. */
+  /** A copy has begun, or its source has been named. */
   begun?: (intake: Intake, copy: Copy) => void;
   /** With the group's length. It is called before the group is played. */
   group: (intake: Intake, group: Group, length: number) => void;
@@ -105,7 +105,11 @@ export class Intake {
     const [{ pace }, frame] = [this.#context, early.frames.at(-1)];
     if (early.withdrawn) this.#end(early.frames, "withdrawn");
     else if (frame) this.#listener.frame?.(this, millis(frame));
-    if (pace.early && !early.withdrawn && !this.closed && !this.onTrial && early.age <= pace.budget) this.#read(early);
+    if (!pace.early || early.withdrawn || this.closed || this.onTrial || early.age > pace.budget) return;
+    const reading = this.#read(early);
+    if (!reading || reading.run !== undefined || early.source === undefined || early.source === reading.copy.source) return;
+    reading.copy.source = early.source;
+    this.#listener.begun?.(this, reading.copy);
   }
 
   #end(frames: readonly Frame[], state: Copy["state"]): void {

@@ -9,6 +9,8 @@ const [firstWait, longestWait] = [8000, 64_000];
 const resumeWithin = 3000;
 /** How long one rendition may be waited for, while none plays. */
 const longestSearch = 12_000;
+/** A rendition that was too much for the decoder is left alone for this long, and twice as long each time. Only playing it can tell. */
+const firstRest = 120_000;
 
 /** Notices that frames come ever later, as they do on a line that is too narrow. After a failover they are late once, or by a steady amount. */
 class Trend {
@@ -70,6 +72,8 @@ export class Ladder {
   #searches = 0;
   /** The lowest rung that is not known to be dead. */
   #floor = 0;
+  /** The last rendition that was too much for the decoder. */
+  #overload = { track: "", until: -Infinity, rest: firstRest };
 
   constructor(pace: Pace) {
     this.#pace = pace;
@@ -108,7 +112,9 @@ export class Ladder {
     // A trial begins as a group ends, when the buffer is fullest. A first group comes at any time, so it must have come quickly.
     const timely = !passed && (!this.#joining || this.#pace.early || now - this.#heard < length / 8);
     [this.#heard, this.#joining, this.#period] = [now, false, length];
-    const [rung, top] = [this.#rung(track), this.#rungs.length - 1];
+    const barred = now < this.#overload.until ? this.#rung(this.#overload.track) : -1;
+    const rung = this.#rung(track);
+    const top = Math.max(rung, (barred < 0 ? this.#rungs.length : barred) - 1);
     if (rung >= this.#ceiling) this.#ceiling = Infinity;
     if (rung === top && now - this.#nextTrial > longestWait) this.#wait = firstWait;
     if (!timely || rung === top || this.trial !== undefined || now < this.#nextTrial) return;
@@ -116,6 +122,14 @@ export class Ladder {
     // It is sent the open group as that is made, or else the newest whole one at once. The next then takes as long again, and must not be late.
     const { early, buffer } = this.#pace;
     this.#trialEnds = now + (early ? length + buffer / 3 : Math.min(length / room, length / 2 + buffer / 3));
+  }
+
+  /** Takes word that the decoder can't keep up with a track. */
+  overload(now: number, track: string): void {
+    if (track !== this.playing || this.#rung(track) <= this.#floor) return;
+    const { rest } = this.#overload;
+    this.#overload = { track, until: now + rest, rest: 2 * rest };
+    this.#play(now, this.#rung(track) - 1);
   }
 
   tick(now: number): void {

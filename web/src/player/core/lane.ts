@@ -41,10 +41,16 @@ export class Lane {
   readonly reel = new Reel();
   /** Why nothing can be decoded. */
   failure: string | undefined;
+  /** A rendition that the decoder can't keep up with. Whoever acts on it clears it. */
+  tooSlowFor: string | undefined;
 
   readonly #open: (fail: (error: Error) => void) => Decoder;
   #decoder: Decoder | undefined;
   #copy: Copy | undefined;
+  /** The number of the group before that copy's. */
+  #before: number | undefined;
+  /** The last copy whose time ran out while the decoder was busy with it. */
+  #overrun: Copy | undefined;
   #failures = 0;
   #flushed = false;
 
@@ -54,7 +60,12 @@ export class Lane {
 
   /** Decodes up to the time `until`, while `wanted` holds. */
   pump(position: number, until: number, wanted: () => boolean): void {
-    this.reel.forget(position);
+    const overrun = this.reel.forget(position);
+    if (overrun && this.#decoder?.busy) {
+      // One alone may have been begun late, as at a failover.
+      if (overrun.rendition === this.#overrun?.rendition && this.#overrun.sequence === this.#before) this.tooSlowFor = overrun.rendition;
+      this.#overrun = overrun;
+    }
     for (let next; !this.#decoder?.busy && wanted() && (next = this.reel.next(position, until)); ) {
       try {
         if (next.key) this.#begin(next.copy);
@@ -80,7 +91,7 @@ export class Lane {
   #begin(copy: Copy): void {
     const configured = this.#decoder && this.#copy?.format;
     if (configured) [this.#failures, this.failure] = [0, undefined];
-    [this.#copy, this.#flushed] = [copy, false];
+    [this.#before, this.#copy, this.#flushed] = [this.#copy?.sequence, copy, false];
     this.#decoder ??= this.#open((error) => this.#fail(error));
     if (!sameFormat(copy.format, configured)) this.#decoder.configure(copy.format);
   }

@@ -86,6 +86,13 @@ export class Playback {
     return this.#own[kind].failure;
   }
 
+  /** Returns a rendition of the picture that has proved too much for its decoder, once. */
+  takeOverload(): string | undefined {
+    const { tooSlowFor } = this.#own.video;
+    this.#own.video.tooSlowFor = undefined;
+    return tooSlowFor;
+  }
+
   /** Says that nothing more will come, and returns whether all has been played. */
   finish(): boolean {
     this.#own.video.finish();

@@ -83,6 +83,8 @@ export class Programme {
     const now = this.#context.now();
     if (this.#intakes[this.lead]) this.#heard ??= now;
     if (now - (this.#heard ?? now) > unavailableAfter) this.signal ??= { type: "unavailable", detail: "no group has come within its budget" };
+    const overload = this.#context.playback.takeOverload();
+    if (overload !== undefined) ladder.overload(now, overload);
     ladder.tick(now);
     const picture = (name: string | undefined): Rendition | undefined => catalog.video.find((rendition) => rendition.name === name);
     this.#follow("trial", picture(ladder.trial));
@@ -121,7 +123,7 @@ export class Programme {
 
   /** After a failback the bridge is from the source on the air, and covers nothing until it has changed. */
   #begun({ rendition }: Intake, copy: Copy): void {
-    if (rendition.kind !== this.lead || copy.sequence === this.#newest?.sequence) return;
+    if (rendition.kind !== this.lead || (copy !== this.#newest && copy.sequence === this.#newest?.sequence)) return;
     this.#newest = copy;
     if (this.#supplier && copy.source !== undefined) this.#supplier = { ...this.#supplier, source: copy.source };
   }

@@ -62,10 +62,12 @@ export class Reel {
     if (current !== this.#current) this.#fed = Math.min(this.#fed, copy.start - instant);
   }
 
-  /** Forgets the groups before the one that the playhead is in. */
-  forget(position: number): void {
+  /** Forgets the groups before the one that the playhead is in. It returns one of them that had yet to be fed in full. */
+  forget(position: number): Copy | undefined {
+    const unfed = this.#index < (this.#current?.samples.length ?? 0) ? this.#current : undefined;
     const begun = this.#copies.reduce((latest, { start }) => (start <= position ? Math.max(latest, start) : latest), -Infinity);
     this.#keep(({ reach }) => reach > begun - instant);
+    return this.#current ? undefined : unfed;
   }
 
   /** The newest copy that has media for a time, or had until `slack` before it. */
