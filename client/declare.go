@@ -26,6 +26,15 @@ func (t *Track) Made(timestamp int64, by time.Time) {
 	}
 }
 
+// Delay says that the input has lost some frames, and now comes so much later than it did. Its groups count as live
+// at once, and not after 20 s, unless another source's come sooner. If it catches up, they are old again.
+func (t *Track) Delay(by time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timetable.Pardon(by)
+	t.p.lateness.forgive()
+}
+
 // madeFrame is a frame's timestamp, and a time by which it existed.
 type madeFrame struct {
 	stamp time.Duration

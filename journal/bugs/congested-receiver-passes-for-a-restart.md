@@ -12,4 +12,4 @@
 
 **Cost.** Of two encoders with the same timestamps, one that alone loses under 4 s over a restart ends up late.
 
-**Still open.** A loss that ends at a keyframe, as any does on a channel with only sound, still doubles cues for those 12 s. The partner's word can be that old, so it can't settle the matter sooner. `TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart` is marked as expected to fail.
+**A loss that ends at a keyframe**, as any does on a channel with only sound, still doubled cues for those 12 s. A keyframe now shows a restart only if none was due then, or the feed has lost over 4 s. Otherwise the receiver [keeps its times](pair-is-dark-after-a-shared-loss-and-delay.md) (`TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart`).

@@ -6,6 +6,11 @@
 
 **Cause.** Beside a live partner, a receiver [blames its own line](congested-receiver-passes-for-a-restart.md) unless the feed returns with a keyframe. Both do, so both are late until they are forgiven.
 
-**Fix.** None yet.
+**Fix.** A receiver whose line was held up keeps its timestamps, and forgives the delay at once (`Track.Delay`). It needs no word from its partner: edges date a group by the earlier source, so one such receiver is late, and two are live. A lone receiver does the same.
 
-**Test.** `TestAPairGoesOnWhenItsFeedLosesALittleAndIsThenLate` in `test/feeds` is marked as expected to fail.
+**Test.** `TestAPairGoesOnWhenItsFeedLosesALittleAndIsThenLate` and `TestALateSurvivorOfCongestionRepeatsNothing` in `test/feeds`. The second shows another side of it: a receiver whose partner had just died shifted its times, and showed a group twice.
+
+**Cost.** One more method in the Go library. A receiver that alone has become late no longer shows as stalled at its ingress.
+
+**Tried.** Shifting the timestamps whatever the partner does cured this. But where only one line had become 5 s slower, a failover then showed 4 s twice, in 6 stories of 6.
+Having each receiver give up its rank, and shift once it hears that its partner has too, lost 6 s in one run and 24 s in another: that word comes every 2 s, and not at all from a source that has stalled.

@@ -1,13 +1,15 @@
-# An encoder that happens to restart at the timestamp where it stopped is dark (open)
+# An encoder that happens to restart at the timestamp where it stopped is dark
 
 **Found by** an independent test of the clients, with random feeds on real processes.
 
-**How it shows.** An encoder stops 1.7 s after its timestamps wrap, and is back 2.2 s later from 1.4 s. The channel was still dark 25 s later, when the run ended. With dcde4000 it came back. With the wrap 4.5 s away, it plays on.
+**How it showed.** An encoder stops 1.7 s after its timestamps wrap, and is back 2.2 s later from 1.4 s. The channel was still dark 25 s later, when the run ended. With dcde4000 it came back. With the wrap 4.5 s away, it plays on.
 
-**Cause.** A new sender that starts within 0.5 s of where the last one stopped is taken to [resume, and so to be late](encoder-that-loses-time-is-dark.md). Its timestamps and arrivals are just those of one that does.
+**Cause.** A new sender that starts within 0.5 s of where the last one stopped is taken to [resume, and so to be late](encoder-that-loses-time-is-dark.md).
 
-**Not tried.** The other answer would serve a resumed sender's old pictures as fresh. Only the pictures themselves tell the two apart.
+**Fix.** The keyframes tell the two apart. A sender that resumes has its first where one was due, or on its very next picture. Any other has restarted.
 
-**Test.** `TestAnEncoderThatRestartsJustAfterAWrapIsLive` in `test/feeds` is marked as expected to fail.
+**Test.** `TestAnEncoderThatRestartsJustAfterAWrapIsLive` in `test/feeds`.
 
-**Another find of those feeds, not traced.** The main receiver of a pair with two renditions was paused for 4.3 s, and the encoder restarted meanwhile. One group of the second rendition was 1.7 s out of step, and one cue came twice. It has no test.
+**Cost.** A sender that resumes with a new keyframe, and has lost from four pictures to 0.5 s, is live and not late.
+
+**What no rule can tell.** An encoder that restarts within four pictures after its last timestamp sends just what `TestAnEncoderThatResumesWhereItStoppedIsLate` does, which must be late. Both have a new connection, and a new muxer's counters.

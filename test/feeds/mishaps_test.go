@@ -24,6 +24,22 @@ func TestAReceiverThatTookCongestionForARestartGoesBack(t *testing.T) {
 	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(22 * s) })
 }
 
+func TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(6 * s) })
+}
+
+// Its first timestamp happens to be near the one at which it stopped, as that of a sender that resumes is.
+func TestAnEncoderThatRestartsJustAfterAWrapIsLive(t *testing.T) {
+	t.Parallel()
+	for _, stops := range []time.Duration{1100 * ms, 1500 * ms, 1800 * ms} {
+		onAir(t, pal, wrap-10*s, func(st *station) {
+			st.play(stops)
+			st.restartEncoder(3*s, fromStart, st.main, st.backup)
+		})
+	}
+}
+
 func TestAReceiverThatLosesThePictureAtAStepGivesWay(t *testing.T) {
 	each(t, []time.Duration{0, s}, func(st *station, into time.Duration) {
 		st.backup.kill()

@@ -30,13 +30,6 @@ func TestAKeyframeForcedLateInAGroupCostsNoMoreSoundThanPictures(t *testing.T) {
 	})
 }
 
-// While the shifts differ, viewers get each cue twice.
-func TestCongestionThatEndsAtAKeyframeIsNotTakenForARestart(t *testing.T) {
-	t.Parallel()
-	knownbug.Always(t, `the standby has a shift of 1.5s`)
-	onAir(t, pal, usualStart, func(st *station) { st.congestStandby(6 * s) })
-}
-
 // The receiver with the loss has a wrong shift for some seconds, and so cuts its sound elsewhere.
 func TestALossAtAStepRepeatsNoSound(t *testing.T) {
 	t.Parallel()
@@ -53,15 +46,5 @@ func TestAShortJumpInAFeedThatHasBecomeLateCostsNothing(t *testing.T) {
 		st.drift(-480 * ms)
 		st.play(3 * s)
 		st.encoder.step(500 * ms)
-	})
-}
-
-// Its first timestamp happens to be the one at which it stopped, so it passes for a sender that resumes, and is late.
-func TestAnEncoderThatRestartsJustAfterAWrapIsLive(t *testing.T) {
-	t.Parallel()
-	knownbug.Always(t, `video lacks 9\.96s to \d\d`)
-	onAir(t, pal, wrap-10*s, func(st *station) {
-		st.play(1500 * ms)
-		st.restartEncoder(3*s, fromStart, st.main, st.backup)
 	})
 }

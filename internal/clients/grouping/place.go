@@ -53,8 +53,7 @@ const recentKeys = 16
 // beganApart reports whether the input counts from another start than a partner's: that one's offset would put none of its keyframes on a boundary.
 func (l *timeline) beganApart(partner client.Timeline, same offset) bool {
 	return l.afresh && l.countsFromStart() && partner.At != 0 && l.key != nil && !slices.ContainsFunc(l.keys, func(key time.Duration) bool {
-		apart := partner.At - key - same.total()
-		return (apart - apart.Round(l.group)).Abs() <= jitter
+		return l.onBeat(partner.At - key - same.total())
 	})
 }
 
@@ -108,9 +107,20 @@ func (l *timeline) continues(past client.Timeline) bool {
 	}
 	skipped := *l.first + wrapTime(same.wraps) + past.Shift - cmp.Or(past.Last, past.Reached-past.Idle)
 	if ahead < -estimateError || ahead < -leastLoss && past.Last != 0 { // an ingress that says where it stopped knows its clock well
-		return skipped.Abs() <= pauseStep && ahead > -sameFeed
+		return skipped.Abs() <= pauseStep && ahead > -sameFeed && !l.beginsAnew(past, same)
 	}
 	return ahead <= estimateError && (ahead >= -pauseStep || skipped >= -pauseStep)
+}
+
+// beginsAnew reports whether the input's first keyframe shows an encoder that has restarted, though its times are near
+// to where a source stopped. A sender that resumes has its next keyframe where that was due, or else on its very next picture.
+func (l *timeline) beginsAnew(past client.Timeline, same offset) bool {
+	if len(l.keys) == 0 || past.Last == 0 || past.At == 0 {
+		return false
+	}
+	key, lead := l.keys[0]+same.total(), l.steps.lead
+	followsOn := key > past.Last-rounding && key <= past.Last+heldPictures*(lead.end-lead.dts)
+	return !followsOn && !l.onBeat(key-past.At)
 }
 
 func (l *timeline) countsFromStart() bool { return *l.first > -time.Second && *l.first < ownStart }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // leastLoss is the least time that a sender's timestamps are found to have lost over a restart. Less fits in a viewer's budget.
@@ -11,31 +12,40 @@ const leastLoss = 750 * time.Millisecond
 
 // silence follows the input's return after it has brought nothing at all, as when a sender restarts on the same port.
 type silence struct {
-	heard time.Time // the latest fragment
-	ended time.Time // the last silence
+	heard  time.Time // the latest fragment
+	ended  time.Time // the last silence,
+	steady bool      // and whether that broke a steady flow
 
 	// While the return has yet to be judged.
-	open    bool
-	began   time.Time
-	left    time.Duration // the time that the input had reached then
-	samples int           // of the lead track, since
-	skipped bool          // they began with a hole,
-	keyed   bool          // and with a keyframe
+	open     bool
+	began    time.Time
+	left     time.Duration // the time that the input had reached then
+	samples  int           // of the lead track, since
+	skipped  bool          // they began with a hole,
+	keyed    bool          // and with a keyframe,
+	cadenced bool          // which was due then anyway
 }
 
 // before takes the time that the input had reached before a fragment came.
 // An encoder whose pictures are few holds them back for uneven times, so only the end of a steady flow counts.
 func (s *silence) before(reached time.Duration, now time.Time) {
 	if now.Sub(s.heard) > leastLoss {
-		*s = silence{open: s.heard.Sub(s.ended) > leastLoss, began: s.heard, left: reached, ended: now}
+		steady := s.heard.Sub(s.ended) > leastLoss
+		*s = silence{steady: steady, open: steady, began: s.heard, left: reached, ended: now}
 	}
 	s.heard = now
 }
 
 // after takes what that fragment showed. The first picture may be the last from before the silence, which waited for the next.
-func (s *silence) after(found findings) {
+// A step among what has waited may have come with a pause, which its arrival no longer shows. That is judged as a restart is.
+func (s *silence) after(found findings, now time.Time) {
+	if found.stepped && !found.paused && s.steady && now.Sub(s.ended) < calmTime {
+		s.open, s.skipped, s.keyed, s.cadenced = true, true, true, false
+	}
 	s.skipped = s.skipped || found.hole && s.samples < 2
-	s.keyed = s.keyed || found.key && s.samples < 2
+	if found.key && s.samples < 2 && !s.keyed {
+		s.keyed, s.cadenced = true, !found.offBeat
+	}
 	s.samples += found.samples
 }
 
@@ -48,7 +58,10 @@ func (l *timeline) resume(channel client.Timeline, now time.Time) bool {
 	case !s.open, lost <= leastLoss, l.held.full(), !s.skipped && (s.samples >= 2 || back >= calmTime):
 	case back < calmTime, l.held.catchingUp(now):
 		return false
-	case !s.keyed && l.twinned(): // a sender that restarts begins with a keyframe, so it is this source's line that was held up
+	case !s.keyed && lost < sameFeed, s.cadenced && lost < media.DefaultBudget:
+		// A sender that restarts begins with a keyframe of its own, so a line was held up. A partner's may
+		// not have been, so the times stay as they are, and edges find which of the two is late.
+		l.delay = lost
 	default:
 		l.log.Warn("the input's times have lost time in a silence, as when its sender restarts", "lost", lost.Round(time.Millisecond))
 		lost = lost.Round(pauseStep)

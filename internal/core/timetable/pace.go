@@ -69,7 +69,15 @@ func (p *pace) forgive(now time.Time) bool {
 	if !p.steady() || now.Sub(p.since) < LateForGood {
 		return false
 	}
-	p.granted = min(p.granted+1, maxGrants)
-	p.forgiven, p.since, p.grants[p.granted-1] = p.late, time.Time{}, p.least
+	p.grant(p.late, p.least)
 	return true
+}
+
+// Pardon forgives, without that wait, some more lateness.
+func (p *pace) Pardon(more time.Duration) { p.grant(p.forgiven+more, p.forgiven+more) }
+
+// grant forgives some lateness, for as long as frames are about as late as least.
+func (p *pace) grant(late, least time.Duration) {
+	p.granted = min(p.granted+1, maxGrants)
+	p.forgiven, p.since, p.grants[p.granted-1] = late, time.Time{}, least
 }
