@@ -6,10 +6,11 @@
 
 **Cause.** `cues.follow` (internal/clients/grouping) gives a cue the shift of the picture before it, unless their times are over ten minutes apart. So [the earlier fix](step-or-reconnect-loses-a-cue.md) covers this order only for larger steps.
 
-**Fix.** A cue that is over 15 s ahead of the picture before it, or over 2 s behind, takes the times of the pictures after it if it fits those.
+**Fix.** A timed cue waits for the next picture. If that has stepped, four signs are tried in turn, and the first that only one side shows decides: the cue is from 2 s behind to 15 s ahead; it repeats one that waits; its time is a picture's; its notice is one that the feed has lately given.
+The first sign alone left steps of under 12 s wrong.
 
-**Test.** `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` in `internal/clients/grouping`.
+**Test.** `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` and `TestACueAtASmallStepHasTheTimesThatItsFeedShows` in `internal/clients/grouping`.
 
-**Cost.** Such a cue waits for four pictures.
+**Cost.** A timed cue waits for one more picture, which shows only if it has under 0.5 s of notice.
 
-**Still open.** At a smaller step both readings fit: 8 s of notice on the old times arrives just as 3 s on times that are 5 s higher. The old times are kept, so the cue can be out by the step. That case of the test is expected to fail.
+**What no rule can tell.** A feed's first cue, at a step of a whole number of pictures, shows no sign: 8 s of notice on the old times is byte for byte 3 s on times that are 5 s higher. The old times are kept. That case of the first test is expected to fail.

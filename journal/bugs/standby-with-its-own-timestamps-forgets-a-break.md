@@ -6,6 +6,8 @@
 
 **Cause.** `runClock.adopt` takes up [only the breaks of a source with the same shift](hls-lists-the-break-of-another-feed.md). A second encoder of the same programme has another shift, as another feed does, so its source [does not restate the break](relays-list-a-break-differently.md).
 
-**Fix.** None yet.
+**Fix.** From a partner with another shift, a source borrows the breaks that began before its own first picture, since its feed could not have shown those. It drops one that the partner has ended, if its own feed brings no end within 4 s.
 
-**Test.** `TestABreakOutlastsAFailoverToAnEncoderWithOtherTimestamps` in `test/feeds` is marked as expected to fail.
+**Test.** `TestABreakOutlastsAFailoverToAnEncoderWithOtherTimestamps` and `TestAStandbyWithAnotherFeedDropsABreakThatItsPartnerHasEnded` in `test/feeds`.
+
+**Cost.** A source with another programme that starts in a break, and takes over in it, restates that break.

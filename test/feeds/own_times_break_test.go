@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/cuetest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestABreakOutlastsAFailoverToAnEncoderWithOtherTimestamps(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the standby restates no break`)
 	onAir(t, pal, usualStart, func(st *station) {
 		st.backup.kill()
 		st.main.announce(cuetest.Break)

@@ -38,3 +38,33 @@ func TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture(t *testing.T) {
 		})
 	}
 }
+
+func TestACueAtASmallStepHasTheTimesThatItsFeedShows(t *testing.T) {
+	const second, picture = wrapRate, wrapRate / 10
+	timed := scte35.Cue{Kind: scte35.Out, Timed: true, Events: []scte35.Event{{Kind: scte35.Out}}}
+	for name, test := range map[string]struct {
+		odd    int64 // is added to the step
+		before func(*cueFeed)
+		first  string
+	}{
+		"the usual notice": {0, func(f *cueFeed) { f.announce("earlier", 3) }, "earlier 5018+0 sent 17.5, "},
+		"a picture's time": {1000, func(*cueFeed) {}, ""},
+		"a repeat":         {0, func(f *cueFeed) { f.source.Cue(f.held+8*second+picture, f.held, timed, []byte("break")) }, ""},
+	} {
+		for _, step := range []int64{-5 * second, -second, 5 * second} {
+			for _, newTimes := range []int64{0, 1} {
+				t.Run(fmt.Sprint(name, " ", step, newTimes), func(t *testing.T) {
+					f := &cueFeed{t: t, step: 5000 * second, held: 5000 * second}
+					f.connect()
+					f.playTo(15)
+					test.before(f)
+					f.playTo(20)
+					f.step += step + test.odd
+					f.source.Cue(f.held+newTimes*(step+test.odd)+picture+3*second, f.held, timed, []byte("break"))
+					f.playTo(40)
+					f.want(test.first + "break 5023.1+0 sent 22.6")
+				})
+			}
+		}
+	}
+}

@@ -93,7 +93,9 @@ func (s *Source) move(by time.Duration) error {
 	s.leaving = &leaving{s.cutter, by}
 	s.leaving.log = slog.New(slog.DiscardHandler)
 	s.restartCutter()
-	s.runs.next, s.runs.earliest = 0, time.Time{}
+	if s.runs.next, s.runs.earliest = 0, (time.Time{}); s.flowing {
+		s.runs.first += by
+	}
 	recounts := endsCount(by) && s.flowing
 	for _, t := range s.tracks {
 		if t.turn.moved = by; recounts || s.times.cut {

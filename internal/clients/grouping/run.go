@@ -1,8 +1,10 @@
 package grouping
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/client"
@@ -17,14 +19,15 @@ const originSlack = 2 * time.Second
 // runClock works out the fmp4.Run that each group states. Its origin stands still until it is a whole budget out,
 // and a pair states the same one, so that every relay gives a picture the same date.
 type runClock struct {
-	times    *timeline
-	run      fmp4.Run
-	rank     media.Rank    // that goes with it
-	next     uint64        // the number after the latest that a track has begun
-	earliest time.Time     // the origin by the promptest sample since the last group began, if any
-	latest   time.Duration // timestamp
-	cues     scte35.Breaks // that groups restate
-	adopted  time.Duration // the splice of the latest that came from the channel's timeline
+	times         *timeline
+	run           fmp4.Run
+	rank          media.Rank      // that goes with it
+	next          uint64          // the number after the latest that a track has begun
+	earliest      time.Time       // the origin by the promptest sample since the last group began, if any
+	first, latest time.Duration   // timestamps
+	cues          scte35.Breaks   // that groups restate
+	adopted       time.Duration   // the splice of the latest that came from the channel's timeline
+	borrowed      []time.Duration // the splices of those that came from a partner with other timestamps
 }
 
 // note takes a cue that has been published.
@@ -34,8 +37,12 @@ func (c *runClock) note(sent cue) {
 
 // adopt takes up the breaks that the channel's timeline has. This source may have started during one, or lost its cue.
 func (c *runClock) adopt(channel client.Timeline) {
-	if (channel.Reached-c.latest).Abs() > media.DefaultBudget || (channel.Shift-c.run.Shift).Abs() > rounding {
+	if (channel.Reached - c.latest).Abs() > media.DefaultBudget {
 		return // its times are not this feed's
+	}
+	if (channel.Shift - c.run.Shift).Abs() > rounding {
+		c.borrow(channel)
+		return
 	}
 	since := c.adopted
 	for at, section := range fmp4.Cues(channel.Breaks).All {
@@ -47,9 +54,36 @@ func (c *runClock) adopt(channel client.Timeline) {
 	}
 }
 
+// borrow is adopt for a partner with other timestamps, which may have another programme. Only what it began before this
+// source's first picture can't be checked against this feed. That is restated for as long as the partner says that it is on.
+func (c *runClock) borrow(partner client.Timeline) {
+	if !partner.Live {
+		return
+	}
+	var theirs scte35.Breaks
+	for at, section := range fmp4.Cues(partner.Breaks).All {
+		if parsed, err := scte35.Parse(section); err == nil {
+			theirs.Add(at, parsed, section, scte35.MaxRestated)
+		}
+	}
+	theirs.Forget(c.latest - media.DefaultBudget) // by when this feed has had its own end, if it is to have one
+	on := slices.Clone(c.cues)
+	on.Forget(c.latest)
+	c.cues = slices.DeleteFunc(c.cues, func(p *scte35.Placed) bool {
+		return slices.Contains(c.borrowed, p.At) && slices.Contains(on, p)
+	})
+	c.borrowed = nil
+	for _, p := range theirs {
+		if p.At < c.first {
+			c.cues.Add(p.At, p.Cue, p.Section, scte35.MaxRestated)
+			c.borrowed = append(c.borrowed, p.At)
+		}
+	}
+}
+
 // observe takes a sample's timestamp as it comes from the encoder.
 func (c *runClock) observe(now time.Time, timestamp time.Duration) {
-	c.latest = timestamp
+	c.first, c.latest = cmp.Or(c.first, timestamp), timestamp
 	if origin := time.UnixMilli(now.Add(-timestamp).UnixMilli()); c.earliest.IsZero() || origin.Before(c.earliest) {
 		c.earliest = origin
 	}
