@@ -68,6 +68,13 @@ func TestAnEncoderThatRestartsWithinAGroupIsNotTakenForLate(t *testing.T) {
 	})
 }
 
+func TestALossAtAStepRepeatsNoSound(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []int{8, 72, 163} { // a shift that is too large, one that is too small, and a keyframe that is lost too
+		mishap(t, seeded(seed))
+	}
+}
+
 func TestRandomMishaps(t *testing.T) { eachSeed(t, mishap) }
 
 // mishap strikes one receiver's feed at about the time of a step.

@@ -30,11 +30,11 @@ func TestAKeyframeForcedLateInAGroupCostsNoMoreSoundThanPictures(t *testing.T) {
 	})
 }
 
-// The receiver with the loss has a wrong shift for some seconds, and so cuts its sound elsewhere.
-func TestALossAtAStepRepeatsNoSound(t *testing.T) {
+// The loss is as long as the step back, so the senior receiver sees neither, and its healthy partner gives way.
+func TestALossThatHidesAStepExactlyCostsNoSound(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `audio has (28|30)\.0\d+s to (28|30)\.3\d+s twice`)
-	mishap(t, seeded(72))
+	knownbug.Sometimes(t, `audio lacks 32\.0\d+s to 32\.0\d+s`)
+	mishap(t, seeded(23))
 }
 
 // A jump is known by its pictures coming sooner than any have, and these don't.
