@@ -131,7 +131,8 @@ func (p *Policy) keepSpare() Time {
 	if home != nil && home.toldParked != home.guarded() && p.settled() {
 		home.ask()
 	}
-	wanted := home != nil && p.known() > 1 && (p.cfg.Spare == SpareAlways || home.needsSpare() && p.cfg.Spare != SpareNever)
+	// A successor takes whoever asks on a spare for a mover.
+	wanted := home != nil && !p.gate.newcomer() && p.known() > 1 && (p.cfg.Spare == SpareAlways || home.needsSpare() && p.cfg.Spare != SpareNever)
 	if sp.conn == nil && wanted && p.now >= sp.at {
 		sp.at = Never
 		p.pickSuccessor()

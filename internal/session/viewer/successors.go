@@ -105,8 +105,12 @@ func (s *successors) review(v *Viewer) {
 		timer = time.AfterFunc(v.parkingDelay(), func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			if p.timer == timer {
+			switch {
+			case p.timer != timer:
+			case v.peer.Admitted():
 				p.place = s.waiting.PushBack(v)
+			default: // a successor takes whoever asks on a spare for a mover
+				timer.Reset(site.TickEvery)
 			}
 		})
 		p.timer = timer

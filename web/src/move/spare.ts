@@ -100,7 +100,7 @@ export function keepSpare(p: Policy): Time {
   redirectSpare(p);
   if (home && home.toldParked !== guarded(p, home) && p.settled) home.ask();
   const { spares } = p;
-  const wanted = home && known(p) > 1 && (config.spare === "always" || (needsSpare(home) && config.spare !== "never"));
+  const wanted = home && !p.gate.newcomer && known(p) > 1 && (config.spare === "always" || (needsSpare(home) && config.spare !== "never"));
   if (!spares.conn && wanted && p.now >= spares.at) {
     spares.at = never;
     pickSuccessor(p, home);
