@@ -1,4 +1,4 @@
-# Reports and detours keep a gateway overloaded (fixed in part)
+# Reports and detours keep a gateway overloaded
 
 **Found by** a run of `scenarios/scale/region.yaml` on real machines. After its gateways fell behind, an edge received three to four times its usual bytes, and spliced almost nothing for 30 s.
 
@@ -13,9 +13,23 @@ Each 100 ms of change in a backlog was reported to every feed downstream, which 
 | 46% | 150% | Not run | About half, 24 s later |
 | 58% | 150% | No group | Almost none |
 
-**Open.** In trouble every feed is timed, and its `Mark`s double the messages at ten frames a second. The model prices a mark as it does a frame, which overstates that for real video.
+**What was left.** In trouble every feed is timed, and its `Mark`s double the messages at ten frames a second. The model prices a mark as it does a frame, which overstates that for real video.
 
-**Test.** `TestARegionRecoversWhenItsGatewaysHaveBeenOverloaded` in `internal/check/sim`. The case of 58% is marked as expected to fail.
+**Test.** `TestARegionRecoversWhenItsGatewaysHaveBeenOverloaded` in `internal/check/sim`.
 
 **Since then,** links below a long backlog send no marks, and the case of 46% has lost its mark. Groups come at their full rate 10 to 12 s after the overload, and the backlog has gone after 22 s.
-At 58% about half of the groups still come 36 s later, which stays open.
+At 58% about half of the groups still came 36 s later.
+
+**The rest.** A gateway took frames that lay in its own sockets for a narrow link, and so kept every feed marked. Its links now say how long they have been read without being emptied.
+Once a mark has lain there for 1 s, the relay asks for none for as long again, and reports a wait that stops those below it (`feed/behind.go`). The case of 58% has lost its mark.
+
+| Tried at 58% | Groups are back at their full rate after |
+|---|---|
+| No hedge on a route that is late, or that queues | Over 24 s |
+| No marks below any backlog; or no link is remembered as narrow | Over 24 s |
+| A mark every 500 ms under a long backlog | 18 s |
+| No marks for a relay that is behind, without the reported wait | No group in 24 s: the edges go on asking for theirs |
+| The same, with it (kept) | 8 s |
+| No marks at all, as a bound | 4 s |
+
+**Cost.** A relay that is behind has no link leave groups out meanwhile. A gateway at 70% still has not recovered after 24 s. All of this was measured in the simulator alone, once each.

@@ -96,6 +96,7 @@ type sample struct {
 
 // marked takes a Mark from upstream.
 func (f *Feed) marked(now time.Time, m wire.Mark) {
+	f.table.noteUnread(now, m)
 	if f.timed = f.asked.Timed; f.timed {
 		if m.Due.After(f.backlog.arrived) {
 			f.backlog.since = time.Time{} // the feed had nothing waiting in between, and idle time is no measure of the link
@@ -283,10 +284,10 @@ func (f *Feed) stopMeasuring() {
 }
 
 // worst returns the backlog to report: this link's, or the one that upstream reports.
-func (b *backlog) worst(upstream wire.Backlog) wire.Backlog {
+func (b *backlog) worst(upstream wire.Backlog, own time.Duration) wire.Backlog {
 	blindUpstream := upstream.Blind && !b.blind && !b.roomy
 	upstream.Blind = upstream.Blind || b.blind || b.roomy
-	wait := max(b.wait, b.onLine)
+	wait := max(b.wait, b.onLine, own)
 	if b.inTheWay {
 		wait = max(wait, time.Millisecond)
 	}

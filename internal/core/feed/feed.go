@@ -400,7 +400,7 @@ func (f *Feed) publish() {
 	}
 	// Backlogs come with overload, and a report goes to every relay downstream. So a wait is news only
 	// when it passes 0.2 s, 0.4 s and so on, or has halved, and watchers are told only that there is one.
-	old, backlog := f.report.Backlog, f.backlog.worst(report.Backlog)
+	old, backlog := f.report.Backlog, f.backlog.worst(report.Backlog, f.ownWait())
 	if octave(backlog.Wait) <= octave(old.Wait) && old.Wait < 2*backlog.Wait && old.Wait > 0 {
 		backlog.Wait = old.Wait
 	}

@@ -35,6 +35,9 @@ func (f *Feed) staysTimed(now time.Time) bool {
 // needsMarks reports whether to have the feed's frames marked, given what its requesters want. Once a long backlog has been found
 // upstream, that link stays timed by itself. Marks below it would only load a relay that may be the cause.
 func (f *Feed) needsMarks(now time.Time, want wire.Want) bool {
+	if f.table.behind() {
+		return false
+	}
 	return want.Timed && f.upstream.Backlog.Wait < backlogFades || want.Carry && f.staysTimed(now)
 }
 

@@ -88,6 +88,8 @@ type Table struct {
 	swept    time.Time
 	now      time.Time // of the event in hand
 	shed     uint64
+
+	behindUntil time.Time
 }
 
 // NewTable returns a table with no links and no feeds.
@@ -297,6 +299,9 @@ func (t *Table) Tick(now time.Time) {
 		f := t.feeds[i]
 		f.evict(now)
 		f.fade(now)
+		if f.report.Backlog.Wait > 0 { // it may be the relay's own, and over
+			f.publish()
+		}
 		f.endHoldAfter(now)
 		for _, r := range f.requesters {
 			r.retry(now)

@@ -13,6 +13,8 @@ type Mark struct {
 	Tag  Tag
 	Due  time.Time // when it was queued; the receiver's link adds the time that heartbeats take
 	Size int       // bytes in the group if that is whole, or else in the latest that is; 0 if none
+	// Behind is how long the receiver has been reading the connection without emptying it. Its own link sets that, and it is not sent.
+	Behind time.Duration
 }
 
 func (Mark) message() {}

@@ -29,10 +29,11 @@ const (
 
 // A lane is one connection of a link.
 type lane struct {
-	conn   *tls.Conn
-	reader *wire.Reader
-	clock  *clock         // set before any message with a time in it is read
-	early  []wire.Message // read during the handshake, and not yet taken
+	conn     *tls.Conn
+	reader   *wire.Reader
+	clock    *clock         // set before any message with a time in it is read
+	early    []wire.Message // read during the handshake, and not yet taken
+	caughtUp time.Time      // when the reader last emptied the socket
 
 	sent, received atomic.Uint64
 	padding        atomic.Uint64 // is counted just before it is sent
@@ -42,7 +43,7 @@ type lane struct {
 
 func newLane(conn *tls.Conn, c *clock) *lane {
 	tune(conn.NetConn())
-	n := &lane{conn: conn, clock: c}
+	n := &lane{conn: conn, clock: c, caughtUp: time.Now()}
 	n.reader = wire.NewReader(n, func() time.Time { return n.clock.peerEpoch() })
 	return n
 }
@@ -94,6 +95,14 @@ func (n *lane) read() ([]wire.Message, error) {
 	n.listening.Store(true)
 	defer n.listening.Store(false)
 	return n.reader.Read()
+}
+
+// behind returns wire.Mark.Behind for the messages just read.
+func (n *lane) behind() time.Duration {
+	if sock, ok := n.conn.NetConn().(*socket.Conn); !ok || sock.Emptied() {
+		n.caughtUp = time.Now()
+	}
+	return time.Since(n.caughtUp)
 }
 
 // expect reads one message of the handshake.

@@ -24,7 +24,7 @@ func (l *link) receive(index int) error {
 		kept := batch[:0]
 		for _, m := range batch {
 			if mark, ok := m.(wire.Mark); ok {
-				mark.Due = mark.Due.Add(l.clock.delay())
+				mark.Due, mark.Behind = mark.Due.Add(l.clock.delay()), l.lanes[index].behind()
 				m = mark
 			}
 			var keep bool

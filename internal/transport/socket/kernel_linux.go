@@ -43,7 +43,7 @@ func newKernel(raw syscall.RawConn) *kernel {
 func (k *kernel) receive(fd uintptr, c *Conn) bool {
 	c.in = buffers.Get().(*[largeBuffer]byte)
 	n, errno := transfer(unix.SYS_RECVFROM, fd, c.in[:], 0)
-	if n > 0 {
+	if c.emptied = c.emptied || n < len(c.in); n > 0 {
 		c.unread, k.readErr = c.in[:n], nil
 		return true
 	}

@@ -47,9 +47,10 @@ type Conn struct {
 	gathering atomic.Bool
 
 	// Owned by the one reader.
-	in     *[largeBuffer]byte // nil unless unread has bytes
-	held   *[smallBuffer]byte // fillBlocking's
-	unread []byte
+	in      *[largeBuffer]byte // nil unless unread has bytes
+	held    *[smallBuffer]byte // fillBlocking's
+	unread  []byte
+	emptied bool // see the method
 
 	mu       sync.Mutex
 	corked   bool
@@ -118,6 +119,12 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// Emptied reports whether a read has taken all that the socket held, since the last call. It is for the one reader.
+func (c *Conn) Emptied() (emptied bool) {
+	emptied, c.emptied = c.emptied, false
+	return emptied
+}
+
 // fillBlocking holds a buffer while it waits, so it is for connections that
 // cannot be polled.
 func (c *Conn) fillBlocking() error {
@@ -125,6 +132,7 @@ func (c *Conn) fillBlocking() error {
 		c.held = new([smallBuffer]byte)
 	}
 	n, err := c.Conn.Read(c.held[:])
+	c.emptied = c.emptied || n < len(c.held)
 	if c.unread = c.held[:n]; n > 0 {
 		return nil
 	}

@@ -162,6 +162,8 @@ type end struct {
 	unheard        bool // the far end says that it is deaf
 	heard          time.Duration
 	throttle       throttle
+
+	behind time.Duration // wire.Mark.Behind, for the message in hand
 }
 
 func (l *Link) newEnd(h *Host) *end {
@@ -279,6 +281,10 @@ func (e *end) receive(m wire.Message) {
 	case wire.Update:
 		e.throttle.heed(m.ID, m.Want)
 	}
+	if mark, ok := m.(wire.Mark); ok {
+		mark.Behind = e.behind
+		m = mark
+	}
 	net, peer := e.link.net, e.far.host.Name
 	if err := e.host.Node.Receive(net.Now(), peer, m); err != nil {
 		if net.Refused != nil {
@@ -293,6 +299,10 @@ type lane struct {
 	from      *end
 	queue     []parcel
 	scheduled bool
+
+	arrived  int           // parcels that wait for the host
+	behind   bool          // some did when the last was read
+	caughtUp time.Duration // when that began
 }
 
 type parcel struct {
@@ -321,10 +331,22 @@ func (q *lane) drain() {
 		p := q.queue[0]
 		q.queue[0], q.queue = parcel{}, q.queue[1:]
 		if to.life == to.host.Life {
-			to.host.Do(p.deliver)
+			q.arrived++
+			to.host.Do(func() { q.read(p) })
 		}
 	}
 	if q.scheduled = false; !q.stuck() {
 		q.resume(0)
 	}
+}
+
+// read hands the host a parcel that has arrived.
+func (q *lane) read(p parcel) {
+	now := q.from.link.net.elapsed
+	if !q.behind {
+		q.caughtUp = now
+	}
+	q.arrived--
+	q.behind, q.from.far.behind = q.arrived > 0, now-q.caughtUp
+	p.deliver()
 }
