@@ -1,4 +1,4 @@
-# A viewer finds the one good relay of a long list late (partly open)
+# A viewer finds the one good relay of a long list late
 
 **Found by** a tester who read [the fix for long lists](browser-misses-its-one-good-relay.md), with random outages in the library's model. It has not been run on real processes.
 
@@ -12,8 +12,14 @@
 
 **Cost.** Such a viewer dials silent relays up to five times a second, where it was about three times in 2 s. In 2,500 random outages of 2 to 13 relays it made 12% more dials, and 67 ended after more than 3 s where 82 had.
 
-**Still open.** A browser lists seven or more relays, and all but one fail at once: its own and maybe others go silent, and the rest are cut off. It resumes after 3 to 5.2 s in some orders of the list.
-A browser hears nothing of a track that its relay cannot reach, so nothing suggests a cut, and each wave gets 700 ms to fetch the channel. `TestTheOneGoodRelayAmongSilentAndCutOffOnesIsFoundInTime` is marked as expected to fail.
+**A second case.** A browser lists seven or more relays, and all but one fail at once: its own and maybe others go silent, and the rest are cut off. It resumes after 3 to 5.2 s in some orders of the list.
+A browser hears nothing of a track that its relay cannot reach, so nothing suggests a cut, and each wave gets 700 ms to fetch the channel.
 
 **Tried, and failed.** Taking 700 ms without a word of the track for a sign of a cut brought the worst case down to 4.2 s, which is still late. The silence can take 2.2 s to show, so the first wave's 700 ms are already too many.
 Less patience there would have browsers dial more relays in each ordinary move to a relay that must fetch the channel.
+
+**Its fix.** The relay knew, and did not say. A browser subscribes only once it has the track's info, so the advice to move now also goes to a viewer who waits for that (`awaitInfo` in `session/viewer`).
+`TestAViewerWhoWaitsForATracksInfoHearsOfACutAndItsEnd` shows the relay's half, and `TestTheOneGoodRelayAmongSilentAndCutOffOnesIsFoundInTime` the library's.
+
+**Lists of seven and eight** fell just short of the first fix, and took up to 4.3 s. Its threshold has gone: unanswered dials go round any list in 2.4 s, if handshakes are that quick.
+The slowest of eight is now found after 1.6 s, and of twenty after 2.8 s (`TestTheFirstOfManySilentRelaysToWakeIsFoundWithinThreeSeconds`). A viewer of eight silent relays makes 47 dials in 14 s, where it made 26.

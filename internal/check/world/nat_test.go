@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -18,7 +17,6 @@ faults: [{do: pause, relays: [r0-2], at: 26s, position: 95%%}]
 
 func TestAViewerBehindAForgetfulNATMovesAsFastAsAnother(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the NAT adds [1-9]\d\d ms to the hit`)
 	hit := func(forgets string) (worst float64) {
 		r := run(t, world.Run{Scenario: saved(t, fmt.Sprintf(behindANAT, forgets))})
 		whole(t, r)

@@ -142,7 +142,7 @@ func (c *conn) clock(e Event) {
 	}
 	c.roundTrip, c.asked, c.answered = min(c.roundTrip, p.now-c.asked), Never, p.now
 	if c.refresh = p.now + clockRefresh; c == p.spares.conn {
-		c.refresh = p.now + spareKeepAlive
+		c.refresh = p.now + c.keepAlive()
 	}
 	if e.Loose && c.answers < looseTries {
 		c.refresh = p.now + doubled(looseWait, c.answers, Never) - looseWait

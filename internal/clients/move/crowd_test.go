@@ -140,12 +140,11 @@ func TestAnyRelayOfALongListIsFoundInTimeWhenItHeals(t *testing.T) {
 }
 
 func TestTheOneGoodRelayAmongSilentAndCutOffOnesIsFoundInTime(t *testing.T) {
-	knownbug.Always(t, `silent, at \d+: took`)
 	const listed = "abcdefghijkz"
 	for _, silent := range []string{"bdfhj", "bcde", "a", "acegik", "efgh"} {
 		for position := move.Time(20); position < period; position += 200 {
 			w := newWorld(t, listed, listed, inOrder)
-			w.browser = true
+			w.browser, w.tellsBrowsers = true, true
 			w.watch()
 			w.until(6000 + position)
 			w.each(strings.TrimSuffix(listed, "z"), func(r *relay) { r.cutOff = true })

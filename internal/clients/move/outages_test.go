@@ -3,12 +3,10 @@ package move_test
 import (
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
 func TestTheFirstOfManySilentRelaysToWakeIsFoundWithinThreeSeconds(t *testing.T) {
-	knownbug.Always(t, `the slowest took [3-5]\d{3} ms`)
 	const listed = "abcdefgh"
 	var slowest move.Time
 	for _, wakes := range listed {

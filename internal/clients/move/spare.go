@@ -3,8 +3,9 @@ package move
 import "slices"
 
 const (
-	// spareKeepAlive is how often a spare asks for the clock. Most NATs remember a silent UDP flow for 30 s.
-	spareKeepAlive Time = 25_000
+	// A spare asks for the clock after keepAliveEach for each of the crowd, within these bounds.
+	// Most NATs remember a silent UDP flow for 30 s, and some for 10.
+	keepAliveEach, leastKeepAlive, longestKeepAlive Time = 4, 8000, 25_000
 	// Viewers wait a millisecond for each stayingPerMilli of them before they ask a successor that may be cut off too.
 	stayingPerMilli Time = 12
 	// fullFor is about how long a relay's word holds that its neighbours have no room, or a millisecond for each of its viewers.
@@ -35,6 +36,11 @@ type spares struct {
 // settled reports whether no subscription is moving.
 func (p *Policy) settled() bool {
 	return p.plans.to == nil && !slices.ContainsFunc(p.subs, func(s *subscription) bool { return s.searching })
+}
+
+// keepAlive returns how long a spare leaves between its questions.
+func (c *conn) keepAlive() Time {
+	return min(max(keepAliveEach*max(c.crowd, c.p.gate.crowd), leastKeepAlive), longestKeepAlive)
 }
 
 // watchedOver reports whether a spare raises the alarm for c's relay.

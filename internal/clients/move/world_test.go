@@ -34,7 +34,8 @@ type world struct {
 	noUDP   bool // a dial on a borrowed transport is never answered
 	serial  bool // a connection carries one group at a time, and the other tracks' notices wait behind it
 
-	saysNoSource bool // a relay that has given up says so in its signs of life
+	tellsBrowsers bool // of a cut, while they wait for a track's info
+	saysNoSource  bool // a relay that has given up says so in its signs of life
 
 	trip move.Time // is added to each dial twice, and to each question and request once
 
@@ -250,6 +251,10 @@ func (w *world) speak(c *conn, q *request) bool {
 	case q.sub == catalog:
 		return false
 	case w.browser && r.cutOff && q.promise == 0:
+		if w.tellsBrowsers && !q.cutOff {
+			q.cutOff = true
+			say(move.Event{Kind: move.CutOff}, 0)
+		}
 		return false
 	case r.cutOff != q.cutOff:
 		q.cutOff = r.cutOff

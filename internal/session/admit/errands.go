@@ -46,8 +46,12 @@ func (g *Gate) forSite(wait time.Duration, mover bool) time.Duration {
 	if !g.siteFull(mover) {
 		return wait
 	}
-	half := max(wait/2, least)
-	return half + rand.N(half) // or those refused together would return together
+	from, to := least, 2*least
+	if mover { // within the time to resume, with the tenth that a library may add
+		from, to = 2100*time.Millisecond, 2700*time.Millisecond
+	}
+	from, to = max(from, wait/2), max(to, wait)
+	return from + rand.N(to-from) // or those refused together would return together
 }
 
 // Refusal books one, and returns its reason, which says when to come back.

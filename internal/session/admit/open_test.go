@@ -12,7 +12,6 @@ import (
 )
 
 func TestAMoverWhomAFullSiteRefusesAsksAgainInTime(t *testing.T) {
-	knownbug.Always(t, `it must stay away for [3-6]\.\d+s`)
 	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(280 * hubtest.Bitrate), Cores: 2}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
 		hubtest.Play(sink, 0, 0)

@@ -114,3 +114,21 @@ func TestATracksFirstViewerStartsAtTheEndOfASlowBacklog(t *testing.T) {
 	knownbug.Always(t, `it got \[8 9 10\], want 10 first`)
 	wantStartInBacklog(t, 10, 10, 130*ms)
 }
+
+func TestAViewerWhoWaitsForATracksInfoHearsOfACutAndItsEnd(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.Connect(0, false)
+		c.Watch(lite.NoticeTrack, lite.Terms{})
+		go c.TrackInfo(&hubtest.Stream{Client: c}, lite.TrackRequest{Path: "news", Track: "video"})
+		sink.Signal(port.CutOff, "")
+		hubtest.Sleep(10 * ms)
+		if got := c.Advice(); len(got) != 1 || got[0].Code != lite.CodeCutOff || got[0].Path != "news" || got[0].Track != "video" {
+			r.Errorf("at the cut it was told %+v", got)
+		}
+		hubtest.Play(sink, 0, 0)
+		hubtest.Sleep(10 * ms)
+		if got := c.Advice(); len(got) != 2 || got[1].Kind != lite.NoticeStay {
+			r.Errorf("after it, %+v", got)
+		}
+	})
+}

@@ -6,7 +6,7 @@ import { passOver, referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
-import { guarded, spareKeepAlive, watchedOver, witnessed } from "./spare.ts";
+import { guarded, keepAlive, watchedOver, witnessed } from "./spare.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
@@ -170,7 +170,7 @@ export class Conn {
     if (this.answers === 0) p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
     this.roundTrip = Math.min(this.roundTrip, p.now - this.asked);
     [this.asked, this.#answered] = [never, p.now];
-    const usual = this === p.spares.conn ? spareKeepAlive : clockRefresh;
+    const usual = this === p.spares.conn ? keepAlive(p, this) : clockRefresh;
     this.#refresh = p.now + (loose && this.answers < looseTries ? doubled(looseWait, this.answers, never) - looseWait : usual);
     [this.answers, this.whole, this.#suspected] = [this.answers + 1, whole, never];
   }

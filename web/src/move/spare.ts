@@ -10,7 +10,7 @@ import { doubled, share } from "./roster.ts";
 import { lastHeard, urgentPatience } from "./search.ts";
 import type { Subscription } from "./subscription.ts";
 
-export const spareKeepAlive = 25_000;
+const [keepAliveEach, leastKeepAlive, longestKeepAlive] = [4, 8000, 25_000];
 const stayingPerMilli = 12;
 const fullFor = 8000;
 const spareSpread = 10_000;
@@ -28,6 +28,11 @@ export class Spares {
   tried = 0;
   /** The last spare on a borrowed transport got no answer. */
   noUDP = false;
+}
+
+/** How long a spare leaves between its questions. */
+export function keepAlive({ gate }: Policy, { crowd }: Conn): Time {
+  return Math.min(Math.max(keepAliveEach * Math.max(crowd, gate.crowd), leastKeepAlive), longestKeepAlive);
 }
 
 /** Whether a spare raises the alarm for a connection's relay. */
