@@ -96,7 +96,6 @@ type sample struct {
 
 // marked takes a Mark from upstream.
 func (f *Feed) marked(now time.Time, m wire.Mark) {
-	f.table.noteUnread(now, m)
 	if f.timed = f.asked.Timed; f.timed {
 		if m.Due.After(f.backlog.arrived) {
 			f.backlog.since = time.Time{} // the feed had nothing waiting in between, and idle time is no measure of the link

@@ -13,7 +13,7 @@ import (
 const longUnread = time.Second
 
 // noteUnread takes a mark. The relay has at least as much to work off as that has waited.
-func (t *Table) noteUnread(now time.Time, m wire.Mark) {
+func (t *Table) noteUnread(now time.Time, m wire.ReadMark) {
 	unread := min(m.Behind, now.Sub(m.Due))
 	if until := now.Add(unread); unread >= longUnread && until.After(t.behindUntil) {
 		t.behindUntil = until

@@ -262,6 +262,9 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 		}
 	case wire.Mark:
 		f.marked(now, m)
+	case wire.ReadMark:
+		f.table.noteUnread(now, m)
+		f.marked(now, m.Mark)
 	case wire.Progress:
 		newLife := m.Life != f.upstream.Life
 		if f.upstream = m.Report; f.local() {

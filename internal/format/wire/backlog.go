@@ -13,11 +13,15 @@ type Mark struct {
 	Tag  Tag
 	Due  time.Time // when it was queued; the receiver's link adds the time that heartbeats take
 	Size int       // bytes in the group if that is whole, or else in the latest that is; 0 if none
-	// Behind is how long the receiver has been reading the connection without emptying it. Its own link sets that, and it is not sent.
-	Behind time.Duration
 }
 
 func (Mark) message() {}
+
+// ReadMark is a Mark as the receiver's link hands it on. It is never sent.
+type ReadMark struct {
+	Mark
+	Behind time.Duration // how long the connection has been read without being emptied
+}
 
 // Backlog tells of the link on a feed's path where its frames wait longest.
 type Backlog struct {

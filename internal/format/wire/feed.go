@@ -206,6 +206,8 @@ func FeedOf(m Message) (FeedID, bool) {
 		return m.ID, true
 	case Mark:
 		return m.ID, true
+	case ReadMark:
+		return m.ID, true
 	default:
 		return 0, false
 	}

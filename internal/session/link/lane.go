@@ -97,7 +97,7 @@ func (n *lane) read() ([]wire.Message, error) {
 	return n.reader.Read()
 }
 
-// behind returns wire.Mark.Behind for the messages just read.
+// behind returns wire.ReadMark.Behind for the messages just read.
 func (n *lane) behind() time.Duration {
 	if sock, ok := n.conn.NetConn().(*socket.Conn); !ok || sock.Emptied() {
 		n.caughtUp = time.Now()

@@ -24,8 +24,8 @@ func (l *link) receive(index int) error {
 		kept := batch[:0]
 		for _, m := range batch {
 			if mark, ok := m.(wire.Mark); ok {
-				mark.Due, mark.Behind = mark.Due.Add(l.clock.delay()), l.lanes[index].behind()
-				m = mark
+				mark.Due = mark.Due.Add(l.clock.delay())
+				m = wire.ReadMark{Mark: mark, Behind: l.lanes[index].behind()}
 			}
 			var keep bool
 			if keep, err = handle(m); err != nil {

@@ -118,7 +118,7 @@ func TestATracksFirstViewerStartsAtTheEndOfASlowBacklog(t *testing.T) {
 func TestAViewerWhoWaitsForATracksInfoHearsOfACutAndItsEnd(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, c := r.Sink("video"), r.Connect(0, false)
-		c.Watch(lite.NoticeTrack, lite.Terms{})
+		c.Subscribe(&hubtest.Stream{Client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
 		go c.TrackInfo(&hubtest.Stream{Client: c}, lite.TrackRequest{Path: "news", Track: "video"})
 		sink.Signal(port.CutOff, "")
 		hubtest.Sleep(10 * ms)

@@ -163,7 +163,7 @@ type end struct {
 	heard          time.Duration
 	throttle       throttle
 
-	behind time.Duration // wire.Mark.Behind, for the message in hand
+	behind time.Duration // wire.ReadMark.Behind, for the message in hand
 }
 
 func (l *Link) newEnd(h *Host) *end {
@@ -282,8 +282,7 @@ func (e *end) receive(m wire.Message) {
 		e.throttle.heed(m.ID, m.Want)
 	}
 	if mark, ok := m.(wire.Mark); ok {
-		mark.Behind = e.behind
-		m = mark
+		m = wire.ReadMark{Mark: mark, Behind: e.behind}
 	}
 	net, peer := e.link.net, e.far.host.Name
 	if err := e.host.Node.Receive(net.Now(), peer, m); err != nil {
