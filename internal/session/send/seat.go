@@ -60,6 +60,12 @@ func (s *Subscription) refuse() {
 	s.fail(lite.CodeOverloaded, s.peer.sender.Gate.Refusal("this relay is full", s.isMover()))
 }
 
+// AwaitsMedia reports whether the track has no group yet, and so no seat can be asked for.
+func (s *Subscription) AwaitsMedia() bool {
+	v := s.track.Look()
+	return !s.track.IsState && v.Latest() == nil
+}
+
 // WasSeated reports whether the subscription was ever admitted. It is for its Request's Done.
 func (s *Subscription) WasSeated() bool { return !s.seat.TakenAt().IsZero() }
 

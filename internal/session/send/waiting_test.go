@@ -117,16 +117,19 @@ func TestATracksFirstViewerStartsAtTheEndOfASlowBacklog(t *testing.T) {
 
 func TestAViewerWhoWaitsForATracksInfoHearsOfACutAndItsEnd(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, c := r.Sink("video"), r.Connect(0, false)
+		c := r.Connect(0, false)
 		c.Subscribe(&hubtest.Stream{Client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
 		go c.TrackInfo(&hubtest.Stream{Client: c}, lite.TrackRequest{Path: "news", Track: "video"})
+		hubtest.Sleep(10 * ms)
+		r.Mu.Lock()
+		sink := r.Sinks["video"]
+		r.Mu.Unlock()
 		sink.Signal(port.CutOff, "")
 		hubtest.Sleep(10 * ms)
 		if got := c.Advice(); len(got) != 1 || got[0].Code != lite.CodeCutOff || got[0].Path != "news" || got[0].Track != "video" {
 			r.Errorf("at the cut it was told %+v", got)
 		}
-		hubtest.Play(sink, 0, 0)
-		hubtest.Sleep(10 * ms)
+		hubtest.Play(r.Sink("video"), 0, 0)
 		if got := c.Advice(); len(got) != 2 || got[1].Kind != lite.NoticeStay {
 			r.Errorf("after it, %+v", got)
 		}

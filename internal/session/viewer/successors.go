@@ -5,11 +5,13 @@ import (
 	"container/list"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/site"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/send"
 )
 
 // A crowd's handshakes take far longer than a player's margin, so they are made before the fault. The relay tells each
@@ -103,13 +105,14 @@ func (s *successors) review(v *Viewer) {
 	case p.timer == nil:
 		var timer *time.Timer
 		timer = time.AfterFunc(v.parkingDelay(), func() {
+			may := v.mayPark()
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			switch {
 			case p.timer != timer:
-			case v.peer.Admitted():
+			case may:
 				p.place = s.waiting.PushBack(v)
-			default: // a successor takes whoever asks on a spare for a mover
+			default:
 				timer.Reset(site.TickEvery)
 			}
 		})
@@ -125,6 +128,12 @@ func (s *successors) withdraw(p *parking) {
 		s.waiting.Remove(p.place)
 	}
 	p.timer, p.place = nil, nil
+}
+
+// mayPark reports whether the viewer has been admitted, or waits only for a track's first group.
+// A successor takes anybody else who asks on a spare for a mover.
+func (v *Viewer) mayPark() bool {
+	return v.peer.Admitted() || slices.ContainsFunc(v.subscriptions(), (*send.Subscription).AwaitsMedia)
 }
 
 // parkingDelay is short only for a newcomer. Arrivals are spread already, but a fault leaves a crowd without spares at once.
