@@ -248,6 +248,28 @@ func TestCloseGivesTheNextRelayTimeToAskForTheLastGroup(t *testing.T) {
 	})
 }
 
+// To the mesh, the loss of the later connection would be the crash of a new process.
+func TestCloseFinishesACopyThatItOpenedDuringAPause(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		p, track := w.publisher()
+		go w.encode(track, 10)
+		w.until(3400 * time.Millisecond)
+		w.relays[0].freeze(1500 * time.Millisecond)
+		go func() { // the second relay confirms the copy only after the first has woken
+			for b, announced := w.relays[1], false; !announced && w.ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				if b.with(func() { announced = len(b.lives) > 0 }); announced {
+					b.freeze(1500 * time.Millisecond)
+				}
+			}
+		}()
+		err := p.Close(w.ctx)
+		w.until(20 * time.Second)
+		if got := w.relays[1].received(); err != nil || !strings.HasSuffix(got, "finished") {
+			t.Errorf("Close gave %v, and the second relay had received %q", err, got)
+		}
+	})
+}
+
 // heldLine is a connection whose writes can be held up. They arrive even if it is closed meanwhile.
 type heldLine struct {
 	net.Conn

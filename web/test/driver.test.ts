@@ -356,6 +356,23 @@ test("a viewer who has had a group asks to be told of an end that it missed", as
   assert.ok(seconds >= 5 && seconds <= 7, `${seconds} s`);
 });
 
+test("a state that waited in a socket does not show that its programme is still on the air", async (t) => {
+  const { state, send, say, begin, story, video, ends, wait } = await scene(t, "x", { kind: "state" });
+  await send("x", 7, { age: 0, next: 0 });
+  const written = state.now + ahead;
+  state.now += 30_000;
+  begin(8, 2).close();
+  await say({ kind: Kind.group, sequence: 8, frames: 2, now: written });
+  assert.equal(story(), "7@x 8@x");
+  await say({ kind: Kind.signal, code: Code.unavailable });
+  video.close();
+  await wait(10);
+  await wait(2000);
+  await sleep(10);
+  const seconds = 2 ** 53 - 2 - Number(ends[1]);
+  assert.ok(seconds > 30, `${seconds} s`);
+});
+
 test("a refused viewer asks again when its relay says", async (t) => {
   const { relay, wait } = await scene(t, "x");
   await relay("x").say({ kind: Kind.signal, code: Code.overloaded, text: "this relay is full; retry in 5000 ms" });

@@ -155,9 +155,15 @@ func (c *Conn) Drained(drained bool) { c.drained = drained }
 // Departed says that the relay has told the mesh of the channel's end.
 func (c *Conn) Departed(now time.Time) {
 	if !c.over {
-		c.p.flushed = true
+		c.p.finisher = later(c.p.finisher, c.announced)
 		c.p.remove(c, now)
 	}
+}
+
+// owesFinish reports whether the publisher is closing, and this may be the latest of its connections that the mesh hears of.
+// Its loss would then pass for the crash of a new process, and outrank a finish elsewhere.
+func (c *Conn) owesFinish() bool {
+	return !c.p.closed.IsZero() && !c.announced.IsZero() && (c.confirmed.IsZero() || c.confirmed.After(c.p.finisher))
 }
 
 func (c *Conn) ask(now time.Time) {

@@ -75,7 +75,7 @@ func (p *Policy) seeksSide(now time.Time) bool {
 // leaveNeedless gives up a connection that reaches nobody whom another does not.
 func (p *Policy) leaveNeedless(c *Conn, side string, now time.Time) {
 	p.needless[c.Relay] = side
-	p.remove(c, now)
+	p.leave(c, now)
 }
 
 // settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.

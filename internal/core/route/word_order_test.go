@@ -104,17 +104,6 @@ func TestACrashJustAfterANamesakesFinishIsALoss(t *testing.T) {
 	}
 }
 
-func TestAFinishStandsForANewCopyThatIsDroppedWithIt(t *testing.T) {
-	knownbug.Always(t, "the copy's loss stands")
-	m := play(t, "finish spare@b, publish main@b")
-	m.exitCleanly("main@a")
-	m.Run(60 * time.Millisecond)
-	m.Withdraw(m.source("main@b"))
-	if m.Run(5 * time.Second); m.at("e").FinishedAt("c").IsZero() {
-		t.Errorf("the copy's loss stands: %+v", m.at("e").Words("c"))
-	}
-}
-
 // The libraries say when their programme was on the air. A stock viewer has only the word.
 func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
 	knownbug.Always(t, "the earlier finish stands")
