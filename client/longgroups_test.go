@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -31,7 +30,6 @@ func hearGroupsOf(t *testing.T, length time.Duration) (story []string) {
 }
 
 func TestPunctualGroupsOfNearlyTenSecondsBringNoSignal(t *testing.T) {
-	knownbug.Always(t, `the viewer got \[200@a:x unavailable 201@a:x`)
 	if story := hearGroupsOf(t, 9600*time.Millisecond); slices.Contains(story, "unavailable") {
 		t.Errorf("the viewer got %v", story)
 	}

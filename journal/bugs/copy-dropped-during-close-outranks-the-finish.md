@@ -6,5 +6,8 @@
 
 **Cause.** The publisher hangs up the new copy with no finish, 60 ms after the finish at the first relay. That is the later connection, and it was not silent before the finish, so its loss counts.
 
-**Open.** To the relays this is a new process that crashes as the old one stops, which must not end the channel. So the publisher should withdraw every copy that it has announced before it hangs up (`internal/clients/supply`). That has not been tried.
-`TestAFinishStandsForANewCopyThatIsDroppedWithIt` in `internal/core/route` is expected to fail. It tests only the word, and would move with such a fix.
+**Fix.** To the relays this is a new process that crashes as the old one stops, which must not end the channel. So a publisher that is closing keeps each copy that may be later than the one that took its finish, and finishes that too.
+
+**Test.** `TestCloseFinishesACopyThatItOpenedDuringAPause` in `client`. It replaces a marked test of the word alone, which asked relays to tell those two apart.
+
+**Cost.** `Close` waits for that copy: 0.6 s as a rule, and until the dial times out if its relay is silent. A relay that stays paused for longer still wakes to a loss.

@@ -12,4 +12,6 @@
 
 **Not reached.** Shorter ones could be spared, by waiting while the relay says that the next group is on its way. That would leave less time to ask other relays.
 
-**Fixed since,** up to 9.2 s. While its relay is in touch and the period, or the first group's age, is over 6.8 s, a library takes the overtime that a sweep has. The test has lost its mark. `TestPunctualGroupsOfNearlyTenSecondsBringNoSignal` has one.
+**Fixed since,** up to 9.2 s. While its relay is in touch and the period, or the first group's age, is over 6.8 s, a library takes the overtime that a sweep has. The test has lost its mark.
+
+**And up to 9.9 s.** With groups of 9 to 9.9 s, a library waits 9.9 s (`TestPunctualGroupsOfNearlyTenSecondsBringNoSignal`, and a test in `web/test/driver.test.ts`). For those alone, a late timer has only 100 ms.

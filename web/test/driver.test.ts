@@ -47,7 +47,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
     await relay(name).greet(code);
     await relay(name).say({ kind: Kind.clock, path: "", sequence: 2 });
   };
-  const send = async (name: string, sequence: number, more: { age?: number; code?: number; next?: number; frames?: number } = {}) => {
+  const send = async (name: string, sequence: number, more: { age?: number; code?: number; next?: number; period?: number; frames?: number } = {}) => {
     relay(name).begin(sequence, more.frames ?? 1).close();
     await relay(name).say({ kind: Kind.group, sequence, frames: 1, age: 2000, next: 2000, ...more });
   };
@@ -369,8 +369,20 @@ test("a state that waited in a socket does not show that its programme is still 
   await wait(10);
   await wait(2000);
   await sleep(10);
-  const seconds = 2 ** 53 - 2 - Number(ends[1]);
+  const seconds = 2 ** 53 - 2 - Number(ends.at(-1));
   assert.ok(seconds > 30, `${seconds} s`);
+});
+
+test("punctual groups of nearly ten seconds bring no signal", async (t) => {
+  const { send, say, wait, story, question } = await scene(t, "x", { budget: 20_000 });
+  for (const sequence of [1, 2, 3]) {
+    await send("x", sequence, { age: 9600, next: 9700, period: 9600 });
+    for (let n = 0; n < 48; n++) {
+      await wait(200);
+      await say({ kind: Kind.clock, path: "", sequence: question() ?? 0 });
+    }
+  }
+  assert.equal(story(), "1@x 2@x 3@x");
 });
 
 test("a refused viewer asks again when its relay says", async (t) => {

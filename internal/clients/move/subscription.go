@@ -7,6 +7,8 @@ const (
 	// whatever the relays say. A sweep that is under way, or a long group, gets up to overtime more, which
 	// leaves late timers most of a second of the 10 s that are promised.
 	unavailableAfter, overtime Time = 8000, 1200
+	// A group that is due within jitterRoom of that, or after it, gets lastOvertime.
+	jitterRoom, lastOvertime Time = 200, 1900
 	// secondOpinion is how long other relays get to do better than one that gave up.
 	secondOpinion Time = 2000
 	// moveLead is how long before its relay's promise a viewer in a crowd must dial. A promise runs
@@ -328,9 +330,19 @@ func (s *subscription) limit() Time {
 		limit = min(limit, max(s.renumbered, s.due)+secondOpinion)
 	}
 	if s.p.now >= limit && s.signalled == "" && (s.sweeping() || s.awaitsLongGroup()) {
-		limit += overtime
+		limit += s.overtime()
 	}
 	return limit
+}
+
+// overtime is longer for groups that would not fit in it, if they fit in what is promised.
+func (s *subscription) overtime() Time {
+	if s.awaitsLongGroup() {
+		if over := s.periodOr(s.ages[0]) - unavailableAfter; over > overtime-jitterRoom && over < lastOvertime {
+			return lastOvertime
+		}
+	}
+	return overtime
 }
 
 // awaitsLongGroup reports whether the next group may simply not be whole yet. Until a period is known, a group's age shows it.

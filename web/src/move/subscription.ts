@@ -11,6 +11,8 @@ import { keep, makeRoom, mayBeCutOff, Search, seek, sweeping } from "./search.ts
 
 export const unavailableAfter = 8000;
 const overtime = 1200;
+/** A group that is due within `jitterRoom` of that, or after it, gets `lastOvertime`. */
+const [jitterRoom, lastOvertime] = [200, 1900];
 const secondOpinion = 2000;
 const moveLead = 900;
 const renumberedBeyond = 30_000;
@@ -263,8 +265,10 @@ export class Subscription {
       limit = Math.min(limit, Math.max(renumbered, this.due) + secondOpinion);
     }
     // The next group may simply not be whole yet. Until a period is known, a group's age shows it.
-    const awaitsLongGroup = this.healthy && this.#ages.length > 0 && (this.period || (this.#ages[0] ?? 0)) > unavailableAfter - overtime;
-    return this.p.now >= limit && !this.signalled && (sweeping(this) || awaitsLongGroup) ? limit + overtime : limit;
+    const over = (this.period || (this.#ages[0] ?? 0)) - unavailableAfter;
+    const awaitsLongGroup = this.healthy && this.#ages.length > 0 && over > -overtime;
+    const more = awaitsLongGroup && over > overtime - jitterRoom && over < lastOvertime ? lastOvertime : overtime;
+    return this.p.now >= limit && !this.signalled && (sweeping(this) || awaitsLongGroup) ? limit + more : limit;
   }
 
   #giveUp(): void {
