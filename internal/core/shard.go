@@ -44,7 +44,7 @@ type Shard struct {
 func newShard(c *common, out Output, index, count int) *Shard {
 	s, cfg := &Shard{common: c, lineup: c.cfg.Lineup, channels: map[string]*channel{}}, &c.cfg
 	s.Sources = ingress.NewTable(ingress.Config{
-		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish, HadPartner: s.hadPartner, Void: s.void,
+		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish, HadPartner: s.hadPartner, Sole: s.sole, Void: s.void,
 		Heard: s.heard, HeardEvery: route.HeardEvery,
 		Withdraw:  func(now time.Time, channel, source string) { s.withdraw(now, channel, source, false) },
 		Finish:    func(now time.Time, channel, source string) { s.withdraw(now, channel, source, true) },
@@ -58,7 +58,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 	})
 	s.monitor = monitor.NewTable(monitor.Config{
 		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Tell: s.setHealth,
-		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse,
+		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse, Likely: s.likely,
 	})
 	s.host = splice.Host{
 		Feeds: s.Feeds, Wake: s.wake, OnSwitch: s.noteSwitch, Rations: &c.rations,

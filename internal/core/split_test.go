@@ -101,6 +101,20 @@ func TestAChannelDoesNotEndWhileARelayThatDrainedIsBackBeyondACut(t *testing.T) 
 	}
 }
 
+func TestAnUndeclaredStandbyBeyondACutHasGroupsReadyForViewers(t *testing.T) {
+	m := pair(t)
+	m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
+	m.encode("in2", "news", "backup", 1, map[string]*encoded{"video": {}})
+	m.watch("edge", "news", "video")
+	m.run(6 * time.Second)
+	m.sever("edge", "in2")
+	m.run(40 * time.Second)
+	mover := m.watch("in2", "news", "video")
+	if m.run(400 * time.Millisecond); len(mover.groups) == 0 {
+		t.Errorf("a viewer who crossed the cut has had no group, and %v", mover.signals)
+	}
+}
+
 func TestViewersLookBeyondACutWhenTheirSourceFails(t *testing.T) {
 	for name, far := range map[string][]string{"a site": {"e2"}, "one relay": nil} {
 		for how, fail := range map[string]func(*encoder){"crash": func(e *encoder) { e.exit(false) }, "stall": func(e *encoder) { e.gone = true }} {

@@ -147,7 +147,7 @@ func (s *session) authorize(target string) bool {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
 			Declared: req.declared, Epoch: srv.hub.Epoch(),
-			Name: req.source, Yields: req.yields, Paired: req.paired, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Publisher.Heard,
+			Name: req.source, Yields: req.yields, Paired: req.paired, First: req.first, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Publisher.Heard,
 			Behind:   s.viewer.Publisher.TellBehind,
 			Departed: func(path string, told bool) { s.viewer.Publisher.TellWhether(lite.NoticeDeparted, path, told) },
 			Log:      srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),

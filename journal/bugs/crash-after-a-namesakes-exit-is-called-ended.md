@@ -12,4 +12,8 @@
 
 **Cost.** One request to the router each second for each source.
 
-**Open.** Life takes two frames a second apart to show, since a relay that wakes reads what a dead connection left. So a crash within 2 s of the namesake's exit can still pass for a move. `TestACrashJustAfterANamesakesFinishIsALoss` is expected to fail.
+**Second fix.** Life takes two frames a second apart to show, since a relay that wakes reads what a dead connection left. So a crash within 2 s of the namesake's exit still passed for a move.
+The missing fact was whether the two are one process. A stock publisher sends one copy, and our library now says `first=1` on its first connection. The finish of such a connection stands for one that brought frames beside it only if that was silent by then.
+The test is `TestACrashJustAfterANamesakesFinishIsALoss`, which now states that fact. It costs one bit in a word.
+
+**What is left.** A newer process that has itself moved, or whose library is dcde4000's, can't say so.

@@ -7,4 +7,8 @@ It failed in 2 of 12 runs. In the one that was traced, the source connected 2 ms
 
 **Cause.** `Table.arrive` decides whether a source begins a new programme as it connects. A relay with no links has no words yet, and does not decide again when they come.
 
-**Open.** No fix has been tried. `TestTheNextProgrammeEndsThoughItBeganBeforeItsRelayHadLinked` in `internal/core/route` is expected to fail.
+**Fix.** The ingress notes when a peer says that the source's name had been off the air for a minute, and decides once it has caught up (`route/programme.go`).
+
+**Tests.** `TestTheNextProgrammeEndsThoughItBeganBeforeItsRelayHadLinked` and `TestASourceThatIsSoonBackBeforeItsRelayHasLinkedBeginsNoProgramme` in `internal/core/route`.
+
+**Cost.** None.

@@ -167,7 +167,7 @@ var sequences = []struct {
 		w.at(10).narrow("e1-i1", 0.66)
 		w.at(20)
 	}},
-	{"hands-over-to-a-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{knownBug: skipsBeyondACut}, handOverBeyondACut},
+	{"hands-over-to-a-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{knownBug: soundIsLateBeyondACut}, handOverBeyondACut},
 	{"hands-over-to-a-listed-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{listed: true}, handOverBeyondACut},
 }
 
@@ -179,8 +179,8 @@ func handOverBeyondACut(w *world) {
 	w.at(36)
 }
 
-// skipsBeyondACut matches a run in which viewers lose groups as they move to the standby's side, and no other promise breaks.
-const skipsBeyondACut = `(?s)P2 at 2[89]\..*findings map\[P2:\d+\]`
+// soundIsLateBeyondACut matches a run in which single frames of sound come late as viewers move to the standby's side, and no other promise breaks.
+const soundIsLateBeyondACut = `P2 at 2[89]\..*/audio .* came at 29\.(?s:.*)findings map\[P2:\d\d?( (target|void):\d+)*\]`
 
 // staysBehindASlowLink matches a run whose only breach is that the viewer with 3 s skips the group that was on the slow link.
 const staysBehindASlowLink = `lib-3s on \w+ heavy/video .*: skipped from slot 3 to 5\n(?s:.*)findings map\[P2:1( (target|void):\d+)*\]`

@@ -35,6 +35,7 @@ const (
 // Conn is a publisher's connection to one relay.
 type Conn struct {
 	Relay string
+	First bool // no other has been announced, or may yet be before it
 
 	p       *Policy
 	dialled time.Time
@@ -106,7 +107,7 @@ func (c *Conn) Down(now time.Time, f Failure) {
 
 // Announcing comes just before the channel is announced, and Announced after. In between, the relay may already have it.
 func (c *Conn) Announcing(now time.Time) {
-	if c.announced, c.behind = now, c.moved; c.moved {
+	if c.announced, c.behind, c.p.announced = now, c.moved, true; c.moved {
 		c.p.excused = now.Add(catchUp)
 	}
 }

@@ -36,6 +36,11 @@ type Pairer interface {
 	HadPartner() bool
 }
 
+// Soloist is a Puller that may know its source's process to have no earlier connection.
+type Soloist interface {
+	Sole() bool
+}
+
 // Recounter is a Puller that may know, as it leaves, that its source's times have gone back.
 type Recounter interface {
 	// CountOver reports whether the source has said that its numbers will not go on from where they are.

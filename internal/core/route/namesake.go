@@ -28,6 +28,13 @@ func (t *Table) Heard(now time.Time, channel, source string) {
 	}
 }
 
+// Sole notes that a local source's process has no earlier connection, so that one which brings frames beside it is another's.
+func (t *Table) Sole(channel, source string) {
+	if r := t.self.records.all[sourceKey{channel, source}]; r != nil {
+		r.sole = true
+	}
+}
+
 // silent returns a time since which r has brought no frame, or the zero time if none is known.
 func (r *record) silent() time.Time {
 	if overdue := r.heard.Add(2 * HeardEvery); !r.heard.IsZero() && (r.left.IsZero() || overdue.Before(r.left)) {
@@ -37,9 +44,10 @@ func (r *record) silent() time.Time {
 }
 
 // covers reports whether w is a finish that also stands for the connection of another word. That
-// must have shown no life since. If it is the later connection, it must have been silent by then.
+// must have shown no life since. If it is the later connection, or another process's, it must have been silent by then.
 func (w *Word) covers(o *Word) bool {
-	dead := o.connected.Before(w.connected) || !o.silent.IsZero() && o.silent.Before(w.At)
+	rival := w.sole && o.alive.After(w.connected)
+	dead := o.connected.Before(w.connected) && !rival || !o.silent.IsZero() && o.silent.Before(w.At)
 	return w.Fate == Finished && dead && cmp.Or(o.alive, o.connected).Before(w.At) && o.At.Sub(w.At) < deadConnection
 }
 

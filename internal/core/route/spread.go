@@ -120,6 +120,7 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 		t.stats.Refused++
 		return
 	}
+	t.noteRest(key, &ours, &theirs)
 	merged, order := ours, theirs.compare(&ours)
 	if order < 0 && ours.inferred && ours.life == theirs.life && !it.flooded {
 		order = 1 // the ingress's own word has come with its records
@@ -193,7 +194,7 @@ func (it wordedItem) append(b []byte) []byte { return appendHead(b, kindWorded, 
 
 func (it wordItem) append(b []byte) []byte {
 	b = appendHead(b, kindWord, it.life, it.generation)
-	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4)
+	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.sole)<<5)
 	for _, text := range []string{it.channel, it.Source, it.Ingress, it.Health.Record} {
 		b = appendString(b, text)
 	}
@@ -206,8 +207,8 @@ func (it wordItem) append(b []byte) []byte {
 func (r *reader) word() (it wordItem) {
 	it.life, it.generation = lifeID(r.fixed()), r.number("generation", math.MaxInt64)
 	it.Fate = Fate(r.number("fate of a source", uint64(Live)))
-	flags := r.number("flags of a word", 31)
-	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
+	flags := r.number("flags of a word", 63)
+	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered, it.sole = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0, flags&32 != 0
 	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
 	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)
 	it.age, it.healthAge, it.healthIdle = r.age("age of a word"), r.age("age of a health record"), r.age("time since a health record")

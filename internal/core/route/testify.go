@@ -19,7 +19,7 @@ func (t *Table) nextWord(r *record, fate Fate) Word {
 	old, known := t.words.of(r.sourceKey)
 	w := Word{
 		Source: r.source, Ingress: r.ingress.name, Fate: fate, Cost: r.cost, Present: t.present(r.sourceKey), At: t.now,
-		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, Replaced: r.void && fate == Lost,
+		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, sole: r.sole, Replaced: r.void && fate == Lost,
 		inferred:   r.ingress != t.self,
 		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.connected,
 	}
@@ -116,15 +116,6 @@ func (t *Table) hasTwin(n *node) bool {
 	return slices.ContainsFunc(t.byName[n.name], func(m *node) bool { return m != n && m.reachable && t.now.Sub(m.since) >= conflictAfter })
 }
 
-// beginProgramme lets a source replace all that its channel had.
-func (t *Table) beginProgramme(channel string) {
-	for _, w := range t.Words(channel) {
-		if !w.Present && !w.Replaced {
-			t.replace(channel, w)
-		}
-	}
-}
-
 // Retire tells the mesh that some sources which left without finishing are not expected back.
 func (t *Table) Retire(which func(channel string, w Word) bool) {
 	var keys []sourceKey
@@ -197,8 +188,8 @@ func (t *Table) reviewWords() {
 		return
 	}
 	var due []sourceKey
-	for key := range t.self.records.all {
-		if w, _ := t.words.of(key); t.orphaned(key, &w) || w.life == t.self.id && t.predecessor(key.channel, &w) != nil {
+	for key, r := range t.self.records.all {
+		if w, _ := t.words.of(key); r.rested || t.orphaned(key, &w) || w.life == t.self.id && t.predecessor(key.channel, &w) != nil {
 			due = append(due, key)
 		}
 	}
@@ -209,6 +200,9 @@ func (t *Table) reviewWords() {
 	}
 	slices.SortFunc(due, sourceKey.compare)
 	for _, key := range due {
+		if r := t.self.records.all[key]; r != nil && r.rested {
+			t.beginBelatedly(r)
+		}
 		if w, _ := t.words.of(key); t.self.records.all[key] != nil && t.orphaned(key, &w) {
 			t.reclaim(t.self.records.all[key])
 		}
@@ -218,7 +212,7 @@ func (t *Table) reviewWords() {
 
 // reconnect notes that a new connection has taken a local source's record, and with that its word.
 func (t *Table) reconnect(r *record) {
-	r.connected, r.heir, r.void = t.now, true, false
+	r.connected, r.heir, r.void, r.sole = t.now, true, false, false
 	r.heard, r.alive, r.left = time.Time{}, time.Time{}, time.Time{}
 	if w, _ := t.words.of(r.sourceKey); w.life != t.self.id {
 		t.reclaim(r)

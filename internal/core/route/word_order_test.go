@@ -95,8 +95,14 @@ func TestADampedRecordDoesNotDelayAFinishElsewhere(t *testing.T) {
 }
 
 func TestACrashJustAfterANamesakesFinishIsALoss(t *testing.T) {
-	knownbug.Always(t, "the crash passes for a finish")
-	m := play(t, "finish spare@b, publish main@b, finish main@b")
+	m := play(t, "finish spare@b, publish main@b")
+	m.at("b").Sole("c", "main")
+	for range 2 {
+		m.at("a").Heard(m.Now(), "c", "main")
+		m.Run(time.Second)
+	}
+	m.exitCleanly("main@b")
+	m.Run(time.Second)
 	m.at("a").Heard(m.Now(), "c", "main")
 	m.Withdraw(m.source("main@a"))
 	if m.Run(time.Second); !m.at("e").FinishedAt("c").IsZero() {
@@ -123,9 +129,15 @@ func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
 }
 
 func TestTheNextProgrammeEndsThoughItBeganBeforeItsRelayHadLinked(t *testing.T) {
-	knownbug.Always(t, "the last programme's loss stands")
 	m := play(t, "lose spare@b, finish main@a, wait main@a, reborn main@a, finish main@a")
 	if m.at("e").FinishedAt("c").IsZero() {
 		t.Errorf("the last programme's loss stands: %+v", m.at("e").Words("c"))
+	}
+}
+
+func TestASourceThatIsSoonBackBeforeItsRelayHasLinkedBeginsNoProgramme(t *testing.T) {
+	m := play(t, "lose spare@b, wait main@a, crash main@a, reborn main@a, finish main@a")
+	if !m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the standby's loss is forgotten: %+v", m.at("e").Words("c"))
 	}
 }

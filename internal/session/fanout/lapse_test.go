@@ -68,3 +68,20 @@ func TestARequestWaitsOnAnUnavailableTrackThoughItsLastGroupIsFresh(t *testing.T
 		stock.ExpectEnd("unavailable", 11*time.Second)
 	})
 }
+
+func TestATrackOfEventsThatRestsIsNotSaidToHaveNoSource(t *testing.T) {
+	for rests, want := range map[bool]string{false: lite.NoSource, true: ""} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			c := r.Connect(0, false)
+			c.WatchWithNotices(lite.Terms{})
+			if sink, ok := r.Sink("video").(port.Rester); ok {
+				sink.Rests(rests)
+			}
+			hubtest.Sleep(3 * time.Second)
+			notices := c.Notices()
+			if last := notices[len(notices)-1]; last.Kind != lite.NoticeAlive || last.Text != want {
+				t.Errorf("while it rests (%v), the last notice is %+v", rests, last)
+			}
+		})
+	}
+}

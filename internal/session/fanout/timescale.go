@@ -107,6 +107,12 @@ func (c *converter) From(source string) {
 	}
 }
 
+func (c *converter) Rests(rests bool) {
+	if next, ok := c.next.(port.Rester); ok {
+		next.Rests(rests)
+	}
+}
+
 func (c *converter) Outdated() {
 	if next, ok := c.next.(port.Outdater); ok {
 		next.Outdated()

@@ -165,6 +165,9 @@ func (l *life) Behind(link string, all bool) {
 // HadPartner implements port.Pairer.
 func (l *life) HadPartner() bool { return l.session.Paired }
 
+// Sole implements port.Soloist. Only our library sends two copies at once.
+func (l *life) Sole() bool { return l.session.First || !l.session.library.Load() }
+
 // CountOver implements port.Recounter.
 func (l *life) CountOver() bool {
 	closed, ok := errors.AsType[*transport.SessionError](context.Cause(l.session.Session.Context()))

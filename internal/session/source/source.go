@@ -39,6 +39,7 @@ type Config struct {
 	Name    string // of the source; may be empty
 	Yields  bool   // it replaces no source of that name that is sending
 	Paired  bool   // it has, or has had, a partner
+	First   bool   // its process has no earlier connection
 	Cost    uint32
 	Hop     uint64 // this relay's id in announcements
 	// Declared is what the URL says of the tracks. What the publisher itself says of one goes first.
