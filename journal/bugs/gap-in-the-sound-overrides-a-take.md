@@ -12,3 +12,17 @@ With `failback: manual` and no take, such a gap at the main source moved an edge
 **Test.** `TestAGapInTheSoundLeavesViewersOnTheTakenSource` in `test/feeds`.
 
 **Cost.** There a group in doubt is served as a lone source's is, as it was before.
+
+## A longer gap
+
+**Found by** the independent test of that fix. dcde4000 has it too.
+
+**How it showed.** A gap of 0.6 s across a group boundary gave viewers the other source's sound for 14 s.
+
+**Cause.** The publisher can fill a gap only when the sound resumes, so the group ended 0.3 s late. The edge took the source for dead after 190 ms, though its pictures were coming, and then made it prove itself.
+
+**Fix.** While another track flows from a source that is taken, or whose failback is manual, it gets all the time that players have. A longer gap is still filled from the other source. A track then returns to a taken source at the first boundary at which that is on time.
+
+**Tests.** `TestTheSoundIsSoonBackOnTheTakenSourceAfterAGap` and `TestAGapInTheSoundAcrossABoundaryIsNoFailoverUnderManualFailback` in `test/feeds`.
+
+**Cost.** Such a track's failover takes up to 700 ms. After a second long gap in ten minutes it waits out its hold, so that it doesn't oscillate.

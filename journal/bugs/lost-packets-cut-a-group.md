@@ -18,3 +18,5 @@
 | 450 ms | 0 | 520 ms |
 
 On 900 other seeds, 270 ms still left one, against four. It would also put a silent failover at a group's end past its target of 250 ms, for every viewer, to spare only viewers of early frames a cut. None was kept.
+
+Since [recurring stalls lengthen the grace](slow-hosts-change-the-source-again-and-again.md), two such cuts in five minutes are followed by none for ten, unless a group would be too late for players. The first can't be avoided: until the packet is resent, the edge has had just what a relay that lost power would have sent.

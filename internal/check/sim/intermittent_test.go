@@ -1,10 +1,11 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
+	"time"
 )
 
 const sharedTransit = `
@@ -63,7 +64,6 @@ func TestASourceThatRelapsesIsNotTakenBackForMinutes(t *testing.T) {
 
 func TestBriefPausesOfBothIngressesChangeTheSourceSeldom(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the source changed up to ([5-9]|1[0-2]) times in five minutes`)
 	most := 0
 	for seed := 1; seed <= 8; seed++ {
 		text := fmt.Sprint("seed: ", seed, sharedTransit, "\n  - {do: pause, relays: [a, b], separately: true, at: 8s, until: 300s, for: 200ms..900ms, every: 5s..30s}")
@@ -71,5 +71,21 @@ func TestBriefPausesOfBothIngressesChangeTheSourceSeldom(t *testing.T) {
 	}
 	if most > 4 && !t.Failed() {
 		t.Errorf("the source changed up to %d times in five minutes", most)
+	}
+}
+
+var stallSeeds, firstStallSeed = flag.Uint64("stall-seeds", 6, "how many runs of recurring stalls to make"), flag.Uint64("first-stall-seed", 1, "the first of them")
+
+// The judge bounds the changes of source.
+func TestStallsThatPlayersCanWaitOut(t *testing.T) {
+	t.Parallel()
+	faults := []string{"pause, relays: [a]", "pause, relays: [b]", "pause, relays: [t]", "pause, relays: [e]", "stall, " + main, "stall, " + spare}
+	for i := range *stallSeeds {
+		seed := *firstStallSeed + i
+		rng, text := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint("seed: ", seed, sharedTransit)
+		for end := 10 * time.Second; end < 3*time.Minute; end += time.Duration(3+rng.IntN(10)) * 2 * time.Second { // of a group
+			text += fmt.Sprintf("\n  - {do: %s, at: %v, for: %dms}", faults[rng.IntN(len(faults))], end-time.Duration(100+rng.IntN(300))*ms, 300+rng.IntN(400))
+		}
+		pass(t, text)
 	}
 }

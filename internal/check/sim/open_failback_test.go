@@ -1,9 +1,8 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 const twoWays = `
@@ -37,7 +36,6 @@ faults:
 // The last fault is harmless, and makes the run long.
 func TestATrackFailsBackBehindALinkWithNoRoomForTwoCopies(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the source changed 1 times, want 2`)
 	switches := pass(t, twoWays+`
     sources:
       - {name: main, at: [r0]}
@@ -54,9 +52,33 @@ faults:
 	}
 }
 
+func TestAMoveWithoutATrialSkipsNothing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		link, rate string
+		switches   int
+	}{{"[r3, r2]", "26kbit", 2}, {"[r3, r2]", "31kbit", 2}, {"[r3, r2]", "39kbit", 2}, {"[r0, r1]", "17kbit", 1}} {
+		for _, skew := range []string{"0s", "400ms"} {
+			switches := pass(t, twoWays+fmt.Sprintf(`
+    sources:
+      - {name: main, at: [r1], skew: %s}
+      - {name: spare, at: [r0], cost: 10}
+viewers:
+  - {at: [r3]}
+faults:
+  - {do: kill, sources: {name: main}, at: 10s, for: 5s}
+  - {do: slow, links: [%s], at: 14s, rate: %s}
+  - {do: slow, links: [[r0, r2]], at: 90s, rate: 1Mbit}
+`, skew, c.link, c.rate)).Record.Switches
+			if switches != c.switches {
+				t.Errorf("%v with a skew of %s: the source changed %d times", c, skew, switches)
+			}
+		}
+	}
+}
+
 func TestATakeBesideASlowLinkChangesTheSourceOnce(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P5 at .*the source changed 4 times with no fault in between`)
 	keepsThePromises(t, `
 mesh:
   links:

@@ -136,6 +136,24 @@ func (s *Splicer) startsAsSoon(now time.Time, c *candidate) bool {
 	return untried && asFarOn && a.Live() && s.offered(now, a, true) == nil
 }
 
+// startsBeside reports whether c is to be waited for, though the active route has a group.
+func (s *Splicer) startsBeside(now time.Time, c *candidate) bool {
+	return s.aboutToOpen(now, c, s.active)
+}
+
+// aboutToOpen reports whether c ranks before a rival whose source has just opened the track with a whole group, and may be about to do the same.
+// Receivers of one feed hold their first group until they have found its keyframes, so the race between them says nothing of either.
+func (s *Splicer) aboutToOpen(now time.Time, c, rival *candidate) bool {
+	opened := func(c *candidate) bool {
+		return c.Live() && c.Clock != nil && c.Clock.Appeared.Sub(c.created) > answerWithin && !s.passed(now, c.Clock.Appeared.Add(unknownSkew))
+	}
+	if c.Source == rival.Source || slices.Index(s.candidates, c) > slices.Index(s.candidates, rival) || !opened(rival) {
+		return false
+	}
+	g := s.offered(now, rival, true)
+	return g != nil && !s.nearlyStale(now, s.bornOf(rival, g)) && (c.pending() && c.Report.Life == 0 || opened(c) && c.Aligned() && c.Report.Head >= g.Seq)
+}
+
 // startsInStep reports whether c's source is within the allowed skew, and the active one is not.
 func (s *Splicer) startsInStep(_ time.Time, c *candidate) bool {
 	return s.edge.Trails(s.active.Feed) > inStep && (!s.active.insisted() || s.edge.Trails(s.active.Feed) > takenSkew) &&

@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/route"
@@ -13,7 +14,7 @@ const (
 )
 
 // take is the source that routing ranks first whatever it costs. The track goes to it at the next
-// boundary, with no hold and no trial. If it then fails here, it comes back as any source does.
+// boundary, with no hold and no trial. If it then fails here, it comes back as any source does, but see rejoins.
 type take struct {
 	source     string
 	turn       uint64 // see route.Route.Taken
@@ -47,19 +48,39 @@ func (c *candidate) taken() bool {
 // toTake returns the route to go on with from the next group, if the track has yet to obey a take and can.
 func (s *Splicer) toTake(now time.Time) *candidate {
 	k := &s.take
-	if !k.routed || k.obeyed || k.tries == takeTries || s.active.route.Source == k.source {
+	if !k.routed || s.active.route.Source == k.source {
 		return nil
 	}
 	if s.offered(now, s.active, true) != nil {
 		return nil // the next group is here already, as at a join
 	}
 	for _, c := range s.candidates {
-		if c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew {
+		if k.obeyed && s.rejoins(now, c) {
+			return c
+		}
+		if !k.obeyed && k.tries < takeTries && c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew {
 			k.tries++
 			return c
 		}
 	}
 	return nil
+}
+
+// siblingHears reports whether c's source is sending another track of the channel to this relay's viewers.
+// A gap in this one is then in its feed, and is no failure of the source or the path.
+func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
+	return slices.ContainsFunc(s.channel.tracks, func(other *Splicer) bool {
+		its := other.active
+		return other != s && other.continuous() && its != nil && its.Source == c.Source && its.answered && now.Sub(its.heard) < its.tolerated()
+	})
+}
+
+// rejoins reports whether a track that had a gap at the taken source can go back to it, where its siblings have stayed.
+// After a second gap it waits out its hold.
+func (s *Splicer) rejoins(now time.Time, c *candidate) bool {
+	past := s.failback.failures[c.key()]
+	return c.insisted() && c.role == planned && past.count == 1 && !past.queued && c.healthy() && c.DoneAt.After(past.at) &&
+		s.delay(now, c) <= lateAllowance && s.siblingHears(now, c)
 }
 
 // noteSupply follows each delivery.
@@ -72,7 +93,7 @@ func (s *Splicer) noteSupply(c *candidate) {
 // headStart is how long a route that is asked to carry may be silent before that counts. A take asks for a group
 // as soon as the other source has finished the last, which is before one that trails has begun it.
 func (s *Splicer) headStart(c *candidate) time.Duration {
-	if c != s.active || s.switchFrom == nil || !c.taken() {
+	if c != s.active || s.switchFrom == nil || !c.taken() && !c.cramped.tried {
 		return 0
 	}
 	if !s.edge.Steady || !s.switchFrom.Report.Steady {
