@@ -11,9 +11,10 @@ import "time"
 
 // Load is what is asked of a Port.
 type Load struct {
-	Ceiling float64 // the rate that was set
-	Mean    float64 // of the viewers' bitrates together
-	Least   float64 // the slowest port that carries them
+	Ceiling  float64 // the rate that was set
+	Measured bool    // that is what a Sharing has found
+	Mean     float64 // of the viewers' bitrates together
+	Least    float64 // the slowest port that carries them
 }
 
 // Port is the narrowest place that all viewers share.
@@ -40,6 +41,9 @@ func (p *Port) Found() float64 { return p.rate }
 // burst that it lets through is so large a part of what probes see.
 func (p *Port) Trusted() float64 {
 	const small, least = 40e6, 0.6
+	if p.Load.Measured {
+		return p.Rate()
+	}
 	return Lowest(p.rate*min(max(p.rate/small, least), 1), p.Load.Ceiling)
 }
 
@@ -48,6 +52,12 @@ func (p *Port) Rising() bool { return p.rising }
 
 // Refused says that the rate has kept a viewer out, so it is worth trying again.
 func (p *Port) Refused(now time.Time) { p.refusedAt = now }
+
+// Measured takes a rate that a Sharing has found. Any more load is then tried slowly.
+func (p *Port) Measured(rate float64, now time.Time) {
+	p.cut(rate, now)
+	p.rising, p.ramp = false, ramp{}
+}
 
 // Unfinished returns the bits of the writes that are under way.
 func (p *Port) Unfinished() float64 { return p.sent - p.backlog.done }

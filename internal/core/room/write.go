@@ -43,8 +43,11 @@ func (r *Room) Answered(probe egress.Probe, now time.Time) {
 // Observe takes a probe whose fate is known.
 func (r *Room) Observe(probe egress.Probe, now time.Time) {
 	var floor float64
+	if now.Sub(r.overfill.measuredAt) < 2*egress.ProbeLife { // those who were dismissed leave a queue behind
+		floor = r.overfill.measured
+	}
 	if r.Stormed(now.Add(-egress.ProbeLife)) {
-		floor = r.calm.port
+		floor = max(floor, r.calm.port)
 	}
 	r.port().Observe(probe, floor, now)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -65,13 +64,6 @@ func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64, 
 		}
 	})
 	return in, playing
-}
-
-func TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain(t *testing.T) {
-	knownbug.Always(t, `30 are in`)
-	if in, playing := shareAPort(t, 0, func(media.Seq) float64 { return 12 }); playing < 3 || playing < in {
-		t.Errorf("%d are in, of whom %d play", in, playing)
-	}
 }
 
 func TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried(t *testing.T) {

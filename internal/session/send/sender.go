@@ -64,6 +64,9 @@ func NewSender(ctx context.Context, cfg Config) *Sender {
 		s.pauses.cpu, s.pauses.used, s.pauses.at = cpu, cpu(), time.Now()
 		go s.watchPauses(ctx)
 	}
+	if cfg.Gate.Egress == 0 {
+		go s.watchLosses(ctx)
+	}
 	return s
 }
 

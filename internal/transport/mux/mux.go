@@ -67,6 +67,7 @@ type Progress struct {
 	Sent     uint64 // grows when a packet leaves
 	Answered uint64 // grows when one is acknowledged
 	Lost     uint64 // grows when one is found to be lost
+	Arrived  uint64 // about how many bytes the peer has had, in order or not
 	MinRTT   time.Duration
 	Segment  int // the most bytes in one packet, on TCP
 	InFlight int // about how many bytes are yet to be acknowledged

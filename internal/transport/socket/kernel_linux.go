@@ -155,7 +155,7 @@ func (c *Conn) Reach() Reach {
 func (c *Conn) Progress() mux.Progress {
 	info := c.stack.Info()
 	return mux.Progress{
-		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked,
+		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked, Arrived: info.Bytes_acked + uint64(info.Sacked)*uint64(info.Snd_mss),
 		Lost:   uint64(info.Total_retrans - min(info.Dsack_dups, info.Total_retrans)), // a slow reader draws needless resends
 		MinRTT: time.Duration(info.Min_rtt) * time.Microsecond, Segment: int(info.Snd_mss),
 		InFlight: max(int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0) + int(info.Notsent_bytes),

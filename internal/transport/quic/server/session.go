@@ -54,7 +54,7 @@ func (c *Conn) RTT() time.Duration { return c.stats().SmoothedRTT }
 // Progress implements mux.Session.
 func (c *Conn) Progress() mux.Progress {
 	s := c.stats()
-	return mux.Progress{Sent: s.Sent, Answered: s.Received, Lost: s.Lost, MinRTT: s.MinRTT, InFlight: s.InFlight}
+	return mux.Progress{Sent: s.Sent, Answered: s.Received, Lost: s.Lost, Arrived: s.Acked, MinRTT: s.MinRTT, InFlight: s.InFlight}
 }
 
 // Mark has nothing to wait for: a reset takes a stream's bytes back.

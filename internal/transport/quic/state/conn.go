@@ -74,7 +74,8 @@ type Conn struct {
 type Stats struct {
 	Sent, Received, Lost           uint64
 	MinRTT, SmoothedRTT, LatestRTT time.Duration
-	InFlight                       int // bytes
+	Acked                          uint64 // bytes
+	InFlight                       int    // bytes
 }
 
 // Stats returns the connection's figures.

@@ -253,6 +253,7 @@ func (c *Conn) onPacketAcked(now time.Duration, s *space, r *record) {
 	if c.mtu.onAcked(int(r.size)); s.level != Application {
 		return
 	}
+	c.stats.Acked += uint64(r.packets()) * uint64(r.size)
 	if c.inFlight -= r.packets() * int64(r.size); c.sender != nil {
 		c.sender.OnRunAcked(now, r.number, r.packets(), int64(r.size))
 	}
