@@ -1,6 +1,6 @@
 # A small port that a crowd has overfilled stays dark for everybody
 
-**Partly open.** All of this is without `egress`.
+All of this is without `egress`.
 
 **How it showed.** 60 viewers of 3 Mbit/s came within a second to a port of 50 Mbit/s, where two were watching. In the 35 s that followed, eight groups got through in all, and no rate was found.
 
@@ -8,19 +8,40 @@
 
 **Cause.** Blocked viewers make too few probes to show the port. Every newcomer had a seat, and nobody was ever turned out.
 
-**Fix.** If most viewers keep losing groups, under twice any load that has been carried, [a trial](slow-lines-are-taken-for-a-full-port.md) finds how many the port carries. Recent viewers who keep losing groups are ended with `overloaded`
+**Fix.** While groups are being lost, the relay reads what has reached each viewer, five times a second. Connections that share a limit gain only what others lose, so the variance of their sum is far below the sum of their variances (`egress/sharing.go`).
+That tells a port from slow lines within 4 s, withholds nothing, and gives the rate. It stands in for `egress`, and the excess is dismissed (`room/overfilled.go`). A port that has carried more is left alone, and so are viewers who share one public address.
+
+| 40 viewers of 1 Mbit/s, in virtual time | The sum of the variances, over that of the sum |
+|---|---|
+| Ports of 10 and 25 Mbit/s: TLS, QUIC, stock, and round trips of 40 ms | 10 to 105 |
+| Their own lines of 0.6 or 0.9 Mbit/s, clean or lossy | Under 0.5, in all of 304 readings |
+
+The limit is 7. In five of those eight runs on a port, most of its rate had been wasted for the whole minute. Now each settles in 10 to 30 s.
+
+The limit may still be a line that the whole audience shares, so it can't last for ever:
+
+| How it ends | Result |
+|---|---|
+| At once, after 30 s | The crowd came back, and 8 ports of 12 collapsed again |
+| It rises by 5% a period, until groups are lost | Library viewers filled 95% of the port, and stock viewers overfilled it |
+| **By 3%, until queues drain at the old rate** | The few who got in meanwhile are dismissed again |
+
+**Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain` and `TestSlowLinesOfTheirOwnAreNotTakenForAnOverfilledPort`, in `internal/check/world`, and those in `room/overfilled_test.go`. The first used to run on made-up connections, whose rates were set once a group, and which counted no bytes.
+
+**Cost.** The newest viewers are turned out. An audience behind one slow line, with private addresses or several, closes the relay to others for a minute, and the limit then takes a minute to double.
+A connection that has been through the collapse can stay slow. In one run of fifteen, two viewers on lines of 40 ms were still dark after 30 s.
+
+## Earlier attempts
+
+**The first fix.** If most viewers keep losing groups, under twice any load that has been carried, [a trial](slow-lines-are-taken-for-a-full-port.md) finds how many the port carries. Recent viewers who keep losing groups are ended with `overloaded`
 until the rest fit (`room/collapse.go`). In five drills at 50 and 100 Mbit/s, on TLS and QUIC and with stock viewers, 11 to 30 viewers then played on, from 8 to 18 s after the crowd came.
-
-**Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain`, in `internal/session/admit`. `TestNobodyIsTurnedOutForLosingOneGroupOrAfterTheLoadHasBeenCarried` is ordinary use.
-
-**Cost.** Admitted viewers are turned out, those who came just before the crowd too.
 
 **What failed.** Counting a joiner's first lost group made 40 viewers on lossy lines pass for a collapse of 1 Gbit/s. And those who were turned out came back as movers, who were allowed four times an untested rate.
 
-**What is left.** The guess is rough, so the port may stay too full for a failover, or even without one. From 28 to 42 s after that crowd came, 31 to 49% of the groups were still skipped in four drills on QUIC,
+**What was left.** The guess is rough, so the port may stay too full for a failover, or even without one. From 28 to 42 s after that crowd came, 31 to 49% of the groups were still skipped in four drills on QUIC,
 and 0 to 11% in four on TLS. Without [the second condition on a trial](passing-outage-turns-viewers-out.md) it was 19 to 71% and 2 to 49%. The machine was busy. Behind lines of 40 ms no probe was late, trials raised the rate again, and the collapse repeated every 6 to 10 s.
 
-**Open again.** [The trial was removed](../one-measure.md), since it withheld groups from admitted viewers. The first test is marked as expected to fail. `hitless init` now writes `egress`, and `hitless check` warns without it.
+[The trial was removed](../one-measure.md), since it withheld groups from admitted viewers. `hitless init` now writes `egress`, and `hitless check` warns without it.
 
 **Tried since,** in [a patch](../overfilled-port.patch): after 22 s in which nobody has had a group, keep a third of the load, and let it grow back. That passes the marked test, but fails the one for newcomers beside a shared line.
 In the world it took one dark port of three to nine steady viewers. In the others, and in real drills, a stray group got through now and then, so it never acted. Those drills recovered by themselves, once each: after 60 s on TLS and 6 s on QUIC.

@@ -45,6 +45,7 @@ func extraHeaders(size int) int {
 type Meter struct {
 	arrivals    atomic.Int64 // the CPU time that they are taken to have cost
 	begun       atomic.Int64 // bytes of writes
+	toPlayers   atomic.Int64 // bytes of HLS, since the last reading
 	signSpacing atomic.Int64
 	signs       atomic.Int64 // that are not booked yet
 
@@ -97,6 +98,7 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 			sent = cfg.Forwarded() // it falls when a link goes
 		}
 		reading := room.Reading{CPU: spent - spentBefore, Forwarded: 8 * float64(sent-min(sentBefore, sent))}
+		reading.ToPlayers = 8 * float64(m.toPlayers.Swap(0))
 		if cfg.Stolen != nil {
 			reading.Stolen = cfg.Stolen()
 		}

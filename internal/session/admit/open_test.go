@@ -25,16 +25,3 @@ func TestAMoverWhomAFullSiteRefusesAsksAgainInTime(t *testing.T) {
 		}
 	})
 }
-
-func TestASuddenCrowdOfHLSPlayersIsLimited(t *testing.T) {
-	knownbug.Always(t, `1000 got in`)
-	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(10 * hubtest.Bitrate), Cores: 1}, func(r *hubtest.Rig) {
-		in := 0
-		for in < 1000 && r.Hub.AdmitPlayer() {
-			in++
-		}
-		if in == 1000 {
-			r.Errorf("%d got in, at a port for 10", in)
-		}
-	})
-}

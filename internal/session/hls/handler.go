@@ -51,16 +51,17 @@ type Handler struct {
 	Steering      Steering
 
 	authorize Authorize
-	admit     func() bool
+	gate      Gate
+	newcomers newcomers
 	table     table
 	asked     atomic.Pointer[time.Time] // when a player last did
 }
 
-// New returns a handler that gets its groups from edge, and asks admit about each new player.
-func New(edge Edge, authorize Authorize, admit func() bool) *Handler {
+// New returns a handler that gets its groups from edge, and asks gate about each new player.
+func New(edge Edge, authorize Authorize, gate Gate) *Handler {
 	// The feeds' caches may take a third of the memory, and share most of their bytes with this.
 	limit := cores.Memory() / 4
-	return &Handler{authorize: authorize, admit: admit, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
+	return &Handler{authorize: authorize, gate: gate, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
 }
 
 // file is the answer to a request.
@@ -71,6 +72,7 @@ type file struct {
 	etag        string        // of media
 	lifetime    time.Duration // in caches
 	inOutage    bool          // it is a playlist that ends in a gap
+	rate        float64       // of an index: the bit/s of a player that takes the best of it
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
 
@@ -143,9 +145,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		vary(w.Header(), "User-Agent")
 	}
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
-	if cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""; n.kind == indexFile && !cached && p.source == "" {
-		if !h.admit() {
-			return refusal{http.StatusServiceUnavailable, "overloaded: this relay takes no new players; try another"}
+	cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""
+	newcomer := n.kind == indexFile && !cached && p.source == ""
+	if newcomer {
+		if !h.gate.AdmitPlayer(0) {
+			return errOverloaded
 		}
 		p.folders = h.Steering.folders(r)
 	}
@@ -173,11 +177,14 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	case f.inOutage:
 		w.Header().Set("ETag", outageTag)
 	}
+	if newcomer && r.Method == http.MethodGet && !h.newcomers.admit(h.gate, r.RemoteAddr, f.rate) {
+		return errOverloaded
+	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
 	if f.substitute {
 		w.Header().Set("X-Accel-Expires", "0") // for nginx, whose recipe ignores Cache-Control
 	}
-	send(w, r, f)
+	h.send(w, r, f)
 	return nil
 }
 
@@ -195,7 +202,7 @@ var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (M
 
 // send ignores Range: a download resumed at another relay could join the
 // halves of two sources' segments.
-func send(w http.ResponseWriter, r *http.Request, f file) {
+func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) {
 	if f.etag != "" {
 		w.Header().Set("Accept-Ranges", "none") // not for playlists, for which a ninth field would take a larger map
 		w.Header().Set("ETag", f.etag)
@@ -222,7 +229,9 @@ func send(w http.ResponseWriter, r *http.Request, f file) {
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	transport.WriteBody(w, r, f.parts)
+	if transport.WriteBody(w, r, f.parts); r.Context().Err() == nil {
+		h.gate.SentToPlayer(size)
+	}
 }
 
 func refuse(w http.ResponseWriter, err error) {

@@ -118,6 +118,22 @@ func TestAFullRelayRefusesOnlyNewPlayers(t *testing.T) {
 	})
 }
 
+func TestTheGateLearnsWhatPlayersWillTakeAndHaveTaken(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		r.get("index.m3u8")
+		once := r.expected.Load()
+		if r.get("index.m3u8"); r.expected.Load() != once {
+			t.Error("one connection counts as two players")
+		}
+		before := r.sent.Load()
+		r.do(http.MethodHead, "/hls/news/one/video.102.m4s")
+		size := r.get("video.102.m4s").Body.Len()
+		if sent := r.sent.Load() - before; r.expected.Load() == 0 || sent != int64(size) {
+			t.Errorf("it expects %d bit/s, and counted %d bytes for %d", r.expected.Load(), sent, size)
+		}
+	})
+}
+
 func TestAudioOnlyChannel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRelay()
