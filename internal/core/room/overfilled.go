@@ -62,8 +62,8 @@ func (r *Room) Queued(rate float64, now time.Time) {
 
 // Overfilled takes the rate that the viewers have been seen to share, while the load was in doubt.
 func (r *Room) Overfilled(rate float64, now time.Time) {
-	// A port that has carried more is in a trouble that may pass.
-	if tolerated*rate > r.overfill.carried && rate < min(smallPort, r.leastPort(moverLimits, 0)) {
+	// A port that has carried more is in a trouble that may pass. Half of the crowd may be between two requests.
+	if tolerated*rate > r.overfill.carried && rate < min(smallPort, 2*r.leastPort(moverLimits, 0)) {
 		r.standIn(rate, now)
 	}
 }

@@ -96,12 +96,15 @@ func (a *arrivals) read(s *Sender) (total float64, busy map[*Peer]float64) {
 	return total, busy
 }
 
+// testbeds are the addresses that RFC 2544 sets aside, and drills use. They are no more public than private ones.
+var testbeds = netip.MustParsePrefix("198.18.0.0/15")
+
 // onOneLine reports whether most of the peers have one public address, as an office's do. A private one may be a balancer's.
 func onOneLine(peers map[*Peer]float64) bool {
 	counts := map[netip.Prefix]int{}
 	for peer := range peers {
 		from, _ := netip.ParseAddrPort(peer.Session.RemoteAddr().String()) // any other is not public
-		if ip := from.Addr().Unmap(); ip.IsGlobalUnicast() && !ip.IsPrivate() {
+		if ip := from.Addr().Unmap(); ip.IsGlobalUnicast() && !ip.IsPrivate() && !testbeds.Contains(ip) {
 			line := socket.Subscriber(ip)
 			if counts[line]++; 2*counts[line] > len(peers) {
 				return true
