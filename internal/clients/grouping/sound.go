@@ -13,9 +13,10 @@ const maxAhead = 100 * time.Millisecond
 // whatever its times, so each hole would put it further ahead of the picture.
 type filler struct {
 	track *fmp4.Track
-	end   int64 // of the latest block
-	owed  int64 // time that has passed and that no block accounts for
-	added int64 // as silence, up to a group's length
+	block []byte // the latest,
+	end   int64  // and where it ends
+	owed  int64  // time that has passed and that no block accounts for
+	added int64  // as silence, up to a group's length
 }
 
 // fill returns s with the silence that belongs before it, and after it if ffmpeg has stretched it
@@ -28,6 +29,7 @@ func (f *filler) fill(s fmp4.Sample, longest time.Duration) (blocks []fmp4.Sampl
 		}
 		*f = filler{track: s.Track, end: end}
 	}
+	f.block = s.Data
 	own := s.Decoded()
 	if own == 0 {
 		own = int64(s.Duration)
@@ -52,7 +54,7 @@ func (f *filler) silence(from, to, block int64, longest time.Duration) (frames [
 	if min(hole, f.owed) < block*3/4 {
 		return nil, true // timestamps jitter
 	}
-	frame, length := f.track.SilentFrame()
+	frame, length := f.track.SilentFrame(fmp4.LayoutOf(f.block))
 	if length == 0 || f.track.Time(hole) > longest {
 		f.owed = 0
 		return nil, false

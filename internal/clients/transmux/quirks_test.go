@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/elementary"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -75,9 +76,34 @@ func TestSoundThatCannotBeReadIsReportedAndSparesThePicture(t *testing.T) {
 }
 
 func TestAACWithALayoutOfItsOwnIsCarried(t *testing.T) {
-	knownbug.Always(t, "the feed gave only video")
-	if r := receive(t, encode(t, picture+tone+x264+"-c:a aac -af aformat=channel_layouts=5.1(side)"+asTS)); r.tracks["audio"] == nil {
-		t.Errorf("the feed gave only %s", r.names())
+	const surround = "-c:a aac -aac_pns 0 -af aformat=channel_layouts=5.1(side)"
+	feed := encode(t, picture+tone+x264+surround+asTS)
+	r := receive(t, feed)
+	sound := r.tracks["audio"]
+	if sound == nil {
+		t.Fatalf("the feed gave only %s", r.names())
+	}
+	// Only the feed's first block states the layout. A decoder's first depends on the one before.
+	delete(sound.groups, sound.seqs()[0])
+	if _, got, _ := strings.Cut(decoded(t, sound.movie(t), "a"), " "); got == "" || !strings.Contains(decoded(t, feed, "a"), got) {
+		t.Error("it decodes to other sound than the feed's")
+	}
+	blocks := sound.groups[sound.seqs()[0]]
+	blocks[1].Data, _ = sound.mp4.SilentFrame(fmp4.LayoutOf(blocks[0].Data))
+	ffmpegtest.Decode(t, sound.movie(t))
+
+	// RTMP states it in the configuration.
+	element := fmp4.LayoutOf(blocks[0].Data).Element
+	bare := mustRecord(t, func(f *Feed) error {
+		a := f.AddAudio(elementary.AAC, "")
+		err := a.Configure([]byte{0x11, 0x80, 0x04, 0xc8, 0x44, 0x00, 0x20, 0x00, 0xc4, 0})
+		for n := range 200 {
+			err = cmp.Or(err, a.Write(media.TimeOf(int64(n)*1024, 48000), blocks[0].Data[len(element):]))
+		}
+		return err
+	}).tracks["audio"]
+	if got := bare.groups[bare.seqs()[0]][0].Data; !slices.Equal(got, blocks[0].Data) {
+		t.Errorf("a bare block became %.12x, want %.12x", got, blocks[0].Data)
 	}
 }
 

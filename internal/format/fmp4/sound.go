@@ -21,7 +21,8 @@ func (s Sample) Decoded() int64 {
 }
 
 // SilentFrame returns a frame of silence and its length in the track's timescale, which is 0 if there is none.
-func (t *Track) SilentFrame() (frame []byte, length int64) {
+// own is the layout that its blocks of AAC state, or nil.
+func (t *Track) SilentFrame(own *Layout) (frame []byte, length int64) {
 	scale := int64(t.Timescale)
 	switch c := t.Codec.(type) {
 	case *codecs.Opus:
@@ -31,7 +32,11 @@ func (t *Track) SilentFrame() (frame []byte, length int64) {
 	case *codecs.MPEG4Audio:
 		const maxRate = 96_000 // AAC's highest
 		if c := c.Config; int(c.ChannelConfig) < len(aacLayouts) && c.ChannelConfig > 0 && c.SampleRate > 0 && c.SampleRate <= maxRate {
-			return silentAAC(aacLayouts[c.ChannelConfig]), aacFrameLength(c) * scale / int64(c.SampleRate)
+			parts := aacLayouts[c.ChannelConfig]
+			if own != nil {
+				frame, parts = own.Element, own.parts
+			}
+			return append(frame, silentAAC(parts)...), aacFrameLength(c) * scale / int64(c.SampleRate)
 		}
 	}
 	return nil, 0
@@ -49,30 +54,29 @@ const (
 	aacSingle = 0
 	aacPair   = 1
 	aacLFE    = 3
+	aacLayout = 5
 	aacEnd    = 7
 )
 
 // aacLayouts has the elements of each channel configuration.
-var aacLayouts = [][]uint64{
-	1: {aacSingle},
-	2: {aacPair},
-	3: {aacSingle, aacPair},
-	4: {aacSingle, aacPair, aacSingle},
-	5: {aacSingle, aacPair, aacPair},
-	6: {aacSingle, aacPair, aacPair, aacLFE},
-	7: {aacSingle, aacPair, aacPair, aacPair, aacLFE},
+var aacLayouts = [][]aacPart{
+	1: {{aacSingle, 0}},
+	2: {{aacPair, 0}},
+	3: {{aacSingle, 0}, {aacPair, 0}},
+	4: {{aacSingle, 0}, {aacPair, 0}, {aacSingle, 1}},
+	5: {{aacSingle, 0}, {aacPair, 0}, {aacPair, 1}},
+	6: {{aacSingle, 0}, {aacPair, 0}, {aacPair, 1}, {aacLFE, 0}},
+	7: {{aacSingle, 0}, {aacPair, 0}, {aacPair, 1}, {aacPair, 2}, {aacLFE, 0}},
 }
 
 // silentAAC returns a frame in which no channel has any band.
-func silentAAC(elements []uint64) []byte {
+func silentAAC(parts []aacPart) []byte {
 	// A channel's gain, its window, a count of bands and three flags, all of them zero.
 	const channelBits = 8 + 11 + 3
-	frame, at := make([]byte, 32), 0
-	var instances [aacEnd]uint64
-	for _, element := range elements {
-		bits.WriteBitsUnsafe(frame, &at, element<<4|instances[element], 7)
-		instances[element]++
-		if at += channelBits; element == aacPair {
+	frame, at := make([]byte, 7*len(parts)+1), 0
+	for _, part := range parts {
+		bits.WriteBitsUnsafe(frame, &at, part.kind<<4|part.instance, 7)
+		if at += channelBits; part.kind == aacPair {
 			at += 1 + channelBits // the two share no window
 		}
 	}

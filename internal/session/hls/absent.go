@@ -93,7 +93,7 @@ func (v variant) asAbsent(pictures []*segment) (listed []*segment) {
 
 // silenceIn returns silence with some header for the time of s, or nil. Its frames are counted from timestamp 0, so segments adjoin.
 func (s *segment) silenceIn(h *header) *segment {
-	_, length := h.silentFrame()
+	_, length := h.silentFrame(nil)
 	if length == 0 {
 		return nil
 	}

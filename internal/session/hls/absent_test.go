@@ -26,7 +26,7 @@ func (r *relay) hears(t *testing.T, list string) string {
 	inits := initLinks.FindAllStringSubmatch(w.Body.String(), -1)
 	equal(t, len(inits), 1)
 	h := must(describe(r.get(inits[0][1]).Body.Bytes()))
-	frame, length := h.silentFrame()
+	frame, length := h.silentFrame(nil)
 	words, end := []string{h.Codec}, int64(0)
 	for _, link := range segmentLinks.FindAllString(w.Body.String(), -1) {
 		w := r.get(link)

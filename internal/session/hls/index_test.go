@@ -85,7 +85,7 @@ func TestAGroupWithoutTheMainLanguageStartsWithSilence(t *testing.T) {
 func TestSilenceHasTheTimesOfItsTrackAndNoneOfItsSound(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
 		equal(t, r.get("audio.list.m3u8?from=s").Body.String(), strings.ReplaceAll(r.get("audio.list.m3u8").Body.String(), ".m4s", "_s.m4s"))
-		frame, length := testTrack.SilentFrame()
+		frame, length := testTrack.SilentFrame(nil)
 		samples := must(fmp4.ParseFragments(r.get("audio.101_s.m4s").Body.Bytes(), testTrack))
 		equal(t, len(samples), 94)
 		for i, s := range samples {

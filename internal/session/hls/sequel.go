@@ -59,7 +59,7 @@ func (q *sequel) playableAs(s *segment, t *track) *segment {
 		return s
 	}
 	h := q.newest().header
-	if _, length := h.silentFrame(); length == 0 || s.own() && s.source == q.source || len(t.channel.catalog.Video.Renditions) == 0 {
+	if _, length := h.silentFrame(nil); length == 0 || s.own() && s.source == q.source || len(t.channel.catalog.Video.Renditions) == 0 {
 		return nil
 	}
 	if quiet := s.silenceIn(h); quiet != nil && !s.gap() {

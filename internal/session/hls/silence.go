@@ -11,7 +11,7 @@ import (
 // It returns nil if no frame fits, or the codec has no silent frame.
 func (s *segment) silence(from, to time.Duration) *segment {
 	track := s.header.mp4
-	frame, length := s.header.silentFrame()
+	frame, length := s.header.silentFrame(s.layout)
 	if length == 0 || from < 0 {
 		return nil
 	}
@@ -33,11 +33,11 @@ func (s *segment) silence(from, to time.Duration) *segment {
 var mpegRates = []int{44_100, 48_000, 32_000}
 
 // silentFrame is fmp4.Track.SilentFrame, and for MPEG audio a frame of layer II at 128 kbit/s in which no band has any bits.
-func (h *header) silentFrame() (frame []byte, length int64) {
+func (h *header) silentFrame(layout *fmp4.Layout) (frame []byte, length int64) {
 	const samples, mono = 1152, 0xc0
 	c := h.mpegAudio()
 	if c == nil || !slices.Contains(mpegRates, c.SampleRate) {
-		return h.mp4.SilentFrame()
+		return h.mp4.SilentFrame(layout)
 	}
 	frame = make([]byte, samples*128_000/8/c.SampleRate)
 	if copy(frame, []byte{0xff, 0xfd, 0x80 | byte(slices.Index(mpegRates, c.SampleRate))<<2}); c.ChannelCount == 1 {
