@@ -46,6 +46,7 @@ type Class struct {
 	entries     int
 	unrefusable int // of those entries
 	unused      []*backlog
+	promoted    time.Duration // when promote last looked
 }
 
 // A backlog is what one feed has waiting.
@@ -251,6 +252,7 @@ func (c *Class) discard(b *backlog, i int) {
 // take appends the next messages to out, until their frames fill room or none is left. It drops
 // frames that have expired, so that a backlog clears in the time that its fresh part needs.
 func (c *Class) take(out []wire.Message, now time.Duration, room int, withBursts bool) []wire.Message {
+	c.promote(now)
 	turn := min(liveTurn, room) // whole even for the last feed in a write, or the same ones would always come short
 	for room > 0 && c.live.len() > 0 {
 		b := c.live.pop()
@@ -291,6 +293,25 @@ func (c *Class) take(out []wire.Message, now time.Duration, room int, withBursts
 		}
 	}
 	return out
+}
+
+// promote lets a burst of frames that never expire, as state's, take turns with the live feeds once it has waited for MaxWait.
+// A link that those fill would never get to it.
+func (c *Class) promote(now time.Duration) {
+	if now-c.promoted < MaxWait/4 {
+		return
+	}
+	c.promoted = now
+	c.bursts.deleteFunc(func(b *backlog) bool {
+		entries := b.entries.all()
+		i := slices.IndexFunc(entries, func(e Entry) bool { return e.size > 0 })
+		if i < 0 || entries[i].expires != 0 || now-entries[i].at <= MaxWait || c.piece > 0 || c.cut > 0 && b == c.bursts.first() {
+			return false
+		}
+		b.burst = false
+		c.live.push(b)
+		return true
+	})
 }
 
 // cuts reports whether a feed's next frame is too large to go whole.

@@ -3,13 +3,10 @@ package sendqueue
 import (
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // Its frames never expire, and there are too many of them for a live feed.
 func TestALongGroupOfStateCrossesALinkThatLiveFramesFill(t *testing.T) {
-	knownbug.Always(t, "the state still waits")
 	var q Class
 	pushAll(&q, 0, group(1, 10)...)
 	for now := time.Duration(0); now < time.Minute; now += frameGap {
