@@ -11,3 +11,5 @@
 **Test.** `TestAReceiverWhoseLossHidAStepTakesItsPartnersShift` in `test/feeds`.
 
 **Cost.** None was found.
+
+**Two more causes** showed when the story was run again. The standby took the next splice for a loss, since that only made up the time which its feed had lost: it now forgets its feed's pace when its times move. And no cue was sent from a move until the new boundaries were found, so one was lost (`TestACueIsSentWhileNewBoundariesAreLookedFor`).

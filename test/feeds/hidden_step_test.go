@@ -3,6 +3,8 @@ package feeds
 import (
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 // wantOneShift fails the test unless both receivers add the same to their feed's times.
@@ -27,6 +29,9 @@ func TestAReceiverWhoseLossHidAStepTakesItsPartnersShift(t *testing.T) {
 		st.backup.deaf = false
 		st.play(8900 * ms)
 		st.wantOneShift()
+		st.encoder.step(-by) // which only makes up the time that the standby lost
+		st.play(3 * s)
+		st.main.kill()
 	})
 }
 
@@ -45,5 +50,21 @@ func TestAReceiverThatWasPausedAcrossARestartIsOnTheClock(t *testing.T) {
 		st.play(1700 * ms)
 		st.restartEncoder(away, fromStart)
 		st.play(10 * s)
+	})
+}
+
+func TestACueIsSentWhileNewBoundariesAreLookedFor(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) {
+		st.backup.kill()
+		st.main.announceAhead(1, s)
+		cues := st.viewer.collect("tv", catalog.CueTrack)
+		st.play(3 * s)
+		st.restartEncoder(2*s, fromStart)
+		st.play(100 * ms)
+		st.main.announceAhead(2, s)
+		if st.play(s); len(cues()) != 2 {
+			st.t.Errorf("%d of 2 cues came by their time", len(cues()))
+		}
 	})
 }

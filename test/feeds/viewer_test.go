@@ -28,6 +28,7 @@ type viewer struct {
 	st      *station
 	watcher *client.Watcher
 	excused map[string][]span // by track
+	overlap time.Duration     // that may come twice, between encoders that share no keyframes
 
 	mu         sync.Mutex
 	got        map[string][]group
@@ -109,7 +110,7 @@ func (v *viewer) judge() {
 			}
 		}
 		for _, g := range v.got[track] {
-			if lacks(g.from); g.from+overlaps[track] <= reached && reached > 0 {
+			if lacks(g.from); g.from+overlaps[track]+v.overlap <= reached && reached > 0 {
 				t.Errorf("%s has %v to %v twice", track, g.from.Round(ms), reached.Round(ms))
 			}
 			reached = g.to

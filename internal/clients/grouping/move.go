@@ -138,6 +138,7 @@ func (s *Source) recount(by time.Duration) {
 	if s.runs.cues, s.runs.adopted, s.subtitles.showing = nil, 0, nil; s.cues != nil {
 		s.cues.next = 0
 	}
+	s.numbered = false
 	s.Publisher.Recount()
 }
 

@@ -40,14 +40,14 @@ func (e *Edge) FollowsOn(c *Feed, g *feed.Copy) bool {
 }
 
 // numberedAhead returns how much higher than another k numbers the same picture, as a time. It is 0 unless both state that.
-// Feeds that share no pictures are compared by their timestamps, up to a group: an encoder that restarts has other boundaries.
+// Feeds that share no pictures are each as live as the other, up to a group: an encoder that restarts has other boundaries.
 func (k *Clock) numberedAhead(other *Clock) time.Duration {
 	if other == nil || other == k || !k.feed.Stated || !other.feed.Stated || k.Period == 0 {
 		return 0
 	}
 	ahead := k.Stride.Span(other.Seq, k.Seq, k.Period) - (k.feed.At - other.feed.At)
 	if !k.feedTime().SameFeed(other.feedTime(), k.Period) {
-		if ahead -= k.feed.Shift - other.feed.Shift; ahead.Abs() > k.Period*5/4 {
+		if ahead = other.Born.Sub(k.Born) + k.Stride.Span(other.Seq, k.Seq, k.Period); ahead.Abs() > k.Period*5/4 {
 			return 0
 		}
 	}

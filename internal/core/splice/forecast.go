@@ -124,6 +124,9 @@ func (s *Splicer) byRivals(now time.Time, c *candidate, f *forecast) {
 		if other == c || !other.Finished(s.output.Next) || !other.Live() || !other.Aligned() {
 			continue
 		}
+		if c == s.active && other.Clock.OtherShift(c.Clock) {
+			continue // it may only have other boundaries
+		}
 		born := s.reportedBirth(other, other.Done)
 		seq, owed := s.owedBeside(now, c, other)
 		if !owed || !s.fresh(now, born) {
