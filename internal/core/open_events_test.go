@@ -9,7 +9,6 @@ import (
 )
 
 func TestCaptionsOfASourceThatReturnsLateElsewhereKeepTheirAgeThoughNobodyWatchesItsVideo(t *testing.T) {
-	knownbug.Always(t, `of main came at the age of 6\.`)
 	const leaves, away = 27 * time.Second, 6 * time.Second
 	m := eventful(t)
 	lines := unevenCaptions(1, 0, 0)

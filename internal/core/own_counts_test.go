@@ -84,3 +84,37 @@ func TestEventsFromASourceOfTheirOwnMayRestBesideWatchedVideo(t *testing.T) {
 		t.Error("it may still rest, with its source gone")
 	}
 }
+
+func TestAStandbyThatCountsOtherwiseSuppliesWhatTheLeadLeavesOut(t *testing.T) {
+	const story = "a b c d e f g h i j k l"
+	for _, first := range []media.Seq{9, 11, 110} {
+		for _, lag := range []time.Duration{-100 * time.Millisecond, 300 * time.Millisecond} {
+			m := eventful(t)
+			s := m.view("captions", media.DefaultBudget)
+			main, backup := m.airPair(0)
+			for n, text := range strings.Fields(story) {
+				if lag < 0 {
+					backup.caption(first+media.Seq(n), text)
+					m.run(-lag)
+				}
+				if !strings.Contains("d g h", text) {
+					main.caption(10+media.Seq(n), text)
+				}
+				if lag > 0 {
+					m.run(lag)
+					backup.caption(first+media.Seq(n), text)
+				}
+				m.run(100 * time.Millisecond)
+			}
+			m.run(time.Second)
+			s.wantStory(t, story, false)
+			main.leave(false)
+			m.run(time.Second)
+			backup.caption(first+12, "m")
+			m.run(5 * time.Second)
+			backup.caption(first+13, "n")
+			m.run(time.Second)
+			s.wantStory(t, story+" m n", first < 10)
+		}
+	}
+}

@@ -11,7 +11,7 @@ That happens with a lone source, at the same ingress or another, and with a stan
 
 **Not reached.** A fix would charge captions with their source's video's lateness. It could not help one that comes before the video, or while nobody watches that.
 
-**A return at another ingress.** Only an edge sees that the video is late, by the count of the source's last connection. It charges the source's events with that (`dating/events.go`), so it must be watching that video.
-`TestCaptionsOfASourceThatReturnsLateElsewhereKeepTheirAgeThoughNobodyWatchesItsVideo` is marked as expected to fail. The beat in each report of events could show the lateness, which has not been tried.
+**A return at another ingress.** Only an edge sees that the video is late, by the count of the source's last connection. It charges the source's events with that (`dating/events.go`).
+An edge that doesn't watch the video compares the beats that the two connections report with their events (`TestCaptionsOfASourceThatReturnsLateElsewhereKeepTheirAgeThoughNobodyWatchesItsVideo`).
 
 **Since each track has [one clock](../one-clock.md).** Captions beside media with a clock are as late as that media. The marked test passes in `TestWithMediaTime`, and see `TestEventsAreAsLateAsTheirSourcesMedia`. It stays open where the media has no clock.

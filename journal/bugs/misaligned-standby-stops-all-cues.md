@@ -12,4 +12,4 @@
 
 **Cost.** A field in mesh protocol 6. Across a relay of version 5, the verdict needs a viewer of the video at that edge.
 
-**It came back in part.** Once a newcomer took its partner's count, such a standby was no longer misaligned, and its own cue was played over the main source's picture. A source's cues are now left out while it states another shift than the picture's (`TestTheCuesOfAStandbyWithAnotherFeedAreNotPlayed`, in `test/feeds`). That needs a viewer of the picture at the same edge.
+**It came back in part.** Once a newcomer took its partner's count, such a standby was no longer misaligned, and its own cue was played over the main source's picture. A source's cues are now left out while it states another shift than the picture's (`TestTheCuesOfAStandbyWithAnotherFeedAreNotPlayed`, in `test/feeds`). Where nobody watches the picture, each source's beat states its shift (`TestTheCuesOfAStandbyWithAnotherFeedAreNotPlayedWhereNobodyWatchesTheVideo`).

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // An ingress dates events by their arrival, less the lateness of their source's media. A source that
@@ -65,5 +66,36 @@ func (e *Edge) eventLag(c *Feed) time.Duration {
 	if c.Report.Basis != media.Events {
 		return 0
 	}
-	return e.track.Lateness().of[c.Source].by
+	return max(e.track.Lateness().of[c.Source].by, e.behindItself(c))
+}
+
+// pastBeat is a connection's, and when its media was last known to flow.
+type pastBeat struct {
+	wire.Beat
+	flowed time.Time
+}
+
+// NoteBeats remembers each connection's for as long as its count would tell the time.
+func (e *Edge) NoteBeats(now time.Time) {
+	maps.DeleteFunc(e.beats, func(_ SourceID, old pastBeat) bool { return now.Sub(old.flowed) > CountLasts })
+	for _, c := range e.Feeds {
+		if r := &c.Report; c.Live() && r.Rests && r.Beat.Step > 0 && len(e.beats) < maxClocks {
+			if e.beats == nil {
+				e.beats = map[SourceID]pastBeat{}
+			}
+			e.beats[c.Source] = pastBeat{r.Beat, now}
+		}
+	}
+}
+
+// behindItself returns how late c's source is by its beat, if that goes on from where it stopped at another ingress.
+// One that is further behind has a new count.
+func (e *Edge) behindItself(c *Feed) (by time.Duration) {
+	own := c.Report.Beat
+	for id, old := range e.beats {
+		if lead, _ := old.Leads(own); id != c.Source && id.Name == c.Source.Name && lead > InStep && lead <= own.Born.Sub(old.flowed)+own.Step {
+			by = max(by, lead-c.Report.Lag)
+		}
+	}
+	return by
 }

@@ -65,6 +65,7 @@ type Edge struct {
 	playing   bool // viewers have not just joined, or come back
 	// agreed is the leeway of each restarted count that has been in step with another source's.
 	agreed map[SourceID]time.Duration
+	beats  map[SourceID]pastBeat // on a track of events
 
 	Since, Latest time.Time // the run of progress that has been watched without a break
 	paired        bool      // the track has had two sources

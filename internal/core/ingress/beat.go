@@ -37,9 +37,9 @@ func (s *Source) keepBeat(now time.Time) bool {
 	r := &by.report
 	beat := wire.Beat{
 		Track: crc32.ChecksumIEEE([]byte(by.name)), Seq: r.Head, Born: r.Born,
-		Step: max(r.Period/time.Duration(r.Stride.Step()), 1),
+		Step: max(r.Period/time.Duration(r.Stride.Step()), 1), Shift: r.Feed.Shift, Stated: r.Feed.Stated,
 	}
-	if lead, known := beat.Leads(s.beat); known && lead.Abs() <= beatSlack && now.Sub(s.beatAt) < beatLasts {
+	if lead, known := beat.Leads(s.beat); known && lead.Abs() <= beatSlack && beat.Shift == s.beat.Shift && now.Sub(s.beatAt) < beatLasts {
 		return false
 	}
 	s.beat, s.beatAt = beat, now

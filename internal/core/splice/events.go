@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
@@ -36,6 +37,7 @@ func (s *Splicer) stepEvents(now time.Time) {
 	if s.output.Started && len(s.events.ledger) == 0 { // those delivered so far were not known for events
 		s.events.since = s.output.Last.Born.Add(time.Millisecond)
 	}
+	s.edge.NoteBeats(now)
 	s.follow(now)
 	s.goToLead(now)
 	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
@@ -47,6 +49,9 @@ func (s *Splicer) stepEvents(now time.Time) {
 		if s.renumber(now, s.active, s.whyRenumbered(g.Seq)); born.Before(s.events.since) {
 			s.events.since = born
 		}
+	}
+	for _, c := range s.candidates {
+		s.compareCounts(c)
 	}
 	for next := s.nextEvent(now); next.group != nil; next = s.nextEvent(now) {
 		s.deliverEvent(now, next.route, next.group)
@@ -94,8 +99,8 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 		return nil
 	}
 	copies := c.Hold.Copies()
-	if !s.holdsCues() {
-		copies = c.Hold.Since(s.output.Floor())
+	for !s.holdsCues() && len(copies) > 0 && s.numberOf(c, copies[0]) < s.output.Floor() {
+		copies = copies[1:]
 	}
 	c.spent = slices.DeleteFunc(c.spent, func(g *feed.Copy) bool { return c.Hold.Copy(g.Seq) != g })
 	for _, g := range copies {
@@ -116,7 +121,11 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 // hasOtherFeed reports whether c's source has another feed than the picture that plays. Its cues are then for another programme.
 func (s *Splicer) hasOtherFeed(now time.Time, c *candidate) bool {
 	lead := s.channel.leadTrack(now)
-	return !s.leads(c) && lead != nil && lead.active != nil && slices.ContainsFunc(lead.candidates, func(own *candidate) bool {
+	if lead == nil || lead.active == nil {
+		own, leads := c.Report.Beat, s.active.Report.Beat
+		return !s.leads(c) && own.Stated && leads.Stated && (own.Shift-leads.Shift).Abs() > dating.LagStep
+	}
+	return !s.leads(c) && slices.ContainsFunc(lead.candidates, func(own *candidate) bool {
 		return own.Source == c.Source && own.Clock.OtherShift(lead.active.Clock)
 	})
 }
@@ -127,10 +136,10 @@ func (s *Splicer) isRepeat(c *candidate, g *feed.Copy) bool {
 	if s.holdsCues() {
 		return s.events.ledger.hasCue(s.entryOf(c, g))
 	}
-	if s.echoes(c, g) {
+	if s.echoes(c, g) || slices.ContainsFunc(s.events.ledger, func(old entry) bool { return old.life == g.Life && old.source == c.Source.Name && old.seq == g.Seq }) {
 		return true
 	}
-	if s.leads(c) || g.Seq == s.output.Floor() {
+	if s.leads(c) || s.countsApart(c) || g.Seq == s.output.Floor() {
 		return false
 	}
 	born := s.bornOf(c, g)
@@ -182,7 +191,7 @@ func (s *Splicer) leadLacks(now time.Time, own *feed.Copy, other choice) bool {
 	c, g := other.route, other.group
 	if own != nil && own.Whole {
 		// Only a source that counts as the lead does can show that the lead has left one out.
-		return g.Seq < own.Seq && (s.holdsCues() || g.Seq == s.output.Floor() && s.output.Started || c.Hold.Copy(own.Seq) != nil)
+		return s.numberOf(c, g) < own.Seq && (s.holdsCues() || s.countsApart(c) || g.Seq == s.output.Floor() && s.output.Started || c.Hold.Copy(own.Seq) != nil)
 	}
 	from := g.Grew
 	if own != nil {
@@ -195,7 +204,8 @@ func (s *Splicer) leadLacks(now time.Time, own *feed.Copy, other choice) bool {
 func (s *Splicer) awaitsPartner(now time.Time, own choice) bool {
 	g := own.group
 	return !s.holdsCues() && s.events.ledger.countsByOne() && g.Seq > s.output.Floor() && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return !s.leads(c) && s.runs(c) && len(c.Hold.Since(g.Seq)) == 0 && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
+		reaches := func(its *feed.Copy) bool { return s.numberOf(c, its) >= g.Seq }
+		return !s.leads(c) && s.runs(c) && !slices.ContainsFunc(c.Hold.Copies(), reaches) && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
 	})
 }
 
@@ -210,16 +220,16 @@ func trailsBy(c, other *candidate) time.Duration {
 
 func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
 	e := s.entryOf(c, g)
-	if s.events.ledger.add(e); !slices.Contains(s.events.kin, g.Life) {
+	if s.events.ledger.add(e); !slices.Contains(s.events.kin, g.Life) && !s.countsApart(c) {
 		s.events.kin = []wire.Life{g.Life}
 	}
 	s.events.newest = latest(s.events.newest, e.born)
 	if s.holdsCues() {
 		c.spent = append(c.spent, g)
 	}
-	if floor := s.output.Floor(); g.Seq < floor {
-		raised := *g
-		raised.Seq, g = floor, &raised
+	if seq := max(s.numberOf(c, g), s.output.Floor()); seq != g.Seq {
+		renumbered := *g
+		renumbered.Seq, g = seq, &renumbered
 	}
 	s.deliver(now, c, g)
 }
@@ -239,7 +249,7 @@ func (s *Splicer) noteKin() {
 		if g := c.Hold.Copy(r.Head); g != nil && g.Whole && !s.holdsCues() && c.unlike != last.life && s.echoes(c, g) && !e.ledger.hasCopy(s.entryOf(c, g)) {
 			c.unlike, e.kin = last.life, slices.DeleteFunc(e.kin, func(life wire.Life) bool { return life == r.Life })
 		}
-		if r.Head == last.seq && c.unlike != last.life && !slices.Contains(e.kin, r.Life) {
+		if r.Head == last.seq && c.unlike != last.life && !s.countsApart(c) && !slices.Contains(e.kin, r.Life) {
 			e.kin = append(e.kin[max(len(e.kin)-maxRemembered, 0):], r.Life)
 		}
 	}

@@ -13,6 +13,9 @@ type Beat struct {
 	Seq   media.Seq
 	Born  time.Time
 	Step  time.Duration // from one number to the next
+	// Shift is what the source adds to its feed's times, if Stated.
+	Shift  time.Duration
+	Stated bool
 }
 
 // Leads returns how much sooner than another's b's source begins a group, if they can be compared.
@@ -33,4 +36,6 @@ func (b *Beat) code(c *coder) {
 	number64(c, &b.Seq)
 	c.instant(&b.Born)
 	c.duration(&b.Step, time.Nanosecond)
+	c.duration(&b.Shift, time.Millisecond)
+	c.flags(&b.Stated)
 }
