@@ -97,7 +97,7 @@ func TestAStandbyThatCountsOtherwiseSuppliesWhatTheLeadLeavesOut(t *testing.T) {
 					backup.caption(first+media.Seq(n), text)
 					m.run(-lag)
 				}
-				if !strings.Contains("d g h", text) {
+				if !strings.ContainsAny(text, "dgh") {
 					main.caption(10+media.Seq(n), text)
 				}
 				if lag > 0 {
