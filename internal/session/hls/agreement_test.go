@@ -156,6 +156,37 @@ func TestMadeUpPeriodsTakeNoEditionFromOtherPlayers(t *testing.T) {
 			equal(t, w.Code == http.StatusOK, i < maxRecut)
 		}
 		expect(t, r.get(list), http.StatusOK)
-		equal(t, r.join(t, "video"), list)
+		equal(t, r.join(t, "video"), list+"_j106") // those requests have waited into an outage
 	})
+}
+
+func TestAPlayerThatJoinsAfterAnOutageFindsNoGapUntilTheNext(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		time.Sleep(period)
+		r.run(104, 105, "video", "audio")
+		lists := r.lists(t)
+		time.Sleep(period)
+		r.run(107, 107, "video", "audio")
+		equal(t, r.outline(t), "102 gap 104 105 gap 107")
+		for _, list := range lists {
+			equal(t, r.outlineAt(t, list), "104 105 gap 107")
+		}
+	})
+}
+
+func TestARelayThatStartsListsStandInsForADeadTrackAtOnce(t *testing.T) {
+	for _, dead := range []int{3, 5, 12} { // the last is longer than a relay reaches back
+		synctest.Test(t, func(t *testing.T) {
+			m := &mesh{t: t, steady: carrying("main", runFrom(1, 100)), next: 100, audits: map[string]*auditor{}}
+			m.restart()
+			m.pass(6, "video", "audio")
+			m.pass(dead, "video")
+			m.restart()
+			asked := time.Now()
+			links, last := linksOf(t, m.other, "audio"+listSuffix)
+			if took := time.Since(asked); last < int(m.next)-2 || links[last] == "" || took > 3500*time.Millisecond {
+				t.Errorf("after %v it lists %v, and the next group is %d", took, links, m.next)
+			}
+		})
+	}
 }

@@ -1,14 +1,42 @@
 package hls
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // A relay that begins to serve a channel gets each track's recent past in a burst, in no order. It must
 // come to the stand-ins that a relay which had the groups as they came has listed.
+
+// burstGap is longer than the groups of that past are apart, on a link with room.
+const burstGap = 250 * time.Millisecond
+
+// awaitStart gives a track that has just been asked for the time to bring its past, or to show that it had died and needs stand-ins.
+func (h *Handler) awaitStart(ctx context.Context, e *entry, c *catalog.Catalog, t *track) {
+	started := func() bool {
+		now := time.Now()
+		return t.served || !t.empty() && !t.wasDead(now) || now.Sub(t.since) > standInWait+2*burstGap || t.channel.over()
+	}
+	e.mu.Lock()
+	done := started()
+	e.mu.Unlock()
+	for !done && ctx.Err() == nil {
+		short, cancel := context.WithTimeout(ctx, burstGap)
+		t.read(short, started, func() { done = started() || t.stopped() })
+		if cancel(); !done {
+			h.watchPictures(e, c)
+		}
+	}
+}
+
+// wasDead reports whether a track that has started lately ends so long ago that another relay has listed a stand-in since.
+func (t *track) wasDead(now time.Time) bool {
+	return now.Sub(t.filled) < budget && !t.newest().gap() && now.Sub(t.newest().finished()) > t.period+standInWait
+}
 
 // fillGaps replaces the gaps that no player has seen, where another track has come since.
 func (t *track) fillGaps(now time.Time) {
@@ -26,7 +54,7 @@ func (t *track) fillGaps(now time.Time) {
 }
 
 func (t *track) mayFillGaps(now time.Time) bool {
-	return !t.served && now.Sub(t.filled) < budget && t.find(func(s *segment) bool { return s.gap() && s.duration > t.period/2 }) != nil
+	return !t.served && now.Sub(t.filled) < budget && t.find(t.isHole) != nil
 }
 
 // reachBack puts stand-ins before the first group of a track that has just started, as far back as another track goes. A relay that

@@ -34,7 +34,7 @@ func (t *track) keepPace(now time.Time) {
 	if t.channel.sourceless {
 		forGap = min(gapWait, t.target*5/4-t.period) // a playlist must change within one and a half target durations
 	}
-	for t.rest == nil && t.overdue(now) > min(standInWait, forGap) {
+	for t.rest == nil && (t.overdue(now) > min(standInWait, forGap) || t.wasDead(now) && now.Sub(t.came) >= peerWait) {
 		before := t.newest()
 		// Nobody has asked for a while, so most of what is overdue need never be listed.
 		if unseen := int64(t.overdue(now)/t.period) - 2*maxListed; unseen > 0 {
@@ -78,7 +78,7 @@ func (t *track) absent() bool {
 func (t *track) startWithout(now time.Time) bool {
 	for _, other := range t.channel.tracks {
 		first := other.find(func(s *segment) bool { return s.own() && s.number >= other.first })
-		if first == nil || t.invalid != nil || !t.absent() && min(now.Sub(t.since), now.Sub(other.filled)) < gapWait {
+		if first == nil || t.invalid != nil || !t.absent() && min(now.Sub(t.since), now.Sub(other.filled)) < t.patienceBeside(first) {
 			continue
 		}
 		t.target, t.period, t.filled = other.target, other.period, now
@@ -89,6 +89,17 @@ func (t *track) startWithout(now time.Time) bool {
 		return true
 	}
 	return false
+}
+
+// patienceBeside returns how long a track that has brought nothing is waited for, once another has brought s.
+func (t *track) patienceBeside(s *segment) time.Duration {
+	switch {
+	case !t.video:
+		return standInWait
+	case s.header.Height > 0 && s.header.replaces(t.header):
+		return peerWait
+	}
+	return gapWait
 }
 
 // missing returns what to list after before, when the track has no group for it. While

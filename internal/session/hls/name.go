@@ -34,6 +34,8 @@ type variant struct {
 	codec soundCodec
 	// floor is a number that the track had passed by then.
 	floor media.Seq
+	// joined is where an outage began that was listed then.
+	joined media.Seq
 	// copied marks a segment that was made for a past edition. No other segment's URL has the run.
 	copied bool
 	// silent asks for silence in place of a track's sound, with the same times and numbers.
@@ -55,9 +57,9 @@ const (
 func (v variant) String() string {
 	var b []byte
 	run := v.run | (uint64(v.period/time.Microsecond)|uint64(v.codec)<<periodBits)<<runBits
-	for i, n := range [...]uint64{uint64(v.after), run, uint64(v.floor), uint64(v.timescale)} {
+	for i, n := range [...]uint64{uint64(v.after), run, uint64(v.floor), uint64(v.timescale), uint64(v.joined)} {
 		if n > 0 {
-			b = strconv.AppendUint(append(b, '_', "ernt"[i]), n, 10)
+			b = strconv.AppendUint(append(b, '_', "erntj"[i]), n, 10)
 		}
 	}
 	if v.copied {
@@ -85,6 +87,8 @@ func parseVariant(text string) (v variant, ok bool) {
 			}
 		case 'n':
 			v.floor = media.Seq(n)
+		case 'j':
+			v.joined = media.Seq(n)
 		case 't':
 			v.timescale = parseTimescale(part[1:])
 		case 'c':
@@ -217,7 +221,7 @@ func withQuery(link, key, value string) string {
 }
 
 func (l links) list(r rendition) string {
-	if l.floor, l.silent, l.codec = r.floor, r.silent, r.soundCodec; l.ffmpeg {
+	if l.floor, l.joined, l.silent, l.codec = r.floor, r.joined, r.silent, r.soundCodec; l.ffmpeg {
 		l.timescale = r.timescale
 	}
 	link := withQuery(withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String()), languageParam, r.label.Code())
@@ -247,7 +251,7 @@ func (l links) segment(track string, s *segment) string {
 		suffix = packedSuffix
 	}
 	path, from := l.variant, variant{}
-	if path.floor, path.codec, path.copied = 0, 0, s.copied; !s.copied {
+	if path.floor, path.joined, path.codec, path.copied = 0, 0, 0, s.copied; !s.copied {
 		path.run, path.period = 0, 0
 	}
 	if !s.copied && s.counted > 0 && s.number < media.Seq(earlyTimes/s.counted) {

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // waiting is what a steering pathway's playlists ask for in an outage, in waitParam. Older relays ignore it.
@@ -45,12 +47,37 @@ func (t *track) withoutOutage(w *window) []*segment {
 		listed = listed[:len(listed)-1]
 	}
 	for i, s := range slices.Backward(listed) {
-		if dark(s) && s.duration > w.period/2 { // a number that was left out takes no time
+		if dark(s) && w.isHole(s) {
 			return listed[i+1:]
 		}
 	}
 	if len(listed) == 0 {
 		return []*segment{w.whole}
+	}
+	return listed
+}
+
+// lastOutage returns the number at which the last outage began that is listed, or 0.
+func (w *window) lastOutage() media.Seq {
+	if w.whole == nil {
+		return 0
+	}
+	if w.newest().gap() {
+		return w.whole.number + 1
+	}
+	if since := w.sinceJoining(w.listed(), w.newest().number); len(since) < len(w.listed()) {
+		return since[0].gapsFrom
+	}
+	return 0
+}
+
+// sinceJoining leaves out any outage that had begun by a number, once it is over. hls.js never gets out of
+// a gap that it starts in, and may start its sound earlier than the index says.
+func (w *window) sinceJoining(listed []*segment, joined media.Seq) []*segment {
+	for i := len(listed) - 1; i > 0; i-- {
+		if s := listed[i]; !s.gap() && w.isHole(listed[i-1]) && s.gapsFrom <= joined {
+			return listed[i:]
+		}
 	}
 	return listed
 }

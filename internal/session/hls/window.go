@@ -59,6 +59,9 @@ func (w *window) append(s *segment) {
 	}
 	w.segments, w.size = append(w.segments, s), w.size+s.size
 	if !s.gap() {
+		if s.gapsFrom = 0; w.whole != nil {
+			s.gapsFrom = w.whole.number + 1
+		}
 		w.whole = s
 	}
 	if s.own() {
@@ -111,13 +114,16 @@ func (w *window) playable() bool {
 	return !w.empty() && slices.ContainsFunc(w.listed(), func(s *segment) bool { return !s.gap() })
 }
 
+// isHole reports whether a segment is a gap that takes time. A number that was left out takes none.
+func (w *window) isHole(s *segment) bool { return s.gap() && s.duration > w.period/2 }
+
 // clearStart returns how much has been listed since the latest gap, if a new player might start in one, and otherwise 0.
 // It starts three target durations from the end, where a segment may be added before it asks.
 func (w *window) clearStart() time.Duration {
 	var back, sinceGap time.Duration
 	for i, found := len(w.segments)-1, false; i >= 0 && back < (runUp+1)*w.target; i-- {
 		s := w.segments[i]
-		if s.gap() && s.duration > w.period/2 { // a number that was left out takes no time
+		if w.isHole(s) {
 			if !found {
 				sinceGap, found = back, true
 			}
