@@ -2,6 +2,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { accessRefused } from "../src/event.ts";
+import { Ladder } from "../src/player/core/ladder.ts";
+import type { Rendition } from "../src/player/media/catalog.ts";
 import { Resampler } from "../src/player/core/resampler.ts";
 import { Theatre } from "./theatre.ts";
 
@@ -353,6 +355,7 @@ for (const language of ["de", "german"]) {
       theatre.audio = audio;
       theatre.publishCatalog();
       await theatre.run(8000);
+      assert.equal(theatre.status?.chosen, audio === both ? "german" : undefined);
     }
     assert.deepEqual([tracksHeard(theatre, 0), tracksHeard(theatre, theatre.now - 1000)], [["german"], ["german"]]);
     finish(theatre);
@@ -503,3 +506,26 @@ for (const [mode, early] of modes) {
     });
   }
 }
+
+test("in an outage, a group that a relay has kept does not pass for a rendition that plays", () => {
+  const ladder = new Ladder({ early: false, buffer: 1000, budget: 30_000 });
+  ladder.offer(0, [{ name: "high", bitrate: 2, format: {} }, { name: "low", bitrate: 1, format: {} }] as Rendition[]);
+  ladder.group(2000, "low", 2000, 2000);
+  ladder.tick(8000);
+  ladder.group(8100, "high", 2000, 8100);
+  assert.deepEqual([ladder.playing, ladder.trial], ["low", "high"]);
+  ladder.group(10_000, "high", 2000, 2000);
+  assert.equal(ladder.playing, "high");
+});
+
+test("the chosen language gets a new watch when it comes under the name that is playing", async () => {
+  const theatre = new Theatre().open();
+  theatre.player.choose({ language: "de" });
+  await theatre.run(4000);
+  const watch = () => [...theatre.subscriptions].find(({ track }) => track === "audio") ?? assert.fail("it has no sound");
+  const english = watch();
+  theatre.audio = { audio: german };
+  theatre.publishCatalog();
+  await theatre.run(4000);
+  assert.notEqual(watch(), english);
+});

@@ -102,9 +102,10 @@ export class Ladder {
     else this.#fail(now);
   }
 
-  /** Takes the arrival of a whole group, with its length. */
-  group(now: number, track: string, length: number): void {
-    const passed = track === this.trial;
+  /** Takes the arrival of a whole group, with its length and its age. */
+  group(now: number, track: string, length: number, age: number): void {
+    // A relay may still have a group from before the silence, which shows no life.
+    const passed = track === this.trial && (this.#searches === 0 || now - age + length / 2 > this.#stirred);
     if (passed && this.#searches > 0) this.#floor = this.#rung(track);
     if (passed) this.#play(now, this.#rung(track));
     if (track !== this.playing) return;

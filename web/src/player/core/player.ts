@@ -29,6 +29,8 @@ export interface Status {
   source?: string;
   rendition?: string;
   sound?: string;
+  /** The sound track that is chosen, if the catalog has one. */
+  chosen?: string;
   /** What could be played. */
   catalog: Catalog;
 }
@@ -173,7 +175,7 @@ export class Player {
   #judge(run: Run): void {
     const [{ playback, programme }, status] = [run, this.#status];
     const [copy, signal] = [playback.playing(programme.lead), run.listed ? programme.signal : run.signal];
-    status.source = copy?.source ?? status.source;
+    [status.source, status.chosen] = [copy?.source ?? status.source, run.listed ? programme.sound : status.chosen];
     [status.rendition, status.sound] = [playback.playing("video")?.rendition ?? status.rendition, playback.playing("audio")?.rendition ?? status.sound];
     if (signal?.type === "ended" && playback.finish()) {
       status.state = "ended";

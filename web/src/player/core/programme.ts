@@ -1,4 +1,5 @@
 import type { Group, Signal } from "../../event.ts";
+import { mayBeOneLanguage } from "../../label.ts";
 import type { Catalog, Rendition } from "../media/catalog.ts";
 import type { Kind } from "../media/format.ts";
 import { Bridge, type Supplier } from "./bridge.ts";
@@ -72,6 +73,11 @@ export class Programme {
     this.tick();
   }
 
+  /** The sound track that is chosen. */
+  get sound(): string | undefined {
+    return this.#sound?.name;
+  }
+
   /** Why a kind's groups can't be read. */
   failure(kind: Kind): string | undefined {
     return this.#intakes[kind]?.failure;
@@ -104,7 +110,9 @@ export class Programme {
 
   #follow(role: Kind | "trial", rendition: Rendition | undefined): void {
     const old = this.#intakes[role];
-    if (old?.rendition.name === rendition?.name) {
+    // A watch keeps to its language, whatever becomes of its name.
+    const sameSound = mayBeOneLanguage(old?.rendition.language, rendition?.language) && old?.rendition.role === rendition?.role;
+    if (old?.rendition.name === rendition?.name && sameSound) {
       if (old && rendition) old.rendition = rendition;
       return;
     }
@@ -130,7 +138,7 @@ export class Programme {
 
   #group(intake: Intake, group: Group, length: number): void {
     const { kind, name } = intake.rendition;
-    this.#ladder.group(this.#context.now(), name, length);
+    this.#ladder.group(this.#context.now(), name, length, group.age);
     if (intake.onTrial && this.#ladder.playing === name) {
       this.#intakes.video?.close();
       [this.#intakes.video, this.#intakes.trial, intake.onTrial] = [intake, undefined, false];

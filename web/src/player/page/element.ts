@@ -230,7 +230,7 @@ export abstract class PlayerElement extends HTMLElement {
     this.#view = view;
     const { state, detail, problem, source, rendition, catalog } = view;
     const troubled = problem?.message !== before.problem?.message;
-    if (state !== before.state || troubled || catalog !== before.catalog || this.#blocked !== this.#speaker.blocked) this.#draw();
+    if (state !== before.state || troubled || catalog !== before.catalog || view.chosen !== before.chosen || this.#blocked !== this.#speaker.blocked) this.#draw();
     if (catalog !== before.catalog && catalog.video.length + catalog.audio.length > 0) this.#emit("trackschange", null);
     if (source !== undefined && source !== before.source) this.#emit("sourcechange", { source, previous: before.source });
     if (rendition !== undefined && rendition !== before.rendition) this.#emit("renditionchange", { rendition, previous: before.rendition });
@@ -244,7 +244,8 @@ export abstract class PlayerElement extends HTMLElement {
     const { audio } = this.#view.catalog;
     this.#speaker.setVolume(this.#running && audio.length > 0 && !this.muted ? this.#volume : 0);
     this.#blocked = this.#speaker.blocked;
-    this.#controls.draw(this.#view, chooseSound(audio, this.language)?.name ?? "", this.#blocked);
+    const chosen = this.#running ? this.#view.chosen : chooseSound(audio, this.language)?.name;
+    this.#controls.draw(this.#view, chosen ?? "", this.#blocked);
   }
 
   #emit<Type extends keyof PlayerEvents>(type: Type, detail: PlayerEvents[Type]): void {
