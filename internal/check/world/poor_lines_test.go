@@ -22,11 +22,14 @@ faults: [%s]
 		stall, pause = "{do: stall, sources: {}, at: 24s, position: 75%}", "{do: pause, relays: [a], at: 24s, position: 90%}"
 		fourTracks   = "tracks: [v, w, x, y], bitrate: 400kbit"
 	)
+	joiners := fmt.Sprintf(scenario, "bitrate: 1Mbit", "stock: 100%, line: {rate: 1300kbit, rtt: 80ms}", "")
+	sweep(t, "stock-joiners", world.Run{Scenario: saved(t, joiners)}, 1, "", unharmed)
+	joiners = fmt.Sprintf(scenario, "bitrate: 3Mbit", "stock: 100%, line: {rate: 3900kbit, rtt: 80ms}", "")
+	sweep(t, "stock-joiners-at-3M", world.Run{Scenario: saved(t, joiners)}, 1, "was skipped with no failover to explain it", unharmed)
 	for _, c := range []struct {
 		name, channel, viewers, fault string
 		known                         harm
 	}{
-		{"stock-joiners", "bitrate: 1Mbit", "stock: 100%, line: {rate: 1300kbit, rtt: 80ms}", "", harm{breaches{p2: 8, p4: 16}, 8, 24}},
 		{"tracks-at-a-move", fourTracks, "fallback: [b], line: {rate: 5Mbit, rtt: 60ms}", pause, harm{glitches: 8}},
 		{"tracks-at-a-stall", fourTracks, "line: {rate: 5Mbit, rtt: 60ms}", stall, harm{glitches: 8}},
 	} {

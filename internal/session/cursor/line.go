@@ -31,13 +31,14 @@ type Line struct {
 	// Before is its pace on the viewer's last channel.
 	Before Pace
 
-	latest  Pace
-	best    Pace          // of batches and whole groups; a trial may fit in a burst
-	minRTT  time.Duration // when that was measured
-	trip    time.Duration // to confirm the last small group: the round trip, through any proxy
-	timings int           // of batches
-	padded  bool          // latest is from padding that no group has followed
-	clogged bool          // it may still be carrying a group that was given up
+	latest      Pace
+	best        Pace          // of batches and whole groups; a trial may fit in a burst
+	minRTT      time.Duration // when that was measured
+	trip        time.Duration // to confirm the last small group: the round trip, through any proxy
+	timings     int           // of batches
+	padded      bool          // latest is from padding that no group has followed
+	quickestPad Pace          // of all the padding since the last frames
+	clogged     bool          // it may still be carrying a group that was given up
 
 	wroteAt time.Time // when the latest write began
 	wrote   int       // and its size

@@ -104,6 +104,8 @@ func (t *Turn) needs(g *media.Group, behind int) (need time.Duration) {
 			if need = v.Period * 5 / 8; l.Before > 0 {
 				need = min(need, 2*(l.Before.of(g.Size)+l.RTT))
 			}
+		} else if shows && !l.Revocable {
+			need = 4 * l.RTT // two each for the padding and the group. Padding that runs out of time measures nothing
 		}
 		return max(need, joinSlack)
 	case behind > 0:

@@ -83,7 +83,8 @@ func (t *Turn) judgeLateness() {
 		t.wake(cmp.Or(t.unfit, t.now).Add(backlog))
 	case v.Latest() == nil || t.Terms.MaxLatency >= min(v.Period, fanout.Span(v.Latest(), v.Info))+t.Line.RTT/2+2*lastMile:
 		t.fail(FailAlone, lite.CodeUnavailable, fmt.Sprintf("no group has come within the latency budget of %v", t.Terms.MaxLatency))
-	case v.Unstamped: // the source may only be running slow
+	// The source may only be running slow, or the round trip be long for a while.
+	case v.Unstamped, t.Terms.MaxLatency >= min(v.Period, fanout.Span(v.Latest(), v.Info))+2*lastMile:
 		t.fail(FailAlone, lite.CodeUnavailable, t.tooLong())
 	default:
 		t.fail(Fail, lite.CodeTooLong, t.tooLong())

@@ -1,6 +1,7 @@
 package cursor
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -105,13 +106,20 @@ func (t *Turn) try() {
 	case t.trial.end > 0:
 		t.write(t.trial.end, Confirm, trying)
 		p.size -= l.wrote
-	case l.padded && l.latest.of(p.size) <= t.left(p.Born):
-		// A tight line has no time for both, so the padding that cost it the last group stands for this one.
+	case l.padded && l.latest.of(p.size) <= t.left(p.Born), t.onlyJustMissed():
+		// A tight line has no time for both, so what cost it the last group stands for this one's trial.
 		t.trial.steps = 0
 		t.proceed()
 	default:
 		t.pad(p.size/firstTrial, trying)
 	}
+}
+
+// onlyJustMissed reports whether the line has since carried the one group that it lost, and at its best has no time for padding too.
+func (t *Turn) onlyJustMissed() bool {
+	p, l := &t.Parcel, &t.Line
+	needs, left := l.needs(p.size), t.left(p.Born)
+	return t.failures == 1 && !l.padded && l.best > 0 && needs <= left && needs+l.needs(p.size/firstTrial) > left
 }
 
 // tried takes how long a step of the trial took.
@@ -125,6 +133,10 @@ func (t *Turn) tried(took time.Duration, paused bool) {
 	l.measure(tr.busy - max(tr.echo, l.RTT))
 	if l.padded = tr.end == 0 && !paused; paused {
 		l.latest = 0
+	}
+	if l.padded { // a stall at the end of so little would count eight times over
+		l.latest = min(l.latest, cmp.Or(l.quickestPad, l.latest))
+		l.quickestPad = l.latest
 	}
 	rest, spare := l.latest.of(p.size), t.left(p.Born)
 	if tr.end == 0 { // a stock viewer's group needs time for its answer too

@@ -380,3 +380,14 @@ func TestALongBudgetCarriesAStockViewerOverAStallOfItsLine(t *testing.T) {
 		}
 	})
 }
+
+// That signal ends a library's watch, and a round trip may be long only for a while.
+func TestALongRoundTripDoesNotMakeGroupsTooLong(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.Connect(0, false)
+		c.RoundTrip = 2 * time.Second
+		c.WatchWithNotices(lite.Terms{MaxLatency: 3 * time.Second})
+		hubtest.Play(sink, 0, 4)
+		c.ExpectSignal(lite.CodeUnavailable, "the latency budget is 3s")
+	})
+}
