@@ -30,6 +30,8 @@ type rig struct {
 	calls   chan string
 	pullers chan port.Puller
 	sinks   chan port.Sink
+
+	undescribed bool // tracks have no info until the test gives it
 }
 
 // newRig starts a server, after setUp has had it to itself.
@@ -118,7 +120,9 @@ func (*rig) IsState(track string) bool               { return track == "catalog.
 
 func (r *rig) Watch(channel, _ string, _ time.Duration, sink port.Sink) (port.Demand, error) {
 	r.note("watch", channel)
-	sink.Info(media.Info{Timescale: 1000})
+	if !r.undescribed {
+		sink.Info(media.Info{Timescale: 1000})
+	}
 	r.sinks <- sink
 	return demand{}, nil
 }

@@ -3,8 +3,11 @@ package session_test
 import (
 	"io"
 	"testing"
+	"time"
 
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Firefox would throw the answer away.
@@ -18,5 +21,29 @@ func TestAnAnsweredTrackRequestIsNotStopped(t *testing.T) {
 	}
 	if _, err := first.Write([]byte{0}); err != nil {
 		t.Errorf("the client's side was stopped: %v", err)
+	}
+}
+
+// @moq/net would not subscribe without an answer, and gives up after 10 s.
+func TestATrackThatHasHadNoEventIsDescribedAndItsFirstHasThatTimescale(t *testing.T) {
+	r := newRig(t, nil)
+	r.undescribed = true
+	p := r.dial("ws", "/", lite.V05, lite.RoleSubscriber)
+	question := p.request(lite.TrackRequest{Path: "news", Track: "scte35"}.Append(nil))
+	sink := receive(t, r.sinks)
+	sink.(port.Rester).Rests(true)
+	told := must(lite.NewReader(question, lite.V05).TrackInfo()).Timescale
+	p.subscribe(0, "news", "scte35")
+	sink = receive(t, r.sinks)
+
+	g := &media.Group{Seq: 1, Born: time.Now(), Frames: []media.Frame{media.AppendFrame(nil, 3*90_000, []byte("cue"))}}
+	sink.Info(media.Info{Timescale: 90_000})
+	sink.Open(g.Seq, g.Born)
+	sink.Append(g.Frames[0])
+	sink.Deliver(g)
+	group := lite.NewReader(receive(t, p.groups), lite.V05)
+	must(group.GroupHeader())
+	if at, _, err := group.FrameHeader(); err != nil || at != 3*int64(told) {
+		t.Errorf("a frame from 3 s is at %d in a timescale of %d: %v", at, told, err)
 	}
 }

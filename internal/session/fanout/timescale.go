@@ -171,3 +171,16 @@ func (r *rescaler) frame(f media.Frame) media.Frame {
 	delta, r.out = out-r.out, out
 	return media.AppendFrame(nil, delta, payload)
 }
+
+// Rescale returns frames that follow each other in another timescale.
+func Rescale(frames []media.Frame, from, to uint64) []media.Frame {
+	r := newRescaler(to, from)
+	if r.ratio == 0 {
+		return frames
+	}
+	out := make([]media.Frame, len(frames))
+	for i, f := range frames {
+		out[i] = r.frame(f)
+	}
+	return out
+}

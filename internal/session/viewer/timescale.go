@@ -1,0 +1,45 @@
+package viewer
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/session/cursor"
+	"github.com/hitless/hitless/internal/session/fanout"
+)
+
+// @moq/net subscribes only once it has a track's timescale, which a source states with its first group. Where a subscription would get
+// a truer answer than `unavailable`, the viewer is told ownTimescale. If groups then come, its copies of them are converted.
+
+// ownTimescale is so fine that each frame's step can be rounded by itself.
+const ownTimescale = 1_000_000
+
+// makesUpTimescale reports whether to do that for a track with none, which was asked about at some time.
+func (v *Viewer) makesUpTimescale(key fanout.Key, now *fanout.View, asked time.Time) bool {
+	rests := now.Condition < port.CutOff && (now.Rests || time.Since(asked) >= cursor.HoldUnavailable && v.hub.Live(key.Channel))
+	// Only its subscription can show that a library had been watching, and is owed the end. One is enough for that.
+	mayBeOwedEnd := !now.OverAt.IsZero() && v.notices.Taken()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	_, before := v.madeUp[key]
+	if !rests && (before || !mayBeOwedEnd) || !before && len(v.madeUp) >= MaxSubscriptions {
+		return false
+	}
+	if v.madeUp == nil {
+		v.madeUp = map[fanout.Key]bool{}
+	}
+	v.madeUp[key] = true
+	return true
+}
+
+func (v *Viewer) toldTrueTimescale(key fanout.Key) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	delete(v.madeUp, key)
+}
+
+func (v *Viewer) hasOwnTimescale(key fanout.Key) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.madeUp[key]
+}

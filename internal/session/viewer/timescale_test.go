@@ -1,0 +1,32 @@
+package viewer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/session/viewer"
+)
+
+func TestALibraryMaySubscribeOnceToHearOfAnOldEnd(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		c := r.Connect(0, false)
+		c.Watch(lite.NoticeTrack, lite.Terms{})
+		ask := func() string {
+			s := &hubtest.Stream{Client: c}
+			c.TrackInfo(s, lite.TrackRequest{Path: "news", Track: "video"})
+			return s.End
+		}
+		time.AfterFunc(time.Second, func() {
+			r.Mu.Lock()
+			defer r.Mu.Unlock()
+			r.Sinks["video"].Signal(port.Unavailable, "no source")
+			r.Sinks["video"].(port.Concluder).Over(time.Now().Add(-time.Minute))
+		})
+		if first, second := ask(), ask(); first != "fin" || second != "unavailable" {
+			r.Errorf("its questions ended with %s and %s", first, second)
+		}
+	})
+}
