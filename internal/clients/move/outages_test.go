@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/hitless/hitless/internal/clients/move"
@@ -20,5 +21,43 @@ func TestTheFirstOfManySilentRelaysToWakeIsFoundWithinThreeSeconds(t *testing.T)
 	}
 	if slowest > 3000 {
 		t.Errorf("the slowest took %d ms", slowest)
+	}
+}
+
+func TestAViewerOfEventsDoesNotBounceBetweenRelaysThatAreCutOff(t *testing.T) {
+	w := newWorld(t, "ab", "ab", inOrder)
+	w.each("ab", func(r *relay) { r.stalled, r.findsCut = true, 1000 })
+	w.tell(move.Event{Kind: move.Watch, Sub: 1, Channel: "tv", Budget: 4000, Sparse: true})
+	w.until(3000)
+	w.each("ab", func(r *relay) { r.cutOff = true })
+	if w.until(9000); w.requests != 2 {
+		t.Errorf("%d requests", w.requests)
+	}
+	w.relay("b").cutOff = false
+	if w.until(10_000); len(w.conns) != 1 || w.conns[0].relay.name != "b" || len(w.story) > 0 {
+		t.Errorf("it holds %d connections, and said %v", len(w.conns), w.story)
+	}
+	w.share("events-cut-off")
+}
+
+func TestACrowdThatSharesAnOrderSpreadsOverOtherSites(t *testing.T) {
+	for viewers, want := range map[int]int{400: 1, 600: 2, 25_000: 4} {
+		reached := map[string]bool{}
+		for seed := range uint32(30) {
+			w := newWorld(t, "abwxyz", "abwxyz", move.Config{InOrder: true, Spare: move.SpareNever, Seed: 1 + seed*40_503})
+			w.site("ab")
+			w.each("ab", func(r *relay) { r.viewers = viewers })
+			w.watch()
+			w.until(3000)
+			w.each("ab", func(r *relay) { r.cutOff = true })
+			w.resumed()
+			_, relay, _ := strings.Cut(w.story[len(w.story)-1], "@")
+			if reached[relay] = true; viewers == 25_000 && seed == 2 {
+				w.share("crowd-spreads")
+			}
+		}
+		if len(reached) != want {
+			t.Errorf("a crowd of %d went to %v", viewers, reached)
+		}
 	}
 }

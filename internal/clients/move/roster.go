@@ -66,12 +66,14 @@ func (r *Roster) takeFrom(relays []string, now Time, turn func(relay string) Tim
 			continue
 		}
 		if r.lists(relay) {
-			r.queue = append(without(r.queue, relay), relay)
+			r.putLast(relay)
 		}
 		return relay, Never
 	}
 	return "", again
 }
+
+func (r *Roster) putLast(relay string) { r.queue = append(without(r.queue, relay), relay) }
 
 func (r *Roster) lists(relay string) bool { return slices.Contains(r.queue, relay) }
 

@@ -198,7 +198,7 @@ func (s *subscription) flowing(l *leg, born Time) {
 			other.cutOff = Never
 		}
 	}
-	if l.standing() == 2 {
+	if l.standing() == 2 && p.now >= s.settlesAt(l) {
 		s.keep(l)
 	}
 }

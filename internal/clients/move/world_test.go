@@ -55,10 +55,11 @@ type relay struct {
 	refuses  move.Cause // connections fail with this
 	verdict  move.Cause // requests end with this, after a while
 	cutOff   bool
-	stalled  bool // it has no new groups, but says that it lives
-	sheds    bool // it never gets a group with an even number
-	knows    bool // and says so, once a period
-	whole    bool // it says that it reaches the whole mesh
+	findsCut move.Time // so long after a request
+	stalled  bool      // it has no new groups, but says that it lives
+	sheds    bool      // it never gets a group with an even number
+	knows    bool      // and says so, once a period
+	whole    bool      // it says that it reaches the whole mesh
 	draining bool
 	crowded  bool
 	siteFull bool // it says so in each notice
@@ -256,7 +257,7 @@ func (w *world) speak(c *conn, q *request) bool {
 			say(move.Event{Kind: move.CutOff}, 0)
 		}
 		return false
-	case r.cutOff != q.cutOff:
+	case r.cutOff != q.cutOff && w.now >= q.since+r.findsCut:
 		q.cutOff = r.cutOff
 		say(move.Event{Kind: map[bool]move.EventKind{true: move.CutOff, false: move.Stay}[r.cutOff]}, w.now+200)
 	}

@@ -1,8 +1,9 @@
 import type { Conn } from "./conn.ts";
 import type { Event } from "./event.ts";
+import { leastCrowd } from "./gate.ts";
 import { plan } from "./plan.ts";
 import type { Policy } from "./policy.ts";
-import { without } from "./roster.ts";
+import { share, without } from "./roster.ts";
 import { guarded, toldToPark } from "./spare.ts";
 
 /** Takes in what a relay says of its neighbours. */
@@ -60,4 +61,12 @@ export function passOver(p: Policy, relay: string, until: number): void {
   if (!conn || conn.up) return;
   for (const leg of conn.legs) leg.close();
   conn.close("unused");
+}
+
+/** Has a crowd whose site may be lost begin at different relays of the others. */
+export function spreadOut(p: Policy): void {
+  const [far = []] = candidates(p, true);
+  const among = Math.min(far.length, 1 + share(p.gate.crowd, 1, leastCrowd));
+  if (!p.config.inOrder || p.near.length === 0 || among < 2) return;
+  for (const relay of far.slice(0, p.random.below(among))) p.roster.putLast(relay);
 }

@@ -44,10 +44,14 @@ export class Roster {
         again = Math.min(again, at);
         continue;
       }
-      if (this.queue.includes(relay)) this.queue = [...without(this.queue, relay), relay];
+      if (this.queue.includes(relay)) this.putLast(relay);
       return [relay, never];
     }
     return [undefined, again];
+  }
+
+  putLast(relay: string): void {
+    this.queue = [...without(this.queue, relay), relay];
   }
 
   restsUntil(relay: string): Time {

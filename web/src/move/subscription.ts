@@ -7,7 +7,7 @@ import { shareLine } from "./line.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { quorum, share, without } from "./roster.ts";
-import { keep, makeRoom, mayBeCutOff, Search, seek, sweeping } from "./search.ts";
+import { keep, makeRoom, mayBeCutOff, Search, seek, settlesAt, sweeping } from "./search.ts";
 
 export const unavailableAfter = 8000;
 const overtime = 1200;
@@ -241,7 +241,7 @@ export class Subscription {
     for (const other of leg.conn.legs) {
       if (!this.state && born > other.cutOff && (other === leg || (other.sub.state && other.sub.channel === this.channel))) other.cutOff = never;
     }
-    if (leg.standing === 2) keep(this, leg);
+    if (leg.standing === 2 && this.p.now >= settlesAt(this, leg)) keep(this, leg);
   }
 
   #signal(cause: Signal): void {
