@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -52,12 +53,28 @@ func TestACrowdThatSharesAnOrderSpreadsOverOtherSites(t *testing.T) {
 			w.each("ab", func(r *relay) { r.cutOff = true })
 			w.resumed()
 			_, relay, _ := strings.Cut(w.story[len(w.story)-1], "@")
-			if reached[relay] = true; viewers == 25_000 && seed == 2 {
+			if relay == "y" && !reached[relay] {
 				w.share("crowd-spreads")
 			}
+			reached[relay] = true
 		}
 		if len(reached) != want {
 			t.Errorf("a crowd of %d went to %v", viewers, reached)
+		}
+	}
+}
+
+func TestAHandshakeThatEndsJustInTimeIsKept(t *testing.T) {
+	for queued := move.Time(2000); queued < 2400; queued += step {
+		w := newWorld(t, "ab", "ab", inOrder)
+		w.watch()
+		w.until(3000)
+		w.relay("a").refuses = move.Gone
+		w.pause("b", queued)
+		w.until(3000 + queued + step)
+		shaken := slices.DeleteFunc(slices.Clone(w.conns), func(c *conn) bool { return !c.up })
+		if w.until(6000); len(shaken) > 0 && !slices.Contains(w.conns, shaken[0]) {
+			t.Errorf("it was closed after a wait of %d ms", queued)
 		}
 	}
 }

@@ -146,6 +146,7 @@ export class Conn {
     const { now } = this.#p;
     let limit = this.dialled + dialLimit(this.#p);
     this.expired = false;
+    if (this.up) limit = Math.max(limit, this.asked + maxRoundTrip + answerGrace);
     if (this.answers > 0) {
       const refresh = this.#keepAsking();
       const due = this.#silentAt();
