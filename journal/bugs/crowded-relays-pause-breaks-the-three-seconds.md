@@ -31,3 +31,17 @@ In one drill 1,400 viewers filled a core while a far twin was down for 110 s. Th
 
 A full pair of one core each, with 2,600 thin viewers, shows it. One drained and returned, and the other paused 30 s later: 1,322 resumed late and none skipped. Before spares were counted, 1,269 did and 638 groups were skipped.
 With the pause 140 s after the return, the movers had gone back and the run held. Each was run once.
+
+## The cap, tried again
+
+`TestACrowdWithoutSparesMovesInTime` has three crowds, on cores at a hundredth of their speed. Each cell is one run: breaches of P2, and viewers who skipped.
+
+| | 60 who want no spare | 60 who have just moved | 120, when half the site pauses |
+|---|---|---|---|
+| Before | 30, 23 | 23, 18 | 2, 8 |
+| Newcomers are refused at five viewers without a spare, which is 500 a core | 0, 2; only 10 are admitted | 21, 16 | 0, 6 |
+| Libraries are told of a crowd a hundred times as large | 17, 17 | 16, 10 | 0, 3 |
+| [A handshake that ends late is kept](a-queued-handshake-is-thrown-away-as-it-ends.md) | 29, 23 | 24, 18 | 0, 2 |
+
+Only the last was kept. Under default settings the cap changes little: those who lack a spare are movers, who can't be refused, or have just lost theirs.
+It helps an audience that turns spares off, by refusing five in six. A viewer that lists one relay asks in the same way, and would be refused for nothing.

@@ -13,3 +13,6 @@
 **Open.** A stock viewer whose connection has ended comes back as a newcomer, so a site at its limit can keep it out for good: 1 to 5 of 78 in a pair. Shedding from a relay that has no room for one more viewer was tried, and changed nothing, since the limit is the site's.
 
 **Tests.** `TestViewersWhoLeftDuringAPauseKeepNobodyOut`, in `internal/check/world`. `TestAFullSiteTakesItsStockViewersBack` marks the rest.
+
+**Why the rest stays.** A stock viewer who was watching and one who was being refused send a restarted relay the same hello and the same request, with no start group. The relay has kept nothing, so it can't let in the first and refuse the second.
+Letting both in would give away the room that is kept for a neighbour's viewers.
