@@ -52,11 +52,13 @@ type sealedTakes struct {
 }
 
 // RestoreTake implements session.Takes.
-func (r *Relay) RestoreTake(take status.Take) { r.restore(status.Choices{Takes: []status.Take{take}}) }
+func (r *Relay) RestoreTake(take status.Take) {
+	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Restore(now, status.Choices{Takes: []status.Take{take}}) })
+}
 
 // restore takes effect before anything that the router is told afterwards.
 func (r *Relay) restore(kept status.Choices) {
-	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Restore(now, kept) })
+	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Load(now, kept) })
 }
 
 // noteTakes returns the core's OnTake. report may be nil.

@@ -59,6 +59,7 @@ test("an operator sees both sources on the live page, and takes one", async (t) 
   await sees("figure:has(.active)", "main");
   await sees(".channel", "1 watching");
   assert.equal(seen(), "main");
+  assert.ok(await page.getByText("Automatic").isEnabled(), "a manual failover, which is no take, could not be ended");
 
   await page.getByLabel("Take backup").click();
   await sees("#answer", "Confirmed by");

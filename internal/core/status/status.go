@@ -146,6 +146,8 @@ type Failure struct {
 type Choices struct {
 	Takes    []Take    `json:"takes"`
 	Failures []Failure `json:"failures"`
+	// Replaced are takes of an older release that some of those have followed.
+	Replaced []Take `json:"replaced,omitempty"`
 }
 
 // A Standing says what keeps a channel on a standby under manual failback. The zero value is for nothing.

@@ -149,7 +149,7 @@ export function drawDesk(chosen, asked) {
   dropOutdatedAnswer(chosen, asked);
   show("operated", name(channel));
   show("choice", chosen?.choice ?? "The mesh chooses the source.");
-  automatic.disabled = !chosen?.take;
+  automatic.disabled = !chosen; // it also ends a manual failover, which may be another relay's alone
 }
 
 automatic.addEventListener("click", () => void take(""));
