@@ -21,8 +21,10 @@ With `failback: manual` and no take, such a gap at the main source moved an edge
 
 **Cause.** The publisher can fill a gap only when the sound resumes, so the group ended 0.3 s late. The edge took the source for dead after 190 ms, though its pictures were coming, and then made it prove itself.
 
-**Fix.** While another track flows from a source that is taken, or whose failback is manual, it gets all the time that players have. A longer gap is still filled from the other source. A track then returns to a taken source at the first boundary at which that is on time.
+**Fix.** While another track comes on time from a source that is taken, or whose failback is manual, it gets all the time that players have. A longer gap is still filled from the other source. A track then returns to a taken source at the first boundary at which that is on time.
 
 **Tests.** `TestTheSoundIsSoonBackOnTheTakenSourceAfterAGap` and `TestAGapInTheSoundAcrossABoundaryIsNoFailoverUnderManualFailback` in `test/feeds`.
+
+**What failed.** At first any frame of another track counted. A sweep showed that a source which slowed down was then left later (`TestATakenSourceThatSlowsOnAllItsTracksGetsNoMoreTime`).
 
 **Cost.** Such a track's failover takes up to 700 ms. After a second long gap in ten minutes it waits out its hold, so that it doesn't oscillate.

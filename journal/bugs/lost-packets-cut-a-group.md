@@ -19,4 +19,7 @@
 
 On 900 other seeds, 270 ms still left one, against four. It would also put a silent failover at a group's end past its target of 250 ms, for every viewer, to spare only viewers of early frames a cut. None was kept.
 
+A later try gave the long grace to a route with two gaps of over 25 ms in the last 30 s. Of 600 seeds from 4470000000, 3 breached P5 where 8 had, and the hit's p99 rose from 270 to 310 ms.
+It was not kept either. Every busy relay has such gaps, and that is where a failover has the least time to spare.
+
 Since [recurring stalls lengthen the grace](slow-hosts-change-the-source-again-and-again.md), two such cuts in five minutes are followed by none for ten, unless a group would be too late for players. The first can't be avoided: until the packet is resent, the edge has had just what a relay that lost power would have sent.

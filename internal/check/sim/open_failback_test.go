@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 const twoWays = `
@@ -102,4 +103,14 @@ faults:
   - {do: slow, links: [[r2, r0]], at: 29.729s, rate: 1.024kbit}
   - {do: take, sources: {name: main}, at: 33.995s, for: 14.736s, to: r3}
 `)
+}
+
+func TestATakenSourceThatSlowsOnAllItsTracksGetsNoMoreTime(t *testing.T) {
+	t.Parallel()
+	lateness := func(tracks string) time.Duration {
+		return pass(t, diamond{declared: true, shape: "tracks: " + tracks}.with("do: take, at: 6s, to: edge, "+main, "do: slow, at: 13.4s, for: 6s, "+main)).Lateness()
+	}
+	if alone, together := lateness("[video]"), lateness("[video, audio]"); together > alone+50*ms {
+		t.Errorf("a group was %v late, and only %v with one track", together, alone)
+	}
 }

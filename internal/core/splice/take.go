@@ -66,12 +66,13 @@ func (s *Splicer) toTake(now time.Time) *candidate {
 	return nil
 }
 
-// siblingHears reports whether c's source is sending another track of the channel to this relay's viewers.
+// siblingHears reports whether c's source is sending another track of the channel to this relay's viewers, on time.
 // A gap in this one is then in its feed, and is no failure of the source or the path.
 func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
 	return slices.ContainsFunc(s.channel.tracks, func(other *Splicer) bool {
 		its := other.active
-		return other != s && other.continuous() && its != nil && its.Source == c.Source && its.answered && now.Sub(its.heard) < its.tolerated()
+		return other != s && other.continuous() && its != nil && its.Source == c.Source && its.answered &&
+			now.Sub(its.heard) < its.tolerated() && its.heard.Sub(other.reached(its)) < slipsAfter
 	})
 }
 
