@@ -16,9 +16,15 @@ So nothing changes for channels of 3 Mbit/s or more, for a relay whose port is u
 
 The first schedule now follows the bitrate too. It had kept each group's size at admission, so those who joined after a rise were given slots that were already full.
 
-**Cost.** Beyond that load, up to half of a thinner channel's viewers get each group up to 750 ms later, though the bitrate may never rise.
+**Cost.** Beyond that load, up to half of a thinner channel's viewers get each group up to 750 ms later, though the bitrate may never rise. These are single runs in virtual time, of 1 Mbit/s on a port of 100:
 
-**Open.** The ends of groups of 16 kB or less are never held, so a picture that is still at 64 kbit/s or less is not covered. Nor is all of a rise of over eightfold, or to far over 3 Mbit/s, unless the track had that bitrate in the last 15 minutes.
+| Viewers | The latest group, before | Now | Beyond the time for a burst, which the target forgives |
+|---|---|---|---|
+| 5 | 21 ms | 21 ms | 0 |
+| 15 | 76 ms | 186 ms | 0 |
+| 30 | 362 ms | 750 ms | 150 ms |
+
+**Open.** The ends of groups of 16 kB or less are never held, so a picture that is still at 64 kbit/s or less is not covered. Nor is all of a rise of over eightfold, or to far over 3 Mbit/s. All of these are covered if the edge saw the higher bitrate in the last 15 minutes.
 A catalog's `bitrate` would be better than this guess, but admission does not see catalogs.
 
 **Test.** `TestAFullEdgeHarmsNobodyWhomItHasAdmitted`, in `internal/check/world`.

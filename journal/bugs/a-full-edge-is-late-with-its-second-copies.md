@@ -35,7 +35,7 @@ So its slot is now that much before its deadline, and it is admitted only while 
 
 **Fix, for streams.** The next group's frames of 12 stream viewers overtook the last second copies, and 7 of 72 viewers froze. After a failover they now wait for those copies.
 
-**Fix, for skew that admission forgot.** While a lagging standby restarted, the edge saw no skew, and filled. It now remembers a source's skew for 15 minutes. And the room for a neighbour's viewers left the lag out, so a drain put 36 on an edge for 21. It now counts.
+**Fix, for skew that admission forgot.** While a lagging standby restarted, the edge saw no skew, and filled. It now remembers a source's skew for 15 minutes. And the room for a neighbour's viewers left skew out, so a drain put 36 on an edge for 21. It now counts.
 
 [The slow source](a-slow-source-is-left-too-late.md) and [the still picture](../slots-for-a-peak.md) have their own entries.
 

@@ -15,4 +15,7 @@ The first guess was that the relay's timer ran late. It was under 10 ms late.
 The relay brought those repairs on itself: it sent pings behind a late end, so that TCP would find a loss within a round trip. It now does so only if the repair would be in time (`cursor/deadline.go`). An end that goes alone is sent again only after a timeout, and the abort comes first. 30 runs of 30 then held.
 Writing no end so late cured it, but failed four tests of slow lines. Doing so only after a loss passed those, and was undone too: an independent test showed that it left viewers on modest lines dark for good.
 
-**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`. No other test of overload there lets a breach of P3 by any more.
+**Open.** Another track's packets can reveal the loss as the pings did: with two tracks, 1 or 2 of about 200 groups were stale, in four runs of four at 80 and 200 ms, and none at 30 ms.
+An end that is lost looks like one on its way until the kernel resends it. So only refusing or aborting every late end would close that, which is the cure that failed.
+
+**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`, which is marked for what is open. No other test of overload there lets a breach of P3 by any more.

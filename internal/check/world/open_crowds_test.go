@@ -44,6 +44,10 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 			edges: 2, seconds: 28, skewMS: 450, viewers: []string{ofWholeGroups + "count: 36, join: 1s..8s"},
 			faults: []string{"do: drain, relays: [r0-1], at: 10s", kill + "at: 20s, position: 1%"},
 		}, 18},
+		"filled by movers whose groups go ahead": {crowd{
+			edges: 2, seconds: 34, skewMS: 450, viewers: []string{newsViewers + "count: 78, join: 1s..12s"},
+			faults: []string{"do: drain, relays: [r0-1], at: 16s", "do: stall, sources: {role: active}, at: 26s, position: 92%"},
+		}, 54},
 		"filled while a lagging standby restarted": {crowd{
 			seconds: 36, skewMS: 450, viewers: []string{ofWholeGroups + "count: 5, join: 1s..2s", ofWholeGroups + "count: 37, join: 13s..16s"},
 			faults: []string{"do: kill, sources: {role: standby}, at: 8s, for: 12s", kill + "at: 28s, position: 1%"},

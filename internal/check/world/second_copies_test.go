@@ -105,20 +105,22 @@ func TestADrainedEdgesViewersOutlastTheNextFailover(t *testing.T) {
 // A viewer's slot is fixed when it joins.
 func TestAFullEdgeHarmsNobodyWhomItHasAdmitted(t *testing.T) {
 	t.Parallel()
+	const fans = "at: [r0], channels: [sport], "
 	still := func(share string) crowd {
-		return crowd{quiet: []string{"during: 0s..12s, share: " + share}, viewers: []string{"count: 37, at: [r0], channels: [sport], join: 1s..8s"}}
+		return crowd{quiet: []string{"during: 0s..12s, share: " + share}, viewers: []string{fans + "count: 37, join: 1s..8s"}, faults: []string{lateKill}}
 	}
 	for name, c := range map[string]struct {
 		crowd
 		served int
 	}{
-		"joined during a still picture": {still("20%"), 37},
-		"joined during a calm scene":    {still("50%"), 37},
-		"short budgets behind others":   {crowd{viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}}, 64},
+		"joined during a still picture":  {still("20%"), 37},
+		"joined during a spell of black": {crowd{quiet: []string{"during: 8s..38s, share: 5%"}, viewers: []string{fans + "count: 1", fans + "count: 36, join: 30s..36s"}}, 37},
+		"short budgets behind others":    {crowd{viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}}, 64},
 	} {
 		c.faults = []string{lateKill}
 		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, 54))
 	}
+	markAll(t, map[string]knownHarm{"joined a channel that had only been black": {still("5%"), harm{glitches: 20}}})
 }
 
 // servesUnharmed checks that so many played by some second, and that nobody froze or skipped.

@@ -22,11 +22,16 @@ func shortOfPackets(line string) crowd {
 
 func TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup(t *testing.T) {
 	t.Parallel()
-	for _, rtt := range []string{"10ms", "80ms"} {
-		sweep(t, rtt, shortOfPackets("{rtt: "+rtt+"}").run(t), 3, "", func(t *testing.T, r *judge.Report) {
-			if h := harmOf(r); h.p1+h.p3 > 0 || r.Groups < 100 || r.Missed < 100 {
-				t.Fatal(r)
-			}
-		})
+	fresh := func(t *testing.T, r *judge.Report) {
+		if h := harmOf(r); h.p1+h.p3 > 0 || r.Groups < 100 || r.Missed < 100 {
+			t.Fatal(r)
+		}
 	}
+	for _, rtt := range []string{"10ms", "80ms"} {
+		sweep(t, rtt, shortOfPackets("{rtt: "+rtt+"}").run(t), 3, "", fresh)
+	}
+	const mark = `P1 held(?s:.*)P3 BREACHED\s+\d after no fault.*\(stock, TLS.* at the age of 4(\.[01]\d*)?s`
+	twoTracks := shortOfPackets("{rtt: 80ms}")
+	twoTracks.edits = append(twoTracks.edits, "bitrate: 12kbit", "tracks: [v, w], bitrate: 8kbit", "count: 60", "count: 36")
+	sweep(t, "two tracks", twoTracks.run(t), 2, mark, fresh)
 }

@@ -79,8 +79,8 @@ func (r *Room) LeavesWhole(p Price) bool {
 	return p.Thin() && !prolonged && r.whole.needs(nearlyFull).bits <= port
 }
 
-// Thin reports whether the groups are only a few packets each.
-func (p Price) Thin() bool { return p.Size <= thinGroup }
+// Thin reports whether the groups are only a few packets each, and not just for a still picture.
+func (p Price) Thin() bool { return p.Size+p.Lulled <= thinGroup }
 
 // InOneWrite reports whether a viewer who could be sent its groups ahead had better get each whole, at price p.
 // That halves the packets of a thin group. It is done until such groups make a burst, and for as long as the cores are fuller than the port.

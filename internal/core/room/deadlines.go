@@ -3,6 +3,8 @@ package room
 import (
 	"math"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // The limits leave second copies lastSlot. A short budget leaves a viewer less, and so does a standby that
@@ -71,4 +73,15 @@ func (r *Room) outlastsLag(p Price) bool {
 	r.lagging.add(p, weight)
 	defer r.lagging.add(p, -weight)
 	return r.lagging.needs(newcomerLimits.burst).bits <= rate
+}
+
+// portForSkew is the slowest port that meets the limits which skew sets. A short budget counts as no more than the worst skew.
+func (r *Room) portForSkew() float64 {
+	const worst = lastSlot - media.MaxSkew - 2*slotStep
+	rate, before := r.lagging.needs(newcomerLimits.burst).bits, 0.0
+	for i, copies := range r.deadlines {
+		before += copies.bits
+		rate = max(rate, before/max(time.Duration(i)*slotStep, worst).Seconds())
+	}
+	return rate
 }

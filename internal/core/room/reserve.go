@@ -6,10 +6,10 @@ var surplusLimits = func(l limits) limits {
 	return l
 }(moverLimits)
 
-// portNeeded is the rate of the port that the viewers would need at a neighbour: at the bitrates that they have lately had, and beside standbys that lag.
+// portNeeded is the rate of the port that the viewers would need at a neighbour: at the bitrates that they have lately had, and for the skew of their sources.
 func (r *Room) portNeeded() float64 {
 	now := r.leastPort(surplusLimits, 0)
-	worst := max(now, r.lagging.needs(newcomerLimits.burst).bits) * (1 + r.lulled/max(r.mean.bits, 1))
+	worst := max(now, r.portForSkew()) * (1 + r.lulled/max(r.mean.bits, 1))
 	return max(now, min(worst, r.port().Load.Ceiling)) // more would pass for a larger port
 }
 
