@@ -6,3 +6,5 @@
 and the next group, which waited behind it, comes up to 3.9 s after the fault. A wider margin would skip copies that fit, which `TestASecondCopyThatJustFitsASlowLineIsSent` forbids; it would have to follow the line's own spread.
 
 **Test**, marked as expected to fail: `TestASecondCopyThatJustMissesDoesNotBreakThePromiseToResume`, in `internal/session/send`.
+
+**Why the line's spread would not do either.** In that test and in `TestASecondCopyThatJustFitsASlowLineIsSent` every timing is the same until the copy is sent: the line slows while nothing is being confirmed. One needs the copy sent, and the other needs it skipped.

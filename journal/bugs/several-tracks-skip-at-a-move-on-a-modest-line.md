@@ -69,3 +69,15 @@ Two seeds of twelve at the busy relay skip groups, against all twelve before. Th
 
 **Tests.** `TestMoversOnANarrowLineSkipNothingAtABusyRelay` has lost its mark. `internal/session/send/narrow_test.go` has two more.
 `TestViewersOnPoorLinesAreUnharmed` has the freezes that are left, and is expected to fail.
+
+## Holds that allow for all of a viewer's tracks
+
+These are the viewers of 32 who froze, with four tracks on 5 Mbit/s, in virtual time. Nobody skipped, and the promises held.
+
+| | The source stalls at 5% | 75% | 95% | The relay pauses at 20% | 90% |
+|---|---|---|---|---|---|
+| As it is | 0 | 27 | 27 | 0 | 29 |
+| The hold counts every track's bytes | 0 | 19 | 27 | 32 | 29 |
+| So do the rules for slow lines | 19 | 19 | 19 | 31 | 31 |
+
+Neither was kept.

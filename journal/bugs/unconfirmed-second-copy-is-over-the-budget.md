@@ -8,7 +8,17 @@ After a fault early in a group, a viewer on TCP is spared the round trip that co
 
 **Open for whole delivery.** A line that falls from four times the bitrate to under the bitrate, just at that group, brings it late: at the age of 4.26 s in seed 29524.
 Confirming it always would add a round trip to every such failover, on lines that [resume late already](stock-viewer-on-a-slow-line-resumes-late.md).
-Writing it in parts, as a long budget does, would catch most collapses without that. It was not tried on lossy lines.
+Writing it in parts, as a long budget does, would catch most collapses without that.
+
+**Both were built.** In virtual time, 32 stock viewers of 3 Mbit/s had 80 ms, and their source stalled as a group began. These are the breaches of P2:
+
+| The line | As it is | Always confirmed | In parts |
+|---|---|---|---|
+| 12 Mbit/s | 0 | 0 | 0 |
+| The same with 1% loss | 0 | 0 | 2 |
+| 7 Mbit/s | 0 | 2 | 0 |
+
+Confirming passes the marked test, and fails `TestAStockViewerSavesARoundTripWhenThePromiseToResumeIsAtRisk`. Each breaks a promise at one fault to keep another at two, so neither was kept.
 
 **Test**, marked as expected to fail: `TestAStockViewerWhoseLineCollapsesInAFailoverGetsNoOldGroup`, in `internal/session/cursor`.
 
