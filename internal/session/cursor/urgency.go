@@ -113,3 +113,18 @@ func (c *Cursor) NextWrite(group, batch int) int {
 	}
 	return group
 }
+
+// EarlyCopy returns the bytes of a second copy that a viewer of early frames is owed at once, which NextWrite leaves out.
+func (c *Cursor) EarlyCopy(v *fanout.View) (size int) {
+	o := &v.Open
+	if cut := c.writing && c.attempt == o.LastCut || !c.writing && !c.brokeOff.IsZero(); c.Delivery != fanout.Early || !cut {
+		return 0
+	}
+	if rest := v.From(c.next); len(rest) > 0 {
+		return rest[0].Size
+	}
+	for _, f := range o.Frames {
+		size += len(f)
+	}
+	return size
+}

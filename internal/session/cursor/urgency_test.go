@@ -117,3 +117,18 @@ func TestAMoversFirstGroupSetsItsPaceToo(t *testing.T) {
 		t.Errorf("after groups %v with no wait, the next is owed after %v", r.got, offset)
 	}
 }
+
+func TestAStreamsSecondCopyIsKnownBeforeItsTurn(t *testing.T) {
+	r := run{Cursor: cursor.New(cursor.Contract{Delivery: fanout.Early, Terms: lite.Terms{MaxLatency: media.DefaultBudget}, Notices: true}, start, start), now: start}
+	for i := range r.lines {
+		r.lines[i] = 1e6
+	}
+	frames := []media.Frame{make(media.Frame, 100), make(media.Frame, 200)}
+	r.track.Open = fanout.Opening{Attempt: 1, Born: start, Frames: frames}
+	r.turn(new(cursor.Turn))
+	before := r.EarlyCopy(&r.track)
+	r.track.Open.Attempt, r.track.Open.LastCut = 2, 1
+	if after := r.EarlyCopy(&r.track); before != 0 || after != 300 {
+		t.Errorf("it is owed %d bytes before the cut, and %d after", before, after)
+	}
+}

@@ -81,6 +81,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 			offset = cursor.JoinPatience / 4
 		}
 		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
+		sub.earlyCopy = sub.cursor.EarlyCopy(v)
 		q := &s.tcp
 		if sub.cursor.Line.Revocable {
 			q = &s.quic
@@ -247,7 +248,7 @@ func packing(size int) float64 {
 }
 
 func (s *Subscription) nextWrite() int {
-	return s.cursor.NextWrite(s.track.Size(), s.track.BatchSize())
+	return s.earlyCopy + s.cursor.NextWrite(s.track.Size(), s.track.BatchSize())
 }
 
 // queue is a heap of turns. The keys are copied into it, since each subscription that a

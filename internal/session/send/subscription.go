@@ -55,6 +55,7 @@ type Subscription struct {
 	owedFrom     time.Time     // that, or when its group will be whole, if that is later
 	begunBefore  int64         // Meter.Begun, at queuedAt
 	waited       time.Duration // from then for the latest turn
+	earlyCopy    int           // cursor.Cursor.EarlyCopy, at queuedAt
 	prepaid      int           // bytes booked on the port for this turn
 	cursor       cursor.Cursor
 	hold         fanout.Hold
