@@ -56,6 +56,22 @@ Two cases of the independent test put 120 and 132 viewers on a pair of edges, of
 
 A single edge admits 74 as before, unless [sources are skewed or budgets are short](bugs/a-full-edge-is-late-with-its-second-copies.md), and the limits on cores have not changed.
 
+## The share of a port
+
+80 viewers of 1 Mbit/s came to one edge with `egress: 100Mbit/s`, and the main source was killed. All were real processes on a busy machine. The two builds alternated, three times each.
+
+| Delivery | Standby | dcde4000 admitted | Harmed | Admitted now | Harmed |
+|---|---|---|---|---|---|
+| Ahead | In step | 75 (79%) | 15 skipped in one run | 75 (79%) | 15 skipped in one run, and 1 froze in another |
+| Ahead | Leads by 500 ms | 75 | 15 or 16 skipped | 50 (53%) | 0 |
+| Ahead | Lags by 500 ms | 75 | 0 | 57 (60%) | 0 |
+| Whole | In step | 42 (44%) | 0 | 42 (44%) | 0 |
+| Whole | Lags by 500 ms | 42 | 12 or 13 resumed late | 18 or 19 (20%) | 0 |
+
+The kill in the first three rows was due 50 ms before a group's last frame. The skips in the first were not traced, but look like [a fault just after the standby's end](bugs/a-full-edge-is-late-with-its-second-copies.md). The third row's limit is for a stall, which these runs did not have.
+
+In virtual time, a pair of edges for 74 each admits 79 in all with sources in step, 57 if the standby lags by 500 ms, and 48 if it leads by 450. Of whole groups it admits 46, or 19 with that lag.
+
 ## Viewers a core
 
 `bench/capacity 2 tls 5000 350` and `bench/capacity 1 quic 1900 130` ran side by side on an idle machine of 32 cores. The two builds alternated, three times each. Every promise held, and nobody froze or skipped.

@@ -18,6 +18,14 @@ That tells a port from slow lines within 4 s, withholds nothing, and gives the r
 
 The limit is 7. In five of those eight runs on a port, most of its rate had been wasted for the whole minute. Now each settles in 10 to 30 s.
 
+With real processes, 60 viewers of 3 Mbit/s came within a second to a token bucket of 50 Mbit/s. The ratio was 26 to 75, and the rate was read as 48. These are the groups delivered in each period:
+
+| Viewers | dcde4000, for 40 s: two runs | Now: one run |
+|---|---|---|
+| TLS | 0 or 1 | 12, from 10 s after the crowd |
+| QUIC | 0 to 5 | 10 or more from 4 s, and a steady 12 from 16 s |
+| Round trips of 40 ms | 0 or 1 | About 11, from 16 s |
+
 The limit may still be a line that the whole audience shares, so it can't last for ever:
 
 | How it ends | Result |

@@ -62,3 +62,6 @@ In simulation both marked tests passed, and a large port admitted all 60 viewers
 So the delivered rate finds a token bucket well: 47.5 Mbit/s of payload for 50, within 150 ms on TCP with no round trip to speak of. But totals cannot tell a port from one fast line beside several that carry little: there too, many deliver no more than one.
 That takes evidence that single connections slow down as others join, which was not tried. And with a round trip of 40 ms a fast line looks slow for its first second, so steps that are quick enough for slow lines overfill a small port.
 On QUIC the library counts only bytes sent and lost, which overrated a full port by half unless the rate was taken over 900 ms.
+
+That evidence now [ends an overfill](overfilled-port-never-recovers.md). It takes 4 s of a full port, so it can't prevent one.
+It was also tried, with a lower bar for a busy connection, on a relay that is short of packets and not of bits. Nobody was dismissed there, and viewers kept skipping.
