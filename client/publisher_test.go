@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func (w *world) publisher() (*client.Publisher, *client.Track) {
@@ -250,6 +251,15 @@ func TestCloseGivesTheNextRelayTimeToAskForTheLastGroup(t *testing.T) {
 
 // To the mesh, the loss of the later connection would be the crash of a new process.
 func TestCloseFinishesACopyThatItOpenedDuringAPause(t *testing.T) {
+	closeDuringPauses(t, 1500*time.Millisecond)
+}
+
+func TestCloseFinishesACopyWhoseRelayStaysPaused(t *testing.T) {
+	knownbug.Always(t, `the second relay had received "lost"`)
+	closeDuringPauses(t, 12*time.Second)
+}
+
+func closeDuringPauses(t *testing.T, second time.Duration) {
 	inWorld(t, 2, func(w *world) {
 		p, track := w.publisher()
 		go w.encode(track, 10)
@@ -258,7 +268,7 @@ func TestCloseFinishesACopyThatItOpenedDuringAPause(t *testing.T) {
 		go func() { // the second relay confirms the copy only after the first has woken
 			for b, announced := w.relays[1], false; !announced && w.ctx.Err() == nil; time.Sleep(time.Millisecond) {
 				if b.with(func() { announced = len(b.lives) > 0 }); announced {
-					b.freeze(1500 * time.Millisecond)
+					b.freeze(second)
 				}
 			}
 		}()

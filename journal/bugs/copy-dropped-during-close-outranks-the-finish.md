@@ -10,4 +10,4 @@
 
 **Test.** `TestCloseFinishesACopyThatItOpenedDuringAPause` in `client`. It replaces a marked test of the word alone, which asked relays to tell those two apart.
 
-**Cost.** `Close` waits for that copy: 0.6 s as a rule, and until the dial times out if its relay is silent. A relay that stays paused for longer still wakes to a loss.
+**Cost.** `Close` waits for that copy: 0.6 s as a rule, and until the dial times out if its relay is silent. A relay that stays paused for longer still wakes to a loss, which it can't tell from a crash (`TestCloseFinishesACopyWhoseRelayStaysPaused`, marked as expected to fail).

@@ -110,6 +110,17 @@ func TestACrashJustAfterANamesakesFinishIsALoss(t *testing.T) {
 	}
 }
 
+// To the relays, this is one process that has moved, and whose last frames were slow to reach its first relay.
+func TestACrashJustAfterTheFinishOfANamesakeThatHasMovedIsALoss(t *testing.T) {
+	knownbug.Always(t, "the crash passes for a finish")
+	m := play(t, "finish spare@b, publish main@b, finish main@b")
+	m.at("a").Heard(m.Now(), "c", "main")
+	m.Withdraw(m.source("main@a"))
+	if m.Run(time.Second); !m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the crash passes for a finish: %+v", m.at("e").Words("c"))
+	}
+}
+
 // The libraries say when their programme was on the air. A stock viewer has only the word.
 func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
 	knownbug.Always(t, "the earlier finish stands")
