@@ -71,7 +71,7 @@ type file struct {
 	gzipped     func() []byte // of a playlist
 	etag        string        // of media
 	lifetime    time.Duration // in caches
-	inOutage    bool          // it is a playlist that ends in a gap
+	outageTag   string        // of a playlist that ends in a gap
 	rate        float64       // of an index: the bit/s of a player that takes the best of it
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
@@ -167,15 +167,15 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	switch unknown := errors.Is(err, errUnavailable) && n.kind == listSuffix; {
 	case unknown && knowsOfOutage(r):
-		w.Header().Set("ETag", outageTag)
+		w.Header().Set("ETag", r.Header.Get("If-None-Match"))
 		w.WriteHeader(http.StatusNotModified)
 		return nil
 	case unknown && p.waits == always:
 		f = unknownOutage(n, p.links)
 	case err != nil:
 		return err
-	case f.inOutage:
-		w.Header().Set("ETag", outageTag)
+	case f.outageTag != "":
+		w.Header().Set("ETag", f.outageTag)
 	}
 	if newcomer && r.Method == http.MethodGet && !h.newcomers.admit(h.gate, r.RemoteAddr, f.rate) {
 		return errOverloaded

@@ -93,10 +93,10 @@ func unknownOutage(n name, l links) file {
 	return f
 }
 
-// outageTag is the entity tag of every playlist that ends in a gap. A relay that has not had the channel can say that such
+// outageTag begins the entity tag of every playlist that ends in a gap. A relay that has not had the channel can say that such
 // a playlist still holds, and a browser then gives its copy to the player, which would have given up at a refusal.
-const outageTag = `W/"outage"`
+const outageTag = `W/"outage-`
 
 func knowsOfOutage(r *http.Request) bool {
-	return strings.Contains(r.Header.Get("If-None-Match"), outageTag)
+	return strings.HasPrefix(r.Header.Get("If-None-Match"), outageTag)
 }

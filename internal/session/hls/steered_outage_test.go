@@ -70,7 +70,9 @@ func TestARelayThatNeverHadTheChannelLetsAPlaylistWithAnOutageStand(t *testing.T
 		own.gone, cold.gone = true, true
 		time.Sleep(4 * period)
 		tag := own.get(list).Header().Get("ETag")
-		expect(t, own.get(list, "If-None-Match", tag), http.StatusOK)
+		time.Sleep(period)
+		expect(t, own.get(list, "If-None-Match", tag), http.StatusOK, "ETag", strings.Replace(tag, "105", "106", 1))
+		equal(t, tag, `W/"outage-105"`)
 		expect(t, cold.get(list, "If-None-Match", tag), http.StatusNotModified)
 		cold.gone = false
 		play(110, 112, "b", cold)
