@@ -29,12 +29,12 @@ func TestATrackThatHasHadNoEventIsDescribedAndItsFirstHasThatTimescale(t *testin
 	r := newRig(t, nil)
 	r.undescribed = true
 	p := r.dial("ws", "/", lite.V05, lite.RoleSubscriber)
+	r.dial("ws", "/", lite.V05, lite.RoleSubscriber).subscribe(0, "news", "scte35") // so that the track keeps its sink
 	question := p.request(lite.TrackRequest{Path: "news", Track: "scte35"}.Append(nil))
 	sink := receive(t, r.sinks)
 	sink.(port.Rester).Rests(true)
 	told := must(lite.NewReader(question, lite.V05).TrackInfo()).Timescale
 	p.subscribe(0, "news", "scte35")
-	sink = receive(t, r.sinks)
 
 	g := &media.Group{Seq: 1, Born: time.Now(), Frames: []media.Frame{media.AppendFrame(nil, 3*90_000, []byte("cue"))}}
 	sink.Info(media.Info{Timescale: 90_000})

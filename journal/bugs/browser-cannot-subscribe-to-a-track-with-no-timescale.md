@@ -7,6 +7,7 @@
 **Cause.** @moq/net subscribes only once it has the track's timescale. The relay had none, and refused the question. Only a subscription can rest, or show that its viewer had been watching.
 
 **Fix.** The relay then answers with a timescale of its own: for a track that rests, after 3 s for any other of a live channel, and once for a library if the channel has ended. If groups come, it converts that viewer's copies.
+At first that made a missing track's `unavailable` take 9 s in place of 6, since the track began anew at the subscription. It is now held in between.
 
 **Tests.** `TestATrackThatHasHadNoEventIsDescribedAndItsFirstHasThatTimescale` and `TestALibraryMaySubscribeOnceToHearOfAnOldEnd`.
 

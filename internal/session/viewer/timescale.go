@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
@@ -30,6 +31,13 @@ func (v *Viewer) makesUpTimescale(key fanout.Key, now *fanout.View, asked time.T
 	}
 	v.madeUp[key] = true
 	return true
+}
+
+// keepForSubscription holds such a track until the viewer can have subscribed. If it began anew, so would the wait for a signal.
+func (v *Viewer) keepForSubscription(m lite.TrackRequest) {
+	if held, _, err := v.acquire(m.Path, m.Track, 0); err == nil {
+		time.AfterFunc(time.Second, held.Release)
+	}
 }
 
 func (v *Viewer) toldTrueTimescale(key fanout.Key) {

@@ -25,8 +25,9 @@ func TestALibraryMaySubscribeOnceToHearOfAnOldEnd(t *testing.T) {
 			r.Sinks["video"].Signal(port.Unavailable, "no source")
 			r.Sinks["video"].(port.Concluder).Over(time.Now().Add(-time.Minute))
 		})
-		if first, second := ask(), ask(); first != "fin" || second != "unavailable" {
-			r.Errorf("its questions ended with %s and %s", first, second)
+		// It would take longer if the track had begun anew in between.
+		if first, second := ask(), ask(); first != "fin" || second != "unavailable" || time.Since(r.Start) > 4*time.Second {
+			r.Errorf("its questions ended with %s and %s, after %v", first, second, time.Since(r.Start))
 		}
 	})
 }
