@@ -379,3 +379,16 @@ func TestALibrarysTrackMayRestBeforeItsFirstEvent(t *testing.T) {
 		t.Errorf("signals: %v", s.signals)
 	}
 }
+
+func TestAQuietLinkToTheStandbyCutsOffNoEventsThatHaveYetToBegin(t *testing.T) {
+	m := eventful(t)
+	m.airPair(0)
+	s := m.view(catalog.CueTrack, media.DefaultBudget)
+	for _, quiet := range []bool{false, true, false} {
+		m.at("edge").Feeds.LinkQuiet("in2", quiet)
+		m.run(3 * time.Second)
+	}
+	if len(s.signals) > 0 {
+		t.Errorf("signals: %v", s.signals)
+	}
+}

@@ -11,3 +11,5 @@
 **Test.** `TestAStandbyWithItsOwnKeyframesMovesNobody` and `TestEncodersThatRestartInTurnWithLaterKeyframesStayLive` in `test/feeds`.
 
 **Cost.** Of two such encoders, one that was up to 2.5 s slower from its start is not known to be late.
+
+**A second cause** kept the real processes dark. An ingress carries a source's timetable over to its next connection, so the restarted encoder was late by its own last run. It no longer does where the new connection states another shift (`TestAnEncoderThatRestartsWithLaterKeyframesIsNotLateByItsLastRun`).

@@ -34,4 +34,4 @@ and the next programme may follow on the same grid.
 
 **Since each track has [one clock](../one-clock.md).** A period now decides: a group that is finished early and is followed by a hole, a silence or a hang-up is not whole, however often that happens. With media time that includes a source's first. `TestAPeriodSaysThatAShortGroupBeforeACrashIsNotWhole` and `TestAPeriodSaysThatEveryGroupWhichLeavesAHoleIsNotWhole` pass. A lone source with no period is judged as above, and a group that lacks one frame, or comes in batches, still needs `frames`.
 
-`TestASourceWithNoClockThatCutsAGroupJustAfterAStallIsPassedOver` in `internal/check/sim` marks one case with a standby, which is seed 7200087990 shrunk and has not been traced. `TestALoneSourcesGroupThatLacksOneFrameIsSkipped` marks the group that lacks one frame.
+`TestALoneSourcesGroupThatLacksOneFrameIsSkipped` marks the group that lacks one frame.

@@ -26,7 +26,7 @@ func TestAStandbyWithItsOwnKeyframesMovesNobody(t *testing.T) {
 }
 
 func TestEncodersThatRestartInTurnWithLaterKeyframesStayLive(t *testing.T) {
-	each(t, []time.Duration{800 * ms, -800 * ms}, func(st *station, later time.Duration) {
+	each(t, []time.Duration{880 * ms, -800 * ms}, func(st *station, later time.Duration) {
 		st.viewer.overlap = 1200 * ms
 		for n, r := range []*receiver{st.backup, st.main, st.backup, st.main} {
 			st.viewer.excuse(st.now()-2*s, st.now()+s)
@@ -54,5 +54,42 @@ func TestTheCuesOfAStandbyWithAnotherFeedAreNotPlayedWhereNobodyWatchesTheVideo(
 		if st.play(12 * s); len(cues()) != 1 || cues()[0].Source != "main" {
 			st.t.Errorf("the main source's one cue came as %d", len(cues()))
 		}
+	})
+}
+
+func TestAnEncoderThatRestartsWithLaterKeyframesIsNotLateByItsLastRun(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) {
+		st.backup.kill()
+		st.play(4880 * ms)
+		st.backup.startOwnEncoder(fromStart)
+		st.play(5 * s)
+		st.backup.skew = 1200 * ms // which leaves no room for a wrong date
+		st.play(4 * s)
+		st.viewer.excuse(st.now()-2*s, st.now()+s)
+		st.main.kill()
+	})
+}
+
+func TestEncodersThatEachCountFromTheirOwnStartAreNotOneFeed(t *testing.T) {
+	t.Parallel()
+	for _, apart := range []time.Duration{2 * s, 10 * s, 26 * s} {
+		fromTheStart(t, pal, fromStart, func(st *station) {
+			st.backup.kill()
+			st.play(apart)
+			st.backup.startOwnEncoder(fromStart)
+			st.play(10 * s)
+			st.main.kill()
+		})
+	}
+}
+
+func TestAFeedThatOneReceiverGetsLateFromItsStartIsNotShownTwice(t *testing.T) {
+	t.Parallel()
+	fromTheStart(t, pal, fromStart, func(st *station) {
+		st.backup.skew = 10 * s
+		st.play(20 * s)
+		st.viewer.excuse(st.now()-2*s, time.Hour) // the survivor is late
+		st.main.kill()
 	})
 }

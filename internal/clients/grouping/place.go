@@ -2,10 +2,13 @@ package grouping
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // A source that starts takes the channel's offset if it has the channel's feed. Otherwise it goes by the channel's clock,
@@ -32,7 +35,7 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 		return offset{same.base + own, same.wraps}, false
 	}
 	onTheClock := (l.steps.reached() - partner.Reached).Abs() <= estimateError
-	restarted := l.afresh && l.countsFromStart()
+	restarted := l.afresh && l.countsFromStart() || l.rank.Opening.Differs(partner.Rank.Opening)
 	if own := partner.Own; own != nil && (!l.released || own.Rank.OlderCount(l.rank)) {
 		restarted = restarted || !l.continues(*own) || (own.Shift-partner.Shift).Abs() > rounding
 	}
@@ -124,6 +127,13 @@ func (l *timeline) beginsAnew(past client.Timeline, same offset) bool {
 }
 
 func (l *timeline) countsFromStart() bool { return *l.first > -time.Second && *l.first < ownStart }
+
+// noteOpening takes the sample by which a partner can tell whether it has the same encoder.
+func (l *timeline) noteOpening(s fmp4.Sample) {
+	if l.countsFromStart() {
+		l.rank.Opening = media.Opening{At: uint32(s.PTS().Milliseconds()), Sum: crc32.ChecksumIEEE(s.Data)}
+	}
+}
 
 func sinceEpoch() time.Duration { return time.Duration(time.Now().UnixNano()) }
 

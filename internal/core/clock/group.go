@@ -11,6 +11,8 @@ type Group struct {
 	Seq    media.Seq
 	Place  media.Seq // on a count that rises by one, if the source's numbers rise by more
 	Stated time.Time // its birth, if the source gave that
+	// Shifted says that its source adds another amount to its feed's times than it did. A new connection has then found its own place on the clock.
+	Shifted bool
 
 	Begun, Grew, Ended time.Time // Grew is when its latest frame came
 

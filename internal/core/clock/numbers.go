@@ -18,7 +18,7 @@ const (
 // beginByNumbers enters g after last, which may be nil, and returns how far it lies beyond all frames before it.
 func (t *Track) beginByNumbers(now time.Time, last, g *Group) time.Duration {
 	period := t.claims.Period
-	if last == nil || t.numbers.Period != period || t.resumes && !t.numbers.Resume(now, g.Seq) {
+	if last == nil || t.numbers.Period != period || t.resumes && (g.Shifted || !t.numbers.Resume(now, g.Seq)) {
 		t.numbers, last = timetable.Timetable{Period: period}, nil
 	}
 	t.opening.counted = t.opening.counted || last != nil && t.resumes

@@ -77,7 +77,12 @@ func (e *Edge) unmeasured(c *Feed, g *feed.Copy) bool {
 
 // Outlasted reports whether another source has said that it has more of one of c's first groups.
 func (e *Edge) Outlasted(c *Feed, g *feed.Copy) bool {
-	return e.unmeasured(c, g) && slices.ContainsFunc(e.Feeds, func(other *Feed) bool {
+	return e.unmeasured(c, g) && e.HasLonger(c, g)
+}
+
+// HasLonger reports whether another source has said that it has more of a group.
+func (e *Edge) HasLonger(c *Feed, g *feed.Copy) bool {
+	return slices.ContainsFunc(e.Feeds, func(other *Feed) bool {
 		longer, _ := other.outlasts(c, g)
 		return longer
 	})

@@ -42,7 +42,7 @@ func (s *Splicer) isCutOff(now time.Time) bool {
 	lost := s.condition.pathLost || len(s.candidates) == 0 && !s.Exists() && s.passed(now, s.created.Add(cutOffAfter))
 	lost = lost && !s.channel.InFullView() // or no other relay knows of more sources
 	for _, c := range s.candidates {
-		if c.Live() && !c.Report.Doubt && (c.Aligned() || c.answered) {
+		if (c.Live() || c.Waiting() && c.Report.Rests) && !c.Report.Doubt && (c.Aligned() || c.answered) {
 			return false
 		}
 		if c.Usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.created) < slowAnswer) {

@@ -2,12 +2,9 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestASourceWithNoClockThatCutsAGroupJustAfterAStallIsPassedOver(t *testing.T) {
-	knownbug.Always(t, `P1 at .*was short, and another source had it whole`)
 	if r, err := Run("scenario", `
 mesh:
   links:
