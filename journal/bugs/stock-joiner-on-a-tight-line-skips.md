@@ -28,4 +28,4 @@ The builds ran side by side on a busy machine. The first row has only the first 
 **Open.** At 3 Mbit/s, slow start makes the first paddings seem too slow, which costs a joiner up to two groups, and BBR's pause still costs one.
 In virtual time such viewers get nothing at all. That is probably the model's doing: its BBR stays at three quarters of the rate while it is sent only short bursts.
 
-**Tests.** `TestViewersOnPoorLinesAreUnharmed/stock-joiners`. `stock-joiners-at-3M` is expected to fail.
+**Tests.** `TestAStockViewerOnATightLineLosesOneGroupToAHiccup` and `TestViewersOnPoorLinesAreUnharmed/stock-joiners`. `stock-joiners-at-3M` is expected to fail.

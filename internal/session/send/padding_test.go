@@ -1,6 +1,7 @@
 package send_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -41,5 +42,22 @@ func TestAStockJoinerOnAQuickLineStartsWithTheGroupThatIsThere(t *testing.T) {
 		c.Watch("video", lite.Terms{})
 		hubtest.Sleep(hubtest.Period)
 		c.Expect("0:fin@3.6s")
+	})
+}
+
+// The line has no time for padding and a group.
+func TestAStockViewerOnATightLineLosesOneGroupToAHiccup(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		sink, c := r.Sink("video"), r.Connect(1.2, false)
+		c.RoundTrip = 80 * ms
+		c.Watch("video", lite.Terms{})
+		hubtest.Play(sink, 0, 3)
+		time.AfterFunc(hubtest.Period-50*ms, func() { c.SetLine(1.07) })
+		time.AfterFunc(hubtest.Period+50*ms, func() { c.SetLine(1.2) })
+		hubtest.Play(sink, 4, 7)
+		hubtest.Sleep(hubtest.Period)
+		if got := c.Finished(3); fmt.Sprint(got) != "[3 5 6 7]" {
+			r.Errorf("of groups 3 to 7 came %v", got)
+		}
 	})
 }
