@@ -9,6 +9,6 @@
 **Fix.** A relay saves which numbered take its own replaced. If an older peer brings any other, and the relay has its own only from its file, it stamps that one above its own (`route/rollback.go`).
 Letting every numbered take beat a file would undo a take that was made while the older relay was cut off.
 
-**Test.** `TestASavedTakeAndOneThatAnOlderRelayNumbered` in `internal/core/route`.
+**Test.** `TestASavedTakeAndOneThatAnOlderRelayNumbered` in `internal/core/route`, and `TestAFileFromBeforeARollbackDoesNotBeatATakeOfTheOlderRelease` in `internal/core`.
 
 **Cost.** The older peers have the file's take for a round trip, as the link opens. A new take that is the replaced one over again, with its number, holder, relay and source, still loses. Deleting the files at a rollback avoids both.
