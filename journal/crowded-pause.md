@@ -84,3 +84,12 @@ viewers. Pacing a drain by the site's cores is the obvious next step, and was no
 - A port of 15 Mbit/s that is two thirds full, and whose rate the relay is not told, froze 10 to 50 of 6,000 viewers in each group with no fault, and breached P2 and P3 at the pause (743fb2c). Told the rate, the relays refused a tenth of
   those viewers instead. At 19 Mbit/s the rate that a relay finds is 8% too high at the median. A relay that small has few probes to go by; at 76 Mbit/s the median was right. This is open.
 - When the load itself is short of cores, a site collapses and stays so, because every dial costs the load a handshake too. Five such runs were void. They show nothing about the relays.
+
+## A smaller region
+
+`scale/region-tiny.yaml` has the 3,125 viewers a core of `region-small.yaml`, on six relays of one core. Each of these is one run.
+
+| Where | Result |
+|---|---|
+| In virtual time, with `machine: {cores: 1}` | Every promise held through all seven faults. Nobody skipped, and one viewer of 18,750 froze, just after a drain. Most hits missed their targets. |
+| As processes, on 18 cores that other work was using | Void. The load ran 23 s late, and most viewers were dark for most of it. It has yet to run on an idle machine. |

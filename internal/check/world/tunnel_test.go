@@ -61,6 +61,6 @@ func TestASiteThatIsCutOffMovesToTheOthers(t *testing.T) {
 		if othersSkipNothing(t, r, "site"); playingBy(r, begins+8) < viewers*99/100 {
 			t.Fatal(r)
 		}
-		harmOf(r).expectNone(t, r, harm{breaches{p2: 300}, 300, 550})
+		harmOf(r).expectNone(t, r, harm{breaches{p2: 130}, 130, 400})
 	})
 }
