@@ -1,4 +1,4 @@
-# Reports and detours keep a gateway overloaded
+# Reports and detours keep a gateway overloaded (fixed in part)
 
 **Found by** a run of `scenarios/scale/region.yaml` on real machines. After its gateways fell behind, an edge received three to four times its usual bytes, and spliced almost nothing for 30 s.
 
@@ -32,4 +32,4 @@ Once a mark has lain there for 1 s, the relay asks for none for as long again, a
 | The same, with it (kept) | 8 s |
 | No marks at all, as a bound | 4 s |
 
-**Cost.** A relay that is behind has no link leave groups out meanwhile. A gateway at 70% still has not recovered after 24 s. All of this was measured in the simulator alone, once each.
+**Cost.** A relay that is behind has no link leave groups out meanwhile. A gateway at 70% still has not recovered after 24 s, which is marked. All of this was measured in the simulator alone, once each.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -25,7 +26,16 @@ func TestAViewerBehindAForgetfulNATMovesAsFastAsAnother(t *testing.T) {
 		}
 		return worst
 	}
-	if more := hit("10s") - hit("60s"); more >= 100 {
-		t.Errorf("the NAT adds %.0f ms to the hit", more)
+	usual := hit("60s")
+	for _, forgets := range []string{"10s", "3s"} {
+		more := hit(forgets) - usual
+		t.Run(forgets, func(t *testing.T) {
+			if forgets == "3s" {
+				knownbug.Always(t, `the NAT adds [1-9]\d\d ms to the hit`)
+			}
+			if more >= 100 {
+				t.Errorf("the NAT adds %.0f ms to the hit", more)
+			}
+		})
 	}
 }
