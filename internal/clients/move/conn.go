@@ -227,7 +227,7 @@ func (c *conn) quietSince(promise Time) Time {
 func (c *conn) check() Time {
 	p := c.p
 	limit := c.dialled + p.dialLimit() // the search's patience covers a first answer
-	if c.expired = false; c.up { // a handshake that has queued for nearly that long is not thrown away as it ends
+	if c.expired = false; c.up {       // a handshake that has queued for nearly that long is not thrown away as it ends
 		limit = max(limit, c.asked+maxRoundTrip+answerGrace)
 	}
 	if c.answers > 0 {
