@@ -47,3 +47,7 @@ The sweep models the relays. `test/feeds` runs the real ones in virtual time, wi
 
 - Counts are compared by the publishers' wall clocks. One that starts beyond a cut, with a clock that is slow by more than the channel's age, takes the channel with it.
 - Two encoders that are not locked to one clock agree only to within half a group, so a change between them repeats or skips up to that much.
+
+## During an upgrade
+
+A pair with one publisher of dcde4000 was run on real processes, with the older one in each role. Its feed counted from 0, and stepped back by 20 s and ahead by 100 s. A failover after that lost nothing. Only a publisher from before that release is left `misaligned`.

@@ -60,3 +60,17 @@ func TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas(t *testing.
 		t.Errorf("%d groups came, and %d between them did not", len(s.groups), s.skipped())
 	}
 }
+
+func TestASourceThatRestartsALittleLowerIsServedAtOnce(t *testing.T) {
+	knownbug.Always(t, `no group came in 8 s`)
+	m := pair(t)
+	first := m.airVideo("in1", "main", 0, programme{declared: byLibrary, ahead: 105})
+	s := m.view("video", media.DefaultBudget)
+	m.run(30 * time.Second)
+	first.leave(false)
+	had := len(s.groups)
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary, ahead: 100})
+	if m.run(8 * time.Second); len(s.groups) <= had+1 {
+		t.Error("no group came in 8 s")
+	}
+}

@@ -139,7 +139,11 @@ func sinceEpoch() time.Duration { return time.Duration(time.Now().UnixNano()) }
 
 // startAlone puts an input that counts from its own start on Unix time, so that its next start comes later even
 // if every relay has forgotten this one. Two that start together need no word while they keep their own times.
+// ffmpeg counts the last minute before a wrap as negative, which MP4 cannot carry, so that gets its own times back.
 func (l *timeline) startAlone() offset {
+	if *l.first <= -time.Second && *l.first > -2*ownStart {
+		return offset{wraps: 1}
+	}
 	if l.mesh.Partner().Present || !l.countsFromStart() {
 		return l.offset
 	}

@@ -3,10 +3,13 @@ package grouping
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // ffmpeg makes a step back of 0.4 s into ten pictures whose times stand still. Every later keyframe is that much before its boundary.
@@ -57,9 +60,29 @@ func TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn(t *testing.T) 
 
 // ffmpeg counts the last minute before a wrap as negative, which MP4 cannot carry.
 func TestALoneReceiverThatStartsJustBeforeAWrapPublishesAtOnce(t *testing.T) {
-	knownbug.Always(t, `the first group began at 0s`)
-	video, _ := fakeFeed{from: -fakeStart.Seconds() - 20, to: -fakeStart.Seconds() + 10}.cut(t)
-	if first := video.groups[0][0].PTS(); len(video.groups) < 13 {
-		t.Errorf("the first group began at %v", first)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		l := newTimeline(&word{saying(client.Timeline{}), noPartner}, 2*time.Second, quiet)
+		c, video := New(2*time.Second, quiet), &counter{}
+		c.AddTrack(pictureTrack, "video", video)
+		for n := int64(-20 * 25); n < 10*25; n++ {
+			time.Sleep(40 * time.Millisecond)
+			ready, _ := l.add([]fmp4.Sample{{Track: pictureTrack, DTS: n * 3600, Duration: 3600, Key: n%50 == 0}})
+			if err := c.Write(slices.Concat(ready...)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if video.groups < 13 || (video.last-wrap-9960*time.Millisecond).Abs() > time.Millisecond {
+			t.Errorf("%d groups were made, and the last picture is at %v", video.groups, video.last)
+		}
+	})
 }
+
+type counter struct {
+	groups int
+	last   time.Duration
+}
+
+func (*counter) Begin(uint64) error          { return nil }
+func (c *counter) Write(s fmp4.Sample) error { c.last = s.PTS(); return nil }
+func (c *counter) Finish() error             { c.groups++; return nil }
+func (*counter) Abort()                      {}

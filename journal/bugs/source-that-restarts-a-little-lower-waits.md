@@ -1,0 +1,9 @@
+# A source that restarts its numbers a little lower waits for 20 s (open)
+
+**Found by** an independent check of the promises.
+
+**How it shows.** A source returns five groups lower, and is not served until it is forgiven.
+
+**Why it stays.** Its ingress gets just what it would from an encoder that reconnects and sends again from 10 s back, at its usual pace. Those groups are stale, and viewers have had them, so they must not be served. A count from 0 shows a restart, and so does `Publisher.Recount`.
+
+**Test.** `TestASourceThatRestartsALittleLowerIsServedAtOnce` in `internal/core` is marked as expected to fail.
