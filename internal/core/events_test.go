@@ -149,6 +149,11 @@ func TestEachCueComesOnceWhicheverSourceMissedOne(t *testing.T) {
 			m.run(300 * time.Millisecond)
 			main.say(catalog.CueTrack, 900000, 900000, cuetest.Cancel(1))
 		}},
+		"the standby's shift is an estimate": {want: "1", send: func(m *mesh, main, backup *encoder) {
+			main.cue(1, 10, 0)
+			m.run(time.Second)
+			backup.say(catalog.CueTrack, 11*90000, 11*90000, cuetest.Break(1, 10*90000))
+		}},
 		"they saw different repeats of an immediate one": {want: "1", send: func(m *mesh, main, backup *encoder) {
 			main.say(catalog.CueTrack, 900000, 900000, cuetest.BreakNow(1))
 			m.run(2 * time.Second)

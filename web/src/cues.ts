@@ -3,11 +3,12 @@ import type { Frame } from "./event.ts";
 // This is scte35.Identity in Go. Two relays may give one cue different numbers, so it is known by what it says.
 
 export const cueTrack = "scte35";
-const [repeatWindow, sameSplice, maxCues] = [10_000, 100, 256];
+const [repeatWindow, sameSplice, sameSection, maxCues] = [10_000, 100, 4000, 256];
 
 interface Cue {
   says: string;
   timed: boolean;
+  section: string;
   /** Of its splice, in milliseconds. */
   at: number;
 }
@@ -16,19 +17,23 @@ interface Cue {
 export function cueOf(frame: Frame | undefined): Cue | undefined {
   const [commandAt, crcSize, timeSize, spliceInsert, timeSignal, top, immediate] = [13, 4, 5, 5, 6, 0x80, 0x10];
   if (!frame || frame.payload.length <= commandAt + crcSize || frame.payload[0] !== 0xfc || (frame.payload[4] ?? 0) & top) return undefined;
-  const [says, at] = [frame.payload.subarray(commandAt, -crcSize), frame.timestamp.asMillis()];
+  const [says, at, section] = [frame.payload.subarray(commandAt, -crcSize), frame.timestamp.asMillis(), frame.payload.join()];
   const [command, time = 0, , , , cancel = 0, flags] = says;
-  if (command === timeSignal && says.length > timeSize && time & top) return { says: [command, ...says.subarray(1 + timeSize)].join(), timed: true, at };
-  if (command !== spliceInsert || flags === undefined || cancel & top) return { says: says.join(), timed: false, at };
-  return { says: [...says.subarray(0, 5), flags & top].join(), timed: !(flags & immediate), at };
+  if (command === timeSignal && says.length > timeSize && time & top) return { says: [command, ...says.subarray(1 + timeSize)].join(), timed: true, at, section };
+  if (command !== spliceInsert || flags === undefined || cancel & top) return { says: says.join(), timed: false, at, section };
+  return { says: [...says.subarray(0, 5), flags & top].join(), timed: !(flags & immediate), at, section };
 }
 
 /** The latest cues that a watch has had. */
 export class Cues {
   #had: Cue[] = [];
 
-  has({ says, timed, at }: Cue): boolean {
-    return this.#had.some((old) => old.says === says && old.timed === timed && (timed ? Math.abs(at - old.at) <= sameSplice : Math.abs(at - old.at) < repeatWindow));
+  has({ says, timed, at, section }: Cue): boolean {
+    return this.#had.some((old) => {
+      const apart = Math.abs(at - old.at);
+      if (old.section === section && apart < sameSection) return true;
+      return old.says === says && old.timed === timed && (timed ? apart <= sameSplice : apart < repeatWindow);
+    });
   }
 
   add(cue: Cue): void {

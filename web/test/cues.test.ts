@@ -21,3 +21,10 @@ void test("a cue is known by what it says and when", () => {
   assert.ok(!had.has(cue("05000000017fcffe00000384", 15_000)), "its id, used again");
   assert.ok(!had.has(cue("06fe0000038400020202", 10_000)), "another descriptor");
 });
+
+void test("the same section is one cue while two receivers' shifts differ", () => {
+  const had = new Cues();
+  had.add(cue("05000000017fcffe00000384", 10_000));
+  assert.ok(had.has(cue("05000000017fcffe00000384", 11_000)));
+  assert.ok(!had.has(cue("05000000017fcffe00012345", 11_000)));
+});
