@@ -1,0 +1,12 @@
+# A drill blames the mesh when a source with its own process runs late
+
+**Found by** an independent test of the operator's tools.
+
+**Open.**
+
+**How it shows.** A drill's only source has `process: true`, and the drill's source processes are stopped for 5 s. The drill exits with 1 and reports a breach of P2. After 3 s it exits with 0, and counts the freezes against the mesh, as dcde4000 does.
+Without `process` the harm is set aside and the exit code is 3, as docs/drills.md says.
+
+**Cause.** `Mesh.Live` takes no pulse, and `trial.findLateness` passes such sources over. The test covers only the second part.
+
+**Test.** `TestTheLatenessOfASourceWithItsOwnProcessIsSetAside`, in `internal/check/drill/judge`, is expected to fail.
