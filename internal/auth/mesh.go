@@ -92,7 +92,7 @@ func (m Mesh) AddTokenKey() error {
 	if missing := errors.Is(err, fs.ErrNotExist); err != nil && !missing {
 		return err
 	} else if missing && !m.Unfinished() {
-		return fmt.Errorf("%s is missing, and a new one would refuse every earlier token; copy it from a relay", m.Path(TokenKeysFile))
+		return fmt.Errorf("%s is missing, and a new one would refuse every earlier token; add --restore-from RELAY to hitless certs, to copy it from a relay", m.Path(TokenKeysFile))
 	}
 	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {

@@ -20,6 +20,20 @@ const copiedFile = "copied.json"
 // copied holds the version of each entry, by its id. It is nil for a directory that has no copiedFile.
 type copied map[string]string
 
+func readCopied(dir string) (c copied, err error) {
+	path := filepath.Join(dir, copiedFile)
+	data, err := textfile.Read(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return c, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(data, &c); err != nil {
+		return nil, fmt.Errorf("%s: %w; delete it", path, err)
+	}
+	return c, nil
+}
+
 // of returns the version of an entry that was copied, or "". With no list, that is whatever hitless could have made.
 func (c copied) of(e entry) string {
 	if c == nil && e.native {
@@ -32,19 +46,15 @@ func (c copied) of(e entry) string {
 // What was added or edited in the relay's own copies stays. It returns a line for each of those, and for each removal.
 func (m Mesh) Share(name string) (notes []string, err error) {
 	dir := m.RelayDir(name)
-	var before copied
-	if data, err := textfile.Read(filepath.Join(dir, copiedFile)); err == nil {
-		if err := json.Unmarshal(data, &before); err != nil {
-			return nil, fmt.Errorf("%s: %w; delete it", filepath.Join(dir, copiedFile), err)
-		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	before, err := readCopied(dir)
+	if err != nil {
 		return nil, err
 	}
 	after := copied{}
 	for _, b := range []bundle{authorities, tokenKeys} {
 		shared, err := b.read(m.Path(b.file))
 		if errors.Is(err, fs.ErrNotExist) {
-			return notes, fmt.Errorf("%s is missing or empty; copy it from a relay", m.Path(b.file))
+			return notes, fmt.Errorf("%s is missing or empty; add --restore-from RELAY to hitless certs, to copy it from a relay", m.Path(b.file))
 		} else if err != nil {
 			return notes, err
 		}
@@ -68,7 +78,7 @@ func (b bundle) update(path string, shared []entry, before copied) (notes []stri
 	}
 	merged := slices.Clone(shared)
 	for _, e := range own {
-		i := slices.IndexFunc(shared, func(s entry) bool { return s.id == e.id })
+		i := slices.IndexFunc(shared, e.sameID)
 		switch was := before.of(e); {
 		case i < 0 && was != "":
 			notes = append(notes, fmt.Sprintf("removed %s from %s, since the mesh's %s no longer has it", e.name, path, b.file))

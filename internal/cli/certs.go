@@ -36,6 +36,7 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 	all := cmd.Flags().Bool("all", false, "renew every relay's certificate")
 	hosts := cmd.Flags().StringArray("host", nil, "another `HOST` by which sources and viewers reach the relays; repeatable")
 	newKey := cmd.Flags().Bool("new-token-key", false, "add a token key, and sign with it from now on")
+	restore := cmd.Flags().String("restore-from", "", "first make ca.crt and token-keys.json what was last copied to `RELAY`")
 	cmd.RunE = func(cmd *cobra.Command, renew []string) error {
 		mesh, err := config.Load(*path)
 		if err != nil {
@@ -55,6 +56,11 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 			return usagef("--host needs the relays to renew, or --all")
 		}
 		dir, out := mesh.Dir(), cmd.OutOrStdout()
+		if *restore != "" {
+			if err := restoreTrust(mesh, *restore); err != nil {
+				return err
+			}
+		}
 		if err := ensureAuthority(cmd, dir); err != nil {
 			return err
 		}
@@ -72,6 +78,17 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 		return failures
 	}
 	return cmd
+}
+
+func restoreTrust(mesh *config.Mesh, from string) error {
+	if mesh.Relay(from) == nil {
+		return usagef("--restore-from: the mesh file has no relay %q", from)
+	}
+	var names []string
+	for _, r := range mesh.Relays {
+		names = append(names, r.Name)
+	}
+	return mesh.Dir().Restore(from, names)
 }
 
 // updateRelay leaves a relay with credentials that it can start with. A renewal is for hosts, if there are any.

@@ -7,11 +7,9 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheRunbooksRestoreGivesNoRelayAnothersOwnKey(t *testing.T) {
-	knownbug.Always(t, `fra takes a token that only lon took`)
 	o := operate(t, "", "lon,fra")
 	partner, lonsKeys := auth.Mesh(t.TempDir()), filepath.Join(o.dir.RelayDir("lon"), auth.TokenKeysFile)
 	o.check(partner.Init())
