@@ -10,14 +10,12 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/localmesh"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 func TestADrillIsVoidIfARelayStartedAfterItsFault(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the drill passed, though relay a started after its kill was over`)
 	const text = `
 duration: 14s
 mesh: {relays: [a, b], links: [{between: [a, b]}]}

@@ -30,6 +30,8 @@ func gaps(p *plan.Plan, sum *record.Record) (reasons []string) {
 	for entry, f := range p.Scenario.Faults {
 		if !struck[entry] {
 			add("the fault %q did not strike before the end", f.Name)
+		} else if slices.Contains(sum.Mistimed, entry) {
+			add("the fault %q did not strike on time, since the relays' part ran late", f.Name)
 		}
 	}
 	if needsRelays && len(sum.Relays) != len(p.Relays) {

@@ -136,7 +136,9 @@ func (f *Fleet) Run(ctx context.Context, clock plan.Clock, out *record.Record) {
 	defer cancel()
 	j := judge.NewRoutes(f.Plan, out)
 	var running sync.WaitGroup
+	running.Go(func() { out.Mistimed = f.mistimed(ctx, clock) })
 	for i, r := range f.relays {
+		r.summary.Unanswered = max(r.life.started.Sub(clock.Start()), 0)
 		faults := slices.DeleteFunc(slices.Clone(f.Plan.Faults), func(fault *plan.Fault) bool {
 			return fault.Outside || !slices.Contains(fault.Relays, i)
 		})

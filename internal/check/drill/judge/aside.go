@@ -32,19 +32,16 @@ func (j *Judge) ViewersLate(late record.Period) {
 	j.viewersLate = j.viewersLate.With(felt(late))
 }
 
-// SourceLate says that a source's process ran late. Unless a source has a process
-// of its own, it shares that with all others at its first relay.
+// SourceLate says that a source's process ran late.
 func (j *Judge) SourceLate(s *plan.Source, late record.Period) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.sourcesLate[s.Relays[0]] = j.sourcesLate[s.Relays[0]].With(felt(late))
+	j.sourcesLate[s.Runner()] = j.sourcesLate[s.Runner()].With(felt(late))
 }
 
 func (t *trial) findLateness() {
 	for _, s := range t.Channel.Sources {
-		if !s.Process {
-			t.channelLate = t.channelLate.With(t.sourcesLate[s.Relays[0]]...)
-		}
+		t.channelLate = t.channelLate.With(t.sourcesLate[s.Runner()]...)
 	}
 	t.heldUp = t.channelLate.With(t.viewersLate...)
 	for _, p := range t.heldUp {

@@ -8,11 +8,9 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheLatenessOfASourceWithItsOwnProcessIsSetAside(t *testing.T) {
-	knownbug.Always(t, `0s was set aside for a source with its own process, and 11s for another`)
 	aside := func(process bool) time.Duration {
 		const text = "duration: 30s\nmesh: {relays: [a]}\nchannels: [{name: tv, sources: [{process: %t}]}]\nviewers: [{count: 1}]"
 		p, err := plan.Parse("scenario", fmt.Appendf(nil, text, process))

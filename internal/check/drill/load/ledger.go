@@ -51,8 +51,8 @@ func (l *ledger) takeRecent() (taken record.Tally) {
 func (l *ledger) sourceLate(s *plan.Source, late record.Period) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if relay := s.Relays[0]; l.told[relay] != late {
-		l.told[relay] = late
+	if runner := s.Runner(); l.told[runner] != late {
+		l.told[runner] = late
 		go l.judge.SourceLate(s, late)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
 )
 
@@ -18,12 +19,14 @@ type pulse struct {
 	lastLate atomic.Pointer[record.Period] // the latest time that it ran too late
 }
 
-// takePulse runs until the drill ends, and calls late whenever it ran too late.
-func (m *Mesh) takePulse(ctx context.Context, late func(record.Period)) (lag record.Lag, steps record.Timeline) {
+// takePulse runs from a time until the drill ends, and calls late whenever it ran too late.
+// A pause that the scenario asks for is no lateness.
+func (m *Mesh) takePulse(ctx context.Context, from time.Duration, pauses []*plan.Fault, late func(record.Period)) (lag record.Lag, steps record.Timeline) {
 	steps = record.NewTimeline(m.Plan.Duration)
 	var before effort
-	for t := time.Duration(0); t < m.Plan.Duration && m.Clock.Wait(ctx, t); t += lagStep {
+	for t := from; t < m.Plan.Duration && m.Clock.Wait(ctx, t); t += lagStep {
 		now := m.Clock.Now()
+		t = afterPauses(pauses, t, now)
 		after := readEffort(now)
 		if t > 0 && now-before.at > lag.Worst.To-lag.Worst.From {
 			lag.Worst = after.since(before)
@@ -43,6 +46,16 @@ func (m *Mesh) takePulse(ctx context.Context, late func(record.Period)) (lag rec
 		m.caughtUp.Store(max(m.caughtUp.Load(), int64(now+now-t)))
 	}
 	return lag, steps
+}
+
+// afterPauses returns when a timer for t, which has fired by now, could first have done so.
+func afterPauses(pauses []*plan.Fault, t, now time.Duration) time.Duration {
+	for _, f := range pauses {
+		if f.At-record.TooLate < t && t < f.Undo && f.Undo <= now {
+			return afterPauses(pauses, f.Undo, now)
+		}
+	}
+	return t
 }
 
 // latest returns the last time that the process ran too late, or the zero Period.

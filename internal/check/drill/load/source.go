@@ -50,7 +50,7 @@ func (m *Mesh) Sources(ctx context.Context, shard plan.Shard, spawn Spawn, r *re
 			})
 		}
 	}
-	lag, steps := m.takePulse(ctx, func(record.Period) {})
+	lag, steps := m.takePulse(ctx, 0, nil, func(record.Period) {})
 	r.AddLag("sources "+shard.String(), lag)
 	r.Timeline.Merge(steps)
 	return lives.Wait()
@@ -99,6 +99,11 @@ func (m *Mesh) Live(ctx context.Context, source, n int) error {
 	life := s.Lives()[n]
 	if !life.Clean {
 		life.To += closeTime // the signal comes first
+	}
+	if m.Network == nil { // or else the process is only simulated
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		go m.takePulse(ctx, max(life.From, 0), pauses(s, life), func(record.Period) {})
 	}
 	return m.live(ctx, s, n, life)
 }

@@ -86,7 +86,7 @@ func (m *Mesh) Viewers(ctx context.Context, shard plan.Shard, progress func(stri
 		return nil
 	})
 	// The judge may be busy, and the pulse must not wait for it.
-	lag, steps := m.takePulse(playing, func(late record.Period) { go book.judge.ViewersLate(late) })
+	lag, steps := m.takePulse(playing, 0, nil, func(late record.Period) { go book.judge.ViewersLate(late) })
 	err := viewers.Wait()
 	r.AddLag("viewers "+shard.String(), lag)
 	r.Timeline.Merge(steps)

@@ -144,3 +144,11 @@ func (p *Plan) place(c *Channel, candidates []int) int {
 	}
 	return candidates[start%len(candidates)]
 }
+
+// Runner identifies the process that plays the source. Unless it has its own, it shares one with all others at its first relay.
+func (s *Source) Runner() int {
+	if s.Process {
+		return -1 - s.Index
+	}
+	return s.Relays[0]
+}

@@ -52,6 +52,8 @@ type Record struct {
 	Lags   map[string]Lag `json:"lags"` // by part
 	Relays []*Relay       `json:"relays"`
 	Links  Links          `json:"links"`
+	// Mistimed has the entries of faults that the relays' part applied too late, or never.
+	Mistimed []int `json:"mistimed,omitempty"`
 	// Failures are outside the promises, such as a relay that exited by itself.
 	Failures []string `json:"failures"`
 }
@@ -234,6 +236,7 @@ func (r *Record) Merge(o *Record) {
 	}
 	r.Relays = append(r.Relays, o.Relays...)
 	r.Links = cmp.Or(r.Links, o.Links)
+	r.Mistimed = append(r.Mistimed, o.Mistimed...)
 	r.Failures = append(r.Failures, o.Failures...)
 }
 
