@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 )
 
 func TestARetiredChannelIsNotMissedByARelayThatStartsLater(t *testing.T) {
-	knownbug.Always(t, `the new relay misses \[news\]`)
 	m := pair(t)
 	m.listNews(lineup.Entry{}, "edge", "in1", "in2")
 	main := m.encodeNews("in1", "main", 0)
@@ -25,5 +23,11 @@ func TestARetiredChannelIsNotMissedByARelayThatStartsLater(t *testing.T) {
 	m.run(5 * time.Second)
 	if lost := m.at("new").Routes.LostChannels(); lost != nil {
 		t.Errorf("the new relay misses %v", lost)
+	}
+	main = m.encodeNews("in1", "main", 0)
+	m.run(5 * time.Second)
+	main.leave(false)
+	if m.run(5 * time.Second); len(m.at("new").Routes.LostChannels()) != 1 {
+		t.Error("the channel came back and was lost again, and is not missed")
 	}
 }

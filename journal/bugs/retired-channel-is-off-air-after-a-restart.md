@@ -2,10 +2,12 @@
 
 **Found by** an independent test of the operator's tools.
 
-**Open.**
-
 **How it shows.** A channel's standby crashes. Stop the main source, and take the channel out of the line-up, which clears the alarm. A relay that then restarts raises `off_air` for it again. dcde4000 does the same.
 
 **Cause.** `Router.Relist` dismisses the channel only in the memory of relays that see the edit. One that starts later learns of the lost source from its peers.
 
-**Test.** `TestARetiredChannelIsNotMissedByARelayThatStartsLater`, in `internal/core`, is expected to fail.
+**Fix.** The dismissal is a flag in each lost source's word, so it travels with the news of the loss. It goes when the source returns. The relay's own list is gone. To mark the sources as replaced would have needed no new flag, but could tell viewers `ended` for a channel that had crashed.
+
+**Cost.** The first relay to get the edit clears the alarm at all of them, unless their own line-up awaits the channel's sources. A relay of mesh protocol 5 does not pass the flag on.
+
+**Test.** `TestARetiredChannelIsNotMissedByARelayThatStartsLater`, in `internal/core`.

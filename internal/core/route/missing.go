@@ -46,15 +46,22 @@ func (t *Table) LostSources() (n int) {
 // missed is LostSources for one channel.
 func (t *Table) missed(channel string) (n int) {
 	for _, w := range t.words.byChannel[channel] {
-		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && w.At.After(t.dismissed[channel]) {
+		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && !w.dismissed {
 			n++
 		}
 	}
 	return n
 }
 
-// Dismiss takes a channel out of LostChannels, and its sources out of LostSources, until another goes. Its viewers are told nothing new.
-func (t *Table) Dismiss(channel string) { t.dismissed.add(channel, t.now) }
+// Dismiss takes a channel out of LostChannels, and its sources out of LostSources, at every relay until another goes. Its viewers are told nothing new.
+func (t *Table) Dismiss(channel string) {
+	for _, w := range t.words.byChannel[channel] {
+		if !w.Present && !w.dismissed {
+			w.dismissed = true
+			t.flood(nil, channel, *w)
+		}
+	}
+}
 
 // Part is the link between two relays, of which A sorts first, or relay A if B is empty.
 type Part struct{ A, B string }

@@ -129,13 +129,14 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}
 	if known && order == 0 && theirs.redates(&ours) {
-		order, theirs.Replaced = 1, theirs.Replaced || ours.Replaced
+		order, theirs.Replaced, theirs.dismissed = 1, theirs.Replaced || ours.Replaced, theirs.dismissed || ours.dismissed
 		it.flooded = true
 	}
 	merged.newcomer = theirs.newcomer && (!known || ours.newcomer && ours.life == theirs.life)
 	switch {
 	case known && order == 0:
 		merged.Replaced = ours.Replaced || theirs.Replaced
+		merged.dismissed = ours.dismissed || theirs.dismissed && ours.leftWith(&theirs)
 	case known && order < 0:
 		if ours.life != theirs.life { // its writer may never have been told of ours
 			t.pending = true
@@ -150,7 +151,7 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 		merged = theirs
 		merged.withheld = t.ownLast(ours)
 	}
-	if known && order <= 0 && merged.Replaced == ours.Replaced && merged.newcomer == ours.newcomer {
+	if known && order <= 0 && merged.Replaced == ours.Replaced && merged.dismissed == ours.dismissed && merged.newcomer == ours.newcomer {
 		t.store(it.channel, merged)
 		return
 	}
@@ -162,6 +163,11 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 // redates reports whether w shows that another copy of it waited in a paused relay's socket, and so seems later than it is.
 func (w *Word) redates(o *Word) bool {
 	return w.Fate != Live && w.generation > 0 && o.At.Sub(w.At) >= pausedAfter
+}
+
+// leftWith reports whether w tells of the same absence as another copy of it. A source can go out of reach again under one word.
+func (w *Word) leftWith(o *Word) bool {
+	return !w.Present && (w.Fate != Live || w.At.Sub(o.At) < pausedAfter)
 }
 
 func (t *Table) hasRoomFor(key sourceKey) bool {
@@ -194,7 +200,7 @@ func (it wordedItem) append(b []byte) []byte { return appendHead(b, kindWorded, 
 
 func (it wordItem) append(b []byte) []byte {
 	b = appendHead(b, kindWord, it.life, it.generation)
-	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.sole)<<5)
+	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.sole)<<5|bit(it.dismissed)<<6)
 	for _, text := range []string{it.channel, it.Source, it.Ingress, it.Health.Record} {
 		b = appendString(b, text)
 	}
@@ -207,7 +213,8 @@ func (it wordItem) append(b []byte) []byte {
 func (r *reader) word() (it wordItem) {
 	it.life, it.generation = lifeID(r.fixed()), r.number("generation", math.MaxInt64)
 	it.Fate = Fate(r.number("fate of a source", uint64(Live)))
-	flags := r.number("flags of a word", 63)
+	flags := r.number("flags of a word", 127)
+	it.dismissed = flags&64 != 0
 	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered, it.sole = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0, flags&32 != 0
 	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
 	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)
