@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport/mux"
 )
 
 const (
@@ -37,7 +38,7 @@ func (c *Cursor) Expiry(born time.Time) time.Time {
 // repairsInTime reports whether an end that is written now, and lost, would be sent again by its Expiry if it were chased.
 // If not it must go alone. TCP then waits for a timeout, and the connection is aborted before that.
 func (t *Turn) repairsInTime(born time.Time) bool {
-	return t.Expiry(born).Sub(t.now) > 2*t.host.MinRTT()+lastMile
+	return t.Expiry(born).Sub(t.now) > mux.RepairTime(t.host.MinRTT())+lastMile
 }
 
 func (t *Turn) deadline(born time.Time) time.Time { return t.Deadline(born, t.now) }

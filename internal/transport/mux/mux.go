@@ -73,6 +73,12 @@ type Progress struct {
 	InFlight int // about how many bytes are yet to be acknowledged
 }
 
+// RepairTime is how soon TCP resends a lost packet that others follow closely, on a path of some round trip.
+func RepairTime(rtt time.Duration) time.Duration {
+	const following = 35 * time.Millisecond
+	return following + rtt + rtt/4 // it allows a quarter for reordering
+}
+
 // Session is one connection. Its methods may be called from any goroutine.
 type Session interface {
 	Kind() Kind

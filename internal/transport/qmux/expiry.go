@@ -41,6 +41,8 @@ func (x *expiry) ackedBy(reach socket.Reach, losing bool) time.Time {
 	switch {
 	case x.firm.IsZero():
 		return x.at.Add(reach.Trip + ackDelay)
+	case losing && x.at.Sub(x.firm) > mux.RepairTime(reach.LeastTrip): // it has had one repair, and the next would be late
+		return x.at
 	case losing:
 		return x.firm.Add(min(reach.Trip, 2*reach.LeastTrip) + ackDelay)
 	}
