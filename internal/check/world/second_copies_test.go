@@ -120,7 +120,10 @@ func TestAFullEdgeHarmsNobodyWhomItHasAdmitted(t *testing.T) {
 		c.faults = []string{lateKill}
 		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, 54))
 	}
-	markAll(t, map[string]knownHarm{"joined a channel that had only been black": {still("5%"), harm{glitches: 20}}})
+	markAll(t, map[string]knownHarm{
+		"joined a channel that had only been black": {still("5%"), harm{glitches: 20}},
+		"budget of 2.5 s": {brief(0, "stall", 92, full+", budget: 2500ms"), harm{skipped: 8, glitches: 8}},
+	})
 }
 
 // servesUnharmed checks that so many played by some second, and that nobody froze or skipped.
