@@ -26,15 +26,34 @@ func TestAnAnsweredTrackRequestIsNotStopped(t *testing.T) {
 
 // @moq/net would not subscribe without an answer, and gives up after 10 s.
 func TestATrackThatHasHadNoEventIsDescribedAndItsFirstHasThatTimescale(t *testing.T) {
+	firstEventHasTheTimescaleTold(t, "captions", false)
+}
+
+// The Go library does not wait for the answer.
+func TestASubscriptionThatCameBeforeItsQuestionHasTheTimescaleTold(t *testing.T) {
+	firstEventHasTheTimescaleTold(t, "captions", true)
+}
+
+func firstEventHasTheTimescaleTold(t *testing.T, track string, subscribesFirst bool) {
+	t.Helper()
 	r := newRig(t, nil)
 	r.undescribed = true
 	p := r.dial("ws", "/", lite.V05, lite.RoleSubscriber)
-	r.dial("ws", "/", lite.V05, lite.RoleSubscriber).subscribe(0, "news", "scte35") // so that the track keeps its sink
-	question := p.request(lite.TrackRequest{Path: "news", Track: "scte35"}.Append(nil))
+	if subscribesFirst {
+		p.subscribe(0, "news", track)
+	} else {
+		r.dial("ws", "/", lite.V05, lite.RoleSubscriber).subscribe(0, "news", track) // so that the track keeps its sink
+	}
 	sink := receive(t, r.sinks)
+	ask := func() *lite.Reader {
+		return lite.NewReader(p.request(lite.TrackRequest{Path: "news", Track: track}.Append(nil)), lite.V05)
+	}
+	question := ask()
 	sink.(port.Rester).Rests(true)
-	told := must(lite.NewReader(question, lite.V05).TrackInfo()).Timescale
-	p.subscribe(0, "news", "scte35")
+	told := must(question.TrackInfo()).Timescale
+	if !subscribesFirst {
+		p.subscribe(0, "news", track)
+	}
 
 	g := &media.Group{Seq: 1, Born: time.Now(), Frames: []media.Frame{media.AppendFrame(nil, 3*90_000, []byte("cue"))}}
 	sink.Info(media.Info{Timescale: 90_000})
@@ -45,5 +64,8 @@ func TestATrackThatHasHadNoEventIsDescribedAndItsFirstHasThatTimescale(t *testin
 	must(group.GroupHeader())
 	if at, _, err := group.FrameHeader(); err != nil || at != 3*int64(told) {
 		t.Errorf("a frame from 3 s is at %d in a timescale of %d: %v", at, told, err)
+	}
+	if again := must(ask().TrackInfo()).Timescale; again != told {
+		t.Errorf("it was told %d, and then %d", told, again)
 	}
 }

@@ -18,11 +18,11 @@ func Refuse(s transport.Stream, code lite.Code) {
 
 // request is the send.Request of a moq-lite subscribe stream.
 type request struct {
-	viewer    *Viewer
-	stream    transport.Stream
-	id        uint64
-	leave     func(freeAt time.Time) // gives its token's seat back
-	converted *fanout.Track          // if its frames must be in ownTimescale
+	viewer *Viewer
+	stream transport.Stream
+	id     uint64
+	leave  func(freeAt time.Time) // gives its token's seat back
+	track  *fanout.Track
 }
 
 func (r *request) AppendHeader(b []byte, seq media.Seq) []byte {
@@ -30,8 +30,8 @@ func (r *request) AppendHeader(b []byte, seq media.Seq) []byte {
 }
 
 func (r *request) Encode(frames []media.Frame) []media.Frame {
-	if r.converted != nil {
-		return fanout.Rescale(frames, r.converted.Look().Info.Timescale, ownTimescale)
+	if r.viewer.hasOwnTimescale(r.track.Key) {
+		return fanout.Rescale(frames, r.track.Look().Info.Timescale, ownTimescale(r.track.Key))
 	}
 	if r.viewer.Version >= lite.V05 {
 		return frames
