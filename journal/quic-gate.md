@@ -92,14 +92,12 @@ Another model read what came later: runs of packets, copies of tails, the doorbe
 
 No wrong or lost byte, reused nonce, amplification, lost wake-up or panic was found. The tests' client now requires each packet's number to be greater than the last. `FuzzGroupsOnALongLossyLine` gives each stream its own bytes, on a line that loses up to 19% and narrows: about 2,000 runs passed. `TestNoRingIsLostWhileDeadlinesComeAndGo` tries the doorbell. The sparse acknowledgements, max_ack_delay and shared timers were only read.
 
+Fixed later: [paths](bugs/quic-moves-to-a-path-that-cannot-carry-it.md), [clients' resets](bugs/quic-clients-reset-is-ignored.md), [the shared probes](bugs/one-quic-client-spends-every-probe.md), and [INVALID_TOKEN, GOAWAY and BLOCKED](bugs/quic-server-leaves-clients-untold.md).
+
 ## What stays open
 
-- Past about 5,000 first packets a second for each loop, from forged addresses, honest newcomers are dropped with the junk. A few real addresses can no longer do that: `server/fair.go` keeps a reserve for those that ask seldom.
-- The budget of probes is shared too, so a stranger can put off the repair of others' last packets by some hundreds of milliseconds. (Read.)
-- Forged packets with a live ID each cost a decryption, at no limited rate.
-- An expired Retry token is ignored, where INVALID_TOKEN is advised. No BLOCKED frame is sent, and no GOAWAY before an idle HTTP/3 connection is closed.
-- A path that was proven with a small challenge is not tried again at 1,200 bytes (RFC 9000, 8.2.1). No address or port is refused as a target (21.5.6): the kernel drops a loopback source from outside.
-- A client's stateless reset has a random ID, so it finds no connection, which then times out.
-- Two running relays with the same name, key and listening address would give out each other's reset tokens.
+- Past about 5,000 first packets a second for each loop, from forged addresses, honest newcomers are dropped with the junk. A few real addresses can no longer do that: `server/fair.go` keeps a reserve for those that ask seldom. A first packet from a forged address and an honest one can be the same bytes, and only answering tells them apart. So a higher limit moves the figure, at the cost of those who are watching, and no rule removes it.
+- Forged packets with a live ID each cost a decryption, at no limited rate. One takes a loop 0.4-0.5 µs at 38 bytes and 0.7-0.8 µs at 1,408, against 0.2 µs for junk with an unknown ID (three runs of 300,000, without the socket's read). Until it is decrypted, it looks the same as the packet of a client that a NAT has moved. Any limit would drop both, and so let whoever has seen one packet cut that client off. None was built.
+- Two running relays with the same name, key and listening address would give out each other's reset tokens. A twin has the same files and gets the same packet as a relay that was restarted on another machine behind the same address, which must answer. Keying by host name or local address would take the reset from every replaced container, so that was not built.
 - `packet/initial.go` has an HMAC of its own, for the Initial keys, which are public.
 - [Firefox shows no code](bugs/firefox-shows-no-code-for-a-reset.md) for a refusal. Safari was not tried.

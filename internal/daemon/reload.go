@@ -77,6 +77,7 @@ func (d *daemon) reload(first, asked bool) {
 	d.relay.CloseUntrusted(d.auth)
 	if !s.Dev {
 		d.relay.ShowCertificate(d.auth)
+		d.relay.SetRestartSecret(d.auth.RestartSecret())
 	}
 	d.relay.SetPeers(peers(s))
 	d.relay.SetLineup(s.Lineup())

@@ -9,7 +9,9 @@ Without the renewal nothing is skipped, and no wait reaches 3 s. Stock clients, 
 **Cause.** `Store.RestartSecret` derives the key for stateless resets from `relay.key`, and `relay.Start` reads it once. A renewal makes a new key. So the running relay goes on issuing reset tokens that its next life cannot make, for however long it runs, and clients wait out their limit of silence.
 
 **Fix.** A renewal keeps the key. Deriving the secret again at a reload would not have been enough, since clients that are connected already hold tokens of the old one.
-A key that is replaced on purpose, or by another issuer, still has this effect until the relay has been restarted.
+When a reload finds another key, the relay changes its secret and gives every client new connection IDs, with Retire Prior To, so that all hold tokens of the new one.
 
 **Test.** `TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal` in `test/e2e`.
-`TestAQUICViewerResumesInTimeWhenARelayCrashesAfterItsKeyWasReplaced` shows what is left, and is expected to fail.
+`TestAQUICViewerResumesInTimeWhenARelayCrashesAfterItsKeyWasReplaced` is beside it, and `TestAResetWorksAfterTheSecretHasChanged` is in `transport/quic/server`.
+
+**Cost.** A packet or two for each connection when the key changes. A relay that crashes before it has loaded the new key still leaves tokens that its next life cannot make.

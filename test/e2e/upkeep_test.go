@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
@@ -19,7 +18,6 @@ func TestAQUICViewerResumesInTimeWhenARelayCrashesAfterARenewal(t *testing.T) {
 
 func TestAQUICViewerResumesInTimeWhenARelayCrashesAfterItsKeyWasReplaced(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `playback resumed [2-5]\S* after the relay was back`) // a slow restart hides it
 	crashAfter(t, "rm relays/a/relay.key && hitless certs")
 }
 

@@ -44,13 +44,15 @@ type conn struct {
 	settled   chan struct{} // closed once the client's settings have come
 	datagrams bool          // one of those
 
-	mu       sync.Mutex
-	critical [decoderStream + 1]bool // which of those streams the client has opened
-	requests int
-	idle     *time.Timer // nil once there is a session
-	unwatch  func() bool // calls off what stops that when the connection ends
-	session  *session
-	early    []webStream // that have come before the session accepts them
+	mu         sync.Mutex
+	critical   [decoderStream + 1]bool // which of those streams the client has opened
+	requests   int
+	unanswered int64       // no request has been taken on this stream, or any later
+	leaving    bool        // GOAWAY has been sent
+	idle       *time.Timer // nil once there is a session
+	unwatch    func() bool // calls off what stops that when the connection ends
+	session    *session
+	early      []webStream // that have come before the session accepts them
 }
 
 // Greet sends the server's settings. It is for server.Config's Greet, since a WebTransport client waits for them.
@@ -63,6 +65,7 @@ func Greet(c *server.Conn) {
 		c.Abort(streamCreationError, "the client allows no control stream")
 		return
 	}
+	c.Control = control
 	_, _ = control.Write(greeting) // it fails only if the connection has
 }
 
@@ -75,19 +78,33 @@ func Serve(base context.Context, quic *server.Conn, handler http.Handler) {
 	quic.Accept(func(s mux.RecvStream) { c.serveUni(s.(*server.Stream)) }, func(s mux.Stream) { c.serveBidi(s.(*server.Stream)) })
 }
 
-// closeIfIdle is needed since keep-alives would hold a connection for ever.
+// closeIfIdle is needed since keep-alives would hold a connection for ever. GOAWAY tells the client that it may repeat a request that is on its way.
 func (c *conn) closeIfIdle() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.session == nil && c.requests == 0 {
-		c.quic.Abort(noError, "no request and no WebTransport session")
+		c.leaving = true
+		_, _ = c.quic.Control.Write(appendFrame(nil, goAwayFrame, packet.Append(nil, c.unanswered))) // so few bytes never wait
+		time.AfterFunc(linger, func() { c.quic.Abort(noError, "no request and no WebTransport session") })
 	}
 }
 
-func (c *conn) countRequests(n int) {
+// beginRequest reports whether the request on a stream may be answered.
+func (c *conn) beginRequest(stream int64) bool {
+	const step = 4 // between the IDs of a client's requests
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.requests += n; c.requests == 0 && c.idle != nil && c.base.Err() == nil {
+	if !c.leaving {
+		c.requests++
+		c.unanswered = max(c.unanswered, stream+step)
+	}
+	return !c.leaving
+}
+
+func (c *conn) endRequest() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.requests--; c.requests == 0 && c.idle != nil && c.base.Err() == nil {
 		c.idle.Reset(patience)
 	}
 }

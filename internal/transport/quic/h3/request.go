@@ -54,12 +54,15 @@ func (c *conn) serveBidi(s *server.Stream) {
 
 // answer lets a handler's panic end only its own request, as package http does.
 func (c *conn) answer(w *response, r *http.Request) {
+	if !c.beginRequest(w.stream.ID()) {
+		w.stream.Abort(requestRejected)
+		return
+	}
+	defer c.endRequest()
 	ctx, cancel := context.WithCancel(c.base)
 	defer cancel()
 	w.stream.CancelOnReset(cancel)
 	defer w.stream.CancelOnReset(nil)
-	c.countRequests(1)
-	defer c.countRequests(-1)
 	defer func() {
 		if p := recover(); p != nil {
 			if w.stream.Abort(internalError); p != http.ErrAbortHandler { //nolint:errorlint // it is never wrapped

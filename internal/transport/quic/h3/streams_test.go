@@ -1,7 +1,9 @@
 package h3
 
 import (
+	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -86,36 +88,68 @@ func perform(conn *quic.Conn, script []byte) {
 	}
 }
 
+const mostSteps = 16 // so that no write waits for a window
+
+func withConn(t *testing.T, conf *tls.Config, f func(*testing.T, *quic.Conn)) {
+	conf.NextProtos = []string{ALPN}
+	synctest.Test(t, func(t *testing.T) {
+		var router simnet.PerfectRouter
+		near, far := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 1}, &router), simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 2}, &router)
+		defer far.Close()
+		relay, _ := server.New([]net.PacketConn{near}, server.Config{
+			TLS: conf, Limits: state.Limits{Data: 64 << 10, StreamData: 64 << 10, BidiStreams: mostSteps, UniStreams: mostSteps}, RetryAbove: 1, Unheard: new(atomic.Int64),
+			Screen: func([]string, netip.Addr) server.Terms { return server.Terms{Idle: time.Minute, KeepAlive: patience} },
+			Greet:  Greet, Serve: func(c *server.Conn) { Serve(c.Context(), c, http.HandlerFunc(serveAnything)) },
+		})
+		relay.Start()
+		defer relay.Close()
+		dialer := &quic.Transport{Conn: far}
+		defer dialer.Close()
+		conn, err := dialer.Dial(t.Context(), near.LocalAddr(), &tls.Config{InsecureSkipVerify: true, NextProtos: conf.NextProtos}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f(t, conn)
+	})
+}
+
 // Whatever a client does with its streams, nothing panics, and no goroutine outlasts the connection.
 func FuzzStreams(f *testing.F) {
-	const mostSteps = 16 // so that no write waits for a window
 	conf := auth.Dev("dev").ServerTLS()
-	conf.NextProtos = []string{ALPN}
 	for seed := range byte(30) {
 		script := make([]byte, 20)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(script)
 		f.Add(append([]byte{0, 0, 1, 1, 7, 5}, script...))
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
-		synctest.Test(t, func(t *testing.T) {
-			var router simnet.PerfectRouter
-			near, far := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 1}, &router), simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 2}, &router)
-			defer far.Close()
-			relay, _ := server.New([]net.PacketConn{near}, server.Config{
-				TLS: conf, Limits: state.Limits{Data: 64 << 10, StreamData: 64 << 10, BidiStreams: mostSteps, UniStreams: mostSteps}, RetryAbove: 1, Unheard: new(atomic.Int64),
-				Screen: func([]string, netip.Addr) server.Terms { return server.Terms{Idle: time.Minute, KeepAlive: patience} },
-				Greet:  Greet, Serve: func(c *server.Conn) { Serve(c.Context(), c, http.HandlerFunc(serveAnything)) },
-			})
-			relay.Start()
-			defer relay.Close()
-			dialer := &quic.Transport{Conn: far}
-			defer dialer.Close()
-			conn, err := dialer.Dial(t.Context(), near.LocalAddr(), &tls.Config{InsecureSkipVerify: true, NextProtos: conf.NextProtos}, nil)
-			if err != nil {
-				t.Fatal(err)
-			}
+		withConn(t, conf, func(_ *testing.T, conn *quic.Conn) {
 			perform(conn, script[:min(len(script), 2*mostSteps)])
 			time.Sleep(2 * patience)
 		})
+	})
+}
+
+func TestAnIdleConnectionSaysWhichRequestsItTookBeforeItCloses(t *testing.T) {
+	withConn(t, auth.Dev("dev").ServerTLS(), func(t *testing.T, conn *quic.Conn) {
+		get := func() error {
+			s, err := conn.OpenStream()
+			if err == nil {
+				_, _ = io.WriteString(s, phrases[2])
+				_, err = io.ReadAll(s)
+			}
+			return err
+		}
+		control, err := conn.AcceptUniStream(t.Context())
+		if err = errors.Join(err, get()); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(patience + time.Millisecond)
+		if err := get(); !errors.Is(err, &quic.StreamError{StreamID: 4, ErrorCode: requestRejected, Remote: true}) {
+			t.Errorf("a late request got %v", err)
+		}
+		said, err := io.ReadAll(control)
+		if !bytes.HasSuffix(said, []byte{goAwayFrame, 1, 4}) || !errors.Is(err, &quic.ApplicationError{ErrorCode: noError, Remote: true}) {
+			t.Errorf("the server said %x, and then %v", said, err)
+		}
 	})
 }

@@ -19,6 +19,9 @@ const noError, excessiveLoad = 0x100, 0x107
 // Conn is a client's connection.
 type Conn struct {
 	mux.Info
+	// Control is for Config's Greet to leave a stream for its Serve.
+	Control mux.SendStream
+
 	loop    *loop
 	firstID packet.ID
 	ctx     context.Context
@@ -35,7 +38,10 @@ type Conn struct {
 	counted   int64         // in the account
 	unpaid    int           // bytes of the last datagram, if the pace did not allow for it
 	holding   bool
-	ending    bool // see awaitEnd
+	ending    bool              // see awaitEnd
+	resetKey  *signer           // of the tokens that the client is given
+	resetBy   packet.ResetToken // under which it is resettable
+	probing   modesty
 	codes     Codes
 	err       *mux.SessionError // why the session has ended, which may be before the connection has
 
@@ -52,12 +58,15 @@ type host Conn
 
 func (h *host) NewID() [state.IDSize]byte      { return h.loop.newID((*Conn)(h)) }
 func (h *host) RetireID(id [state.IDSize]byte) { h.loop.retireID(id) }
-func (h *host) MayProbe(early bool) bool       { return h.loop.probes.take(early) }
 func (h *host) ProbeHelped()                   { h.loop.probes.helped.Add(1) }
 func (*host) Uint64() uint64                   { return rand.Uint64() } // ChaCha8, seeded by the system
 
+func (h *host) MayProbe(early bool) bool {
+	return h.loop.probes.take(early, h.probing.ask(h.loop.server.now()))
+}
+
 func (h *host) ResetToken(id [state.IDSize]byte) packet.ResetToken {
-	return packet.ResetToken(h.loop.server.resets.sign(id[:]))
+	return packet.ResetToken(h.resetKey.sign(id[:]))
 }
 
 // newConn begins a connection with its first datagram.
@@ -70,6 +79,7 @@ func (s *Server) newConn(a *state.Arrival, d *socket.Datagram) {
 	s.door.enter(c, s.homes)
 	now := s.now()
 	c.state = state.New(now, (*host)(c), *a, s.cfg.Limits)
+	c.resetKey = s.resets.key.Load() // only now would SetRestartSecret find it
 	if c.receive(now, d); c.state.Stats().Received == 0 {
 		c.state.Abandon(now, "the first packet was not genuine")
 		return
@@ -113,6 +123,7 @@ func (c *Conn) settle(now time.Duration) {
 		}
 	}
 	c.recount()
+	c.loop.server.resettable.follow(c)
 	at := c.state.Deadline()
 	if why := c.state.Err(); why != nil {
 		c.ended(why)

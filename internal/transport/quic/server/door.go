@@ -56,6 +56,8 @@ func (d *door) leave(c *Conn) {
 // meetStranger takes a datagram that belongs to no connection, and returns any answer to it. That is always the smaller.
 func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
 	switch {
+	case h.Type == packet.Short && s.resettable.receive(d.Bytes):
+		return nil
 	case h.Type == packet.Short:
 		return s.resets.answer(h)
 	case len(d.Bytes) < packet.MinSize:
@@ -68,6 +70,8 @@ func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
 	a := state.Arrival{From: routeOf(d), Destination: packet.IDOf(h.Destination), Source: packet.IDOf(h.Source), Size: len(d.Bytes)}
 	// Any other token may be one that an earlier server gave for later use, so it is only ignored.
 	switch proven := s.door.tokens.check(s.now(), h.Token, &a); {
+	case !proven && s.door.tokens.wasIssued(h.Token, a):
+		return s.refuseToken(&a)
 	case !proven && (s.handshakes.Load() > 2*s.cfg.RetryAbove || !s.door.opens.allow(s.now(), d.Remote)):
 		return s.retry(&a)
 	case !proven || s.door.provenOpens.allow(s.now(), d.Remote):
@@ -86,6 +90,18 @@ func (s *Server) retry(a *state.Arrival) []byte {
 	again := *a
 	again.BeforeRetry, again.Destination = a.Destination, packet.IDOf(id[:])
 	return packet.NewRetry(a.Destination.Bytes(), a.Source.Bytes(), id[:], s.door.tokens.issue(s.now(), &again))
+}
+
+// refuseToken returns the packet that has a client start afresh, since it would ignore a second Retry (RFC 9000, section 8.1.2).
+func (s *Server) refuseToken(a *state.Arrival) []byte {
+	const invalidToken, room = 0x0b, 128
+	if !s.door.opens.allow(s.now(), a.From.Remote) {
+		return nil
+	}
+	_, keys := packet.InitialKeys(a.Destination.Bytes())
+	header := packet.AppendLong(make([]byte, 0, room), packet.Initial, a.Source.Bytes(), a.Destination.Bytes())
+	numbered := packet.AppendNumber(header, 0, -1)
+	return keys.Seal(packet.Append(numbered, packet.TransportClose, invalidToken, 0, 0), len(header), len(numbered), 0)
 }
 
 func routeOf(d *socket.Datagram) state.Route { return state.Route{Remote: d.Remote, Local: d.Local} }

@@ -303,3 +303,31 @@ func FuzzFirstDatagram(f *testing.F) {
 		})
 	})
 }
+
+// A client takes only one Retry (RFC 9000, section 8.1.2).
+func TestAnExpiredTokenDoesNotDrawASecondRetry(t *testing.T) {
+	withRig(t, -1, func(t *testing.T, r *rig) {
+		id := []byte("retry-id")
+		token := r.door.tokens.issue(r.now(), &state.Arrival{From: state.Route{Remote: stranger}, Destination: packet.IDOf(id), BeforeRetry: packet.IDOf([]byte("first-id"))})
+		time.Sleep(2 * tokenLife)
+		answer := r.meetStranger(&packet.Header{Type: packet.Initial, Destination: id, Token: token}, &socket.Datagram{Bytes: make([]byte, packet.MinSize), Remote: stranger})
+		if len(answer) > 0 && answer[0] >= 0xf0 {
+			t.Error("it was sent another Retry")
+		}
+	})
+}
+
+func TestAClientIsToldThatItsTokenHasExpired(t *testing.T) {
+	withRig(t, -1, func(t *testing.T, r *rig) {
+		conn := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 3}, r)
+		defer conn.Close()
+		patient := &quic.Transport{Conn: conn}
+		defer patient.Close()
+		r.queue.Store(int64(tokenLife + time.Second))
+		secure := &tls.Config{InsecureSkipVerify: true, NextProtos: []string{"test"}}
+		_, err := patient.Dial(t.Context(), &net.UDPAddr{IP: net.IPv6loopback, Port: 1}, secure, &quic.Config{HandshakeIdleTimeout: time.Minute})
+		if refusal, ok := errors.AsType[*quic.TransportError](err); !ok || refusal.ErrorCode != quic.InvalidToken {
+			t.Errorf("it got %v", err)
+		}
+	})
+}

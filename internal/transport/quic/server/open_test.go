@@ -3,12 +3,8 @@ package server
 import (
 	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/transport/quic/packet"
-	"github.com/hitless/hitless/internal/transport/quic/state"
-	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 func TestForgedAddressesCannotKeepOthersOut(t *testing.T) {
@@ -24,20 +20,6 @@ func TestForgedAddressesCannotKeepOthersOut(t *testing.T) {
 		}
 		if _, err := r.dial("test"); err != nil {
 			t.Errorf("an honest client got %v", err)
-		}
-	})
-}
-
-// A client takes only one Retry (RFC 9000, section 8.1.2).
-func TestAnExpiredTokenDoesNotDrawASecondRetry(t *testing.T) {
-	knownbug.Always(t, "it was sent another Retry")
-	withRig(t, -1, func(t *testing.T, r *rig) {
-		id := []byte("retry-id")
-		token := r.door.tokens.issue(r.now(), &state.Arrival{From: state.Route{Remote: stranger}, Destination: packet.IDOf(id), BeforeRetry: packet.IDOf([]byte("first-id"))})
-		time.Sleep(2 * tokenLife)
-		answer := r.meetStranger(&packet.Header{Type: packet.Initial, Destination: id, Token: token}, &socket.Datagram{Bytes: make([]byte, packet.MinSize), Remote: stranger})
-		if len(answer) > 0 && answer[0] >= 0xf0 {
-			t.Error("it was sent another Retry")
 		}
 	})
 }

@@ -32,13 +32,14 @@ func (b *probeBudget) earn(datagrams int) {
 	b.heard = min(b.heard+datagrams+reward*int(b.helped.Swap(0)), maxHeard)
 }
 
-func (b *probeBudget) take(early bool) bool {
+// take keeps half of what can be saved up for connections that are modest.
+func (b *probeBudget) take(early, modest bool) bool {
 	price := patientPrice
 	if early {
 		price = earlyPrice
 	}
-	if b.heard < price {
-		return b.usual.Allow()
+	if b.heard < price || !modest && b.heard-price < maxHeard/2 {
+		return (modest || b.usual.Tokens() > float64(b.usual.Burst())/2) && b.usual.Allow()
 	}
 	b.heard -= price
 	return true

@@ -3,12 +3,9 @@ package server
 import (
 	"testing"
 	"testing/synctest"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestOneConnectionCannotSpendAnothersProbes(t *testing.T) {
-	knownbug.Always(t, "a connection that has sent no probe may send none")
 	withRig(t, 100, func(t *testing.T, r *rig) {
 		for range 2 {
 			if _, err := r.dial("test"); err != nil {
@@ -17,6 +14,7 @@ func TestOneConnectionCannotSpendAnothersProbes(t *testing.T) {
 		}
 		synctest.Wait()
 		conns := r.conns()
+		defer conns[0].Ping() // the budget is the loop's, and this orders our use of it before the loop's next
 		for range 1000 {
 			(*host)(conns[0]).MayProbe(false)
 		}

@@ -2,7 +2,9 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -28,7 +30,6 @@ func TestATwinOnAnotherMachineGivesOutNoResetToken(t *testing.T) {
 }
 
 func TestAClientsStatelessResetEndsItsConnection(t *testing.T) {
-	knownbug.Always(t, "the connection has outlived its client's reset")
 	withRig(t, 100, func(t *testing.T, r *rig) {
 		socket := simnet.NewSimConn(&net.UDPAddr{IP: net.IPv6loopback, Port: 3}, r)
 		defer socket.Close()
@@ -57,4 +58,32 @@ func TestAClientsStatelessResetEndsItsConnection(t *testing.T) {
 			t.Error("the connection has outlived its client's reset")
 		}
 	})
+}
+
+func TestAResetWorksAfterTheSecretHasChanged(t *testing.T) {
+	for _, after := range []time.Duration{0, 15 * time.Millisecond, time.Second} { // before the handshake, during it, and later
+		withRig(t, 100, func(t *testing.T, r *rig) {
+			time.AfterFunc(after, func() {
+				r.SetRestartSecret([]byte("second"))
+				r.SetRestartSecret([]byte("third"))
+			})
+			conn, err := r.dial("test")
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * time.Second)
+			for _, c := range r.conns() {
+				c.mu.Lock()
+				c.state.Abandon(r.now(), "a crash")
+				c.unlock()
+			}
+			if s, err := conn.OpenUniStream(); err == nil {
+				_, _ = s.Write(make([]byte, 50))
+			}
+			time.Sleep(100 * time.Millisecond)
+			if _, ok := errors.AsType[*quic.StatelessResetError](context.Cause(conn.Context())); !ok {
+				t.Errorf("with a change after %v, the client got %v", after, context.Cause(conn.Context()))
+			}
+		})
+	}
 }

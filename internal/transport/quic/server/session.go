@@ -113,6 +113,7 @@ func (c *Conn) Open(ctx context.Context, bidirectional bool, header []byte) (mux
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for c.err == nil && !c.state.CanOpen(bidirectional) {
+		c.state.WaitToOpen(bidirectional)
 		if c.flush(); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}

@@ -6,12 +6,9 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"net"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 	"github.com/hitless/hitless/internal/transport/quic/state"
@@ -21,11 +18,6 @@ const (
 	signatureSize = len(packet.ResetToken{})
 	// tokenLife is as long as a client goes on repeating a hello.
 	tokenLife = 10 * time.Second
-	// The sizes of a stateless reset (RFC 9000, section 10.3).
-	leastReset, mostReset = 21, 43
-	// resetRate is how many are sent a second. It tells a full relay's viewers in one round
-	// of their keep-alives, and keeps a flood of junk from slowing the loops.
-	resetRate = 25_000
 )
 
 // signer is HMAC-SHA256 under one key, for any goroutine.
@@ -71,30 +63,5 @@ func (t tokens) check(now time.Duration, token []byte, a *state.Arrival) bool {
 	return true
 }
 
-// resets tell clients that their connections are gone. A crash sends nothing on UDP, so they would wait for a timeout.
-type resets struct {
-	signer
-	limit *rate.Limiter
-}
-
-// init keys resets by the address too: a process that is started beside
-// another with the same secret must not hand out the tokens of the other's connections.
-func (r *resets) init(secret []byte, addr net.Addr) {
-	if secret == nil {
-		secret = []byte(rand.Text())
-	}
-	r.signer, r.limit = newSigner(newSigner(secret).sign([]byte(addr.String()))), rate.NewLimiter(resetRate, resetRate)
-}
-
-// answer returns a reset that is shorter than the packet, so it neither amplifies nor loops.
-func (r *resets) answer(h *packet.Header) []byte {
-	const headerForm, shortHeader = 0xc0, 0x40
-	if len(h.Packet) <= leastReset || !r.limit.Allow() {
-		return nil
-	}
-	reset := make([]byte, min(len(h.Packet)-1, mostReset))
-	_, _ = rand.Read(reset)
-	reset[0] = reset[0]&^headerForm | shortHeader
-	copy(reset[len(reset)-signatureSize:], r.sign(h.Destination))
-	return reset
-}
+// wasIssued reports whether a token was issued for a, however long ago.
+func (t tokens) wasIssued(token []byte, a state.Arrival) bool { return t.check(0, token, &a) }

@@ -262,12 +262,15 @@ func (c *client) take(kind int64) (frames []heard) {
 	return frames
 }
 
-// answerChallenges answers those that have come to where the client is.
+// answerChallenges answers those that have come to where the client is, and any that its answers draw.
 func (c *client) answerChallenges() {
-	for _, f := range c.take(packet.PathChallenge) {
-		if f.at == c.from {
-			c.answered[f.at] = true
-			c.send(frame(packet.PathResponse), f.Data)
+	here := func(f heard) bool { return f.Type == packet.PathChallenge && f.at == c.from }
+	for slices.ContainsFunc(c.heard, here) {
+		for _, f := range c.take(packet.PathChallenge) {
+			if here(f) {
+				c.answered[f.at] = true
+				c.send(frame(packet.PathResponse), f.Data)
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/subtle"
 	"slices"
+	"time"
 
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 )
@@ -16,8 +17,9 @@ const (
 
 // identifiers are the connection IDs of both sides (RFC 9000, section 5.1). Those of the client's that are in use are in their paths.
 type identifiers struct {
-	own    []ownID
-	issued int64
+	own     []ownID
+	issued  int64
+	renewed int64 // the client is to retire those below it
 
 	unused   []peerID
 	seen     coverage // of sequence numbers, less one
@@ -42,8 +44,35 @@ type retiringID struct {
 	due      bool
 }
 
-func (p *peerID) isResetBy(datagram []byte) bool {
-	return p.sequence > 0 && len(datagram) > len(p.token) && subtle.ConstantTimeCompare(datagram[len(datagram)-len(p.token):], p.token[:]) == 1
+// ResetToken returns what a stateless reset of the client's would end with. It is zero if the client can send none.
+func (c *Conn) ResetToken() packet.ResetToken {
+	if c.end != nil {
+		return packet.ResetToken{}
+	}
+	return c.path.id.token
+}
+
+// ReceiveReset takes the end of a datagram that belongs to no connection.
+func (c *Conn) ReceiveReset(now time.Duration, token packet.ResetToken) {
+	if id := &c.path.id; id.sequence > 0 && subtle.ConstantTimeCompare(token[:], id.token[:]) == 1 {
+		c.Close(now, &Error{Remote: true, Reason: "stateless reset"})
+	}
+}
+
+// allowReset leaves the client's first ID, which has no token, so that a client that has lost the connection can say so.
+func (c *Conn) allowReset() {
+	if c.path.id.sequence == 0 && len(c.ids.unused) > 0 && len(c.others) == 0 {
+		c.path.id = c.freshID()
+		c.retire(0)
+	}
+}
+
+// RenewIDs has the client change to new IDs, for when the host's reset tokens have changed.
+func (c *Conn) RenewIDs() {
+	if c.ids.renewed = c.ids.issued; c.app.seal != nil && c.end == nil {
+		c.due |= idsDue
+		c.issueIDs()
+	}
 }
 
 func (c *Conn) issueID() *ownID {
@@ -57,7 +86,13 @@ func (c *Conn) issueIDs() {
 	if c.due |= idsWaiting; len(c.ids.own) < 2 || c.ids.own[1].due {
 		c.due |= idsDue
 	}
-	for int64(len(c.ids.own)) < min(ownIDs, c.peer.IDLimit) {
+	lacks := min(ownIDs, c.peer.IDLimit)
+	for _, own := range c.ids.own {
+		if own.sequence >= c.ids.renewed {
+			lacks--
+		}
+	}
+	for range lacks {
 		c.issueID()
 	}
 }
@@ -126,12 +161,12 @@ func (c *Conn) retire(sequence int64) {
 // appendIDs reports whether there was room for all that is due.
 func (c *Conn) appendIDs(d *draft) bool {
 	for i := range c.ids.own {
-		if own := &c.ids.own[i]; own.due {
+		if own := &c.ids.own[i]; own.due && own.sequence >= c.ids.renewed {
 			if d.room() < controlRoom {
 				return false
 			}
 			token := c.host.ResetToken(own.id)
-			d.control(packet.NewConnectionID, own.sequence, 0, IDSize)
+			d.control(packet.NewConnectionID, own.sequence, c.ids.renewed, IDSize)
 			d.b, own.due = append(append(d.b, own.id[:]...), token[:]...), false
 		}
 	}

@@ -26,13 +26,15 @@ type path struct {
 	Route
 	id        peerID       // that packets are sent to
 	reachedBy [IDSize]byte // the server's ID in the newest packet
-	proven    bool
-	preferred bool // the client's newest packet came this way, and was no probe
+	proven    bool         // the client has answered here
+	wide      bool         // and that was to a challenge of the least size that QUIC needs
+	preferred bool         // the client's newest packet came this way, and was no probe
 	// Bytes, for the threefold limit.
 	received, sent int
 
 	challenge, response       [8]byte
 	challengeDue, responseDue bool
+	unpadded                  bool  // the challenge has been sent in a smaller datagram
 	challenges                uint8 // sent since the last packet came
 	retryAt                   time.Duration
 }
@@ -46,6 +48,11 @@ func (p *path) allowance() int {
 		return math.MaxInt
 	}
 	return 3*p.received - p.sent
+}
+
+// mayMoveTo refuses a move during the handshake, and one that would have a remote client reach this machine's own services (section 21.5.6).
+func (c *Conn) mayMoveTo(to Route) bool {
+	return c.shake == nil && (!to.Remote.Addr().IsLoopback() || c.path.Remote.Addr().IsLoopback())
 }
 
 // otherPath returns the path of a genuine packet that came another way than the usual one.
@@ -65,14 +72,19 @@ func (c *Conn) otherPath(h *packet.Header, from Route) *path {
 	}
 	p := &c.others[i]
 	p.received += len(h.Packet)
-	p.challenges, p.challengeDue = 0, !p.proven && p.retryAt == 0
+	p.challenges, p.challengeDue = 0, !p.wide && p.retryAt == 0
 	return p
 }
 
 // doubt has a path prove itself afresh.
 func (c *Conn) doubt(p *path) {
+	p.proven, p.wide, p.preferred = false, false, false
+	c.challenge(p)
+}
+
+func (c *Conn) challenge(p *path) {
 	binary.BigEndian.PutUint64(p.challenge[:], c.host.Uint64())
-	p.proven, p.preferred, p.challengeDue, p.challenges = false, false, true, 0
+	p.unpadded, p.challengeDue, p.challenges = false, true, 0
 }
 
 func (c *Conn) dropOldestPath() {
@@ -93,6 +105,9 @@ func (c *Conn) onPathResponse(data [8]byte) {
 	for i := range c.others {
 		if p := &c.others[i]; p.challenge == data {
 			p.proven, p.challengeDue, p.retryAt = true, false, 0
+			if p.wide = !p.unpadded; !p.wide {
+				c.challenge(p)
+			}
 		}
 	}
 }
@@ -107,7 +122,7 @@ func (c *Conn) retryChallenges(now time.Duration) {
 
 // migrate moves to the path that the client prefers, if that is proven.
 func (c *Conn) migrate() {
-	i := slices.IndexFunc(c.others, func(p path) bool { return p.preferred && p.proven })
+	i := slices.IndexFunc(c.others, func(p path) bool { return p.preferred && p.wide })
 	if i < 0 {
 		return
 	}
@@ -160,6 +175,7 @@ func (c *Conn) sendOnPath(now time.Duration, b []byte, p *path) Batch {
 	if p.challengeDue {
 		p.retryAt = now + max(c.probeTimeout(), firstRTT)<<p.challenges
 		p.challenges++
+		p.unpadded = p.unpadded || len(d.b) < d.limit
 	}
 	p.responseDue, p.challengeDue = false, false
 	return single(b[:c.finish(&d)], p.Route)

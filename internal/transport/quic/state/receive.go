@@ -14,8 +14,8 @@ var framePool = sync.Pool{New: func() any { return new(packet.Frame) }}
 func (c *Conn) Receive(now time.Duration, datagram []byte, from Route, mark packet.ECN) {
 	if from == c.path.Route {
 		c.path.received += len(datagram)
-	} else if c.shake != nil {
-		return // a client may not move during its handshake
+	} else if !c.mayMoveTo(from) {
+		return
 	}
 	if c.end != nil {
 		c.end.hear()
@@ -62,7 +62,7 @@ func (c *Conn) receivePacket(now time.Duration, s *space, h *packet.Header, from
 	}
 	switch {
 	case !ok:
-		return c.onUnreadable(h.Packet)
+		return c.onUnreadable()
 	case u.Number < s.floor || u.Number < s.expected() && s.received.has(u.Number):
 		return nil
 	case u.UsesReservedBits() || len(frames) == 0:
@@ -88,10 +88,7 @@ func (c *Conn) receivePacket(now time.Duration, s *space, h *packet.Header, from
 	return err
 }
 
-func (c *Conn) onUnreadable(p []byte) *Error {
-	if c.path.id.isResetBy(p) {
-		return &Error{Remote: true, Reason: "stateless reset"}
-	}
+func (c *Conn) onUnreadable() *Error {
 	if c.keys.forgeries++; c.keys.forgeries > maxForgeries {
 		return fault(aeadLimitReached, "too many forged packets")
 	}

@@ -108,6 +108,7 @@ func (c *Conn) recover(now time.Duration) {
 	c.leastWait = min(2*c.leastWait, longestDenial)
 	if c.timeouts++; c.timeouts > 1 {
 		c.ecn.onSilence()
+		c.allowReset()
 	}
 	if c.shake == nil {
 		c.probes, c.app.askedAt = 2, now
@@ -301,6 +302,8 @@ func (c *Conn) onFrameLost(s *space, r *record) {
 		c.crypto(s.level).lose(r.offset, r.end())
 	case packet.NewConnectionID, packet.RetireConnectionID:
 		c.onIDFrameLost(r)
+	case packet.DataBlocked, packet.StreamDataBlocked, packet.StreamsBlockedBidi, packet.StreamsBlockedUni:
+		c.onBlockedLost(r)
 	case packet.HandshakeDone:
 		c.due |= handshakeDoneDue
 	case packet.MaxData:

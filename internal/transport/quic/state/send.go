@@ -16,13 +16,15 @@ const (
 )
 
 // dueFrames are the frames of the connection itself that have to be sent.
-type dueFrames uint8
+type dueFrames uint16
 
 const (
 	pingDue dueFrames = 1 << iota
 	handshakeDoneDue
 	maxDataDue
 	maxStreamsDue // shifted by the direction
+	_
+	streamsBlockedDue // likewise
 	_
 	idsDue
 	idsWaiting // for a packet that is going anyway
@@ -143,6 +145,9 @@ func (c *Conn) appendFrames(d *draft) {
 		for direction := range c.theirs {
 			if due&(maxStreamsDue<<direction) != 0 {
 				d.control(packet.MaxStreamsBidi+uint8(direction), c.theirs[direction].limit)
+			}
+			if ours := &c.ours[direction]; due&(streamsBlockedDue<<direction) != 0 && ours.left() == 0 {
+				ours.told.append(d, packet.StreamsBlockedBidi+uint8(direction), ours.limit)
 			}
 		}
 		if due&(idsDue|idsWaiting) != 0 && !c.appendIDs(d) {

@@ -18,6 +18,7 @@ type sendSide struct {
 	firstChunks [3]chunk             // saves most streams an allocation
 	borrowed    *[pooledChunks]chunk // in its place, until every byte is acknowledged
 	limit       int64
+	told        complaint
 	owed        int64 // bytes written and not acknowledged
 	reliable    int64 // bytes that outlast a reset
 
@@ -130,6 +131,7 @@ func (s *Stream) appendSenderFrames(d *draft) bool {
 		if c.credit.left() == 0 && !s.starved {
 			s.starved, c.starved = true, append(c.starved, s)
 		}
+		return s.appendBlocked(d)
 	case s.finDue:
 		return s.appendFins(d)
 	case !s.resetDue:

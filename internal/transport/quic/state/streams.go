@@ -12,7 +12,10 @@ import (
 const bidi, uni = 0, 1
 
 // credit is how much the server may send or open.
-type credit struct{ used, limit int64 }
+type credit struct {
+	used, limit int64
+	told        complaint
+}
 
 func (c *credit) left() int64       { return c.limit - c.used }
 func (c *credit) raise(limit int64) { c.limit = max(c.limit, limit) }
