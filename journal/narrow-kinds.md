@@ -103,7 +103,7 @@ From seed 9100000000, 19 of 3,000 seeds of `-narrow` failed, and 4 of 9,000 of `
 | 1, at the floor | `unavailable` just after a shed group | [Mended](bugs/unavailable-just-before-the-group-after-a-shed-one.md) |
 | 11 | Other sources of whole groups, on under two copies | Four are a lone source whose link narrows, which is arithmetic. So is the one that was traced: part of a batch came, and the other copy could not cross in time once that showed. |
 | 3, at the floor | A pair with a source of whole groups, on about two copies | In the one that was traced, the batch is sent 2.14 s after the fault and needs 0.96 s. |
-| 3 | Two tracks start or resume on 1.1 copies | A bug. The first track's cached groups cross first, so the second learns late what to forgo, and loses a later group. |
+| 3 | Two tracks start or resume on 1.1 copies | The one that was traced is [mended](bugs/joiners-second-track-skips-on-a-narrow-link.md). |
 | 3 | Two tracks fail over on under 1.3 copies | One is 16 ms late by a clock that a change of price started. Another is a bug: one track's copy goes first, and the other's stays spare and gets no room. |
 
 That last one is [mended on wider links](bugs/second-track-gets-no-room-at-a-failover.md).

@@ -29,5 +29,8 @@ Now a group that waits only for the one before is exempt from `losingMargin`. Al
 **A catalog never arrives.** Seed 7100040898 with `-crowded`, and `TestACatalogCrossesAnOverfullLinkAfterItsSourceMoves`. Its frame was half sent as a spare when its feed became primary. It went on as a burst,
 and a link that is always busy with live frames has no room for bursts. A frame that never expires now starts again as a live one. The queue's test of a frame that goes on in pieces gives it an expiry, as all media has.
 
-**Still open.** Tracks still don't share such a link evenly, so one can stop for 9 s.
-By the queue's rules, a state group of over eight frames would wait as that catalog did. `TestTwoTracksShareAnOverfullLink` is marked for the first: at 88%, a track stops for 13.5 s.
+**One track stops for 13.5 s.** `TestTwoTracksShareAnOverfullLink`, at 88%. Feeds that are behind take turns by whole groups, and a group whose frames had been left out still ended its feed's turn.
+So a track that had shed some groups waited a turn for each, measured a lower rate, and shed more. Now only a group that has sent frames ends a turn (`TestAGroupWhoseFramesWereDroppedTakesNoTurn` in `core/sendqueue`).
+With links of 80 to 98% and three times of joining, 12 runs of 24 had an `unavailable`, and one does now. In 100 runs nearby, 13% more groups arrive. No cost was seen.
+
+**Still open.** In that one run, at 83%, a track is briefly `unavailable`, as P4 allows on such a link.

@@ -22,5 +22,7 @@ In two of those five that were read, the standby dies within 75 ms of the due ti
 
 **Tests.** `TestALateSourceThatBecameTheLiveEdgeIsLeftInTime`, `TestATrailingSourceBehindTwoSlowedLinksIsLeftInTime`, `TestAMissingBatchIsFetchedBeforeTheStandbyDies` and `TestAStarvedEdgeIsOwedNoGroupOnceItsLastLinkIsChoked`.
 
-**Also open: seed 7100007840, crowded.** Three links fall below the bitrate within 100 ms, just as a group ends, and the judge's clock has been running since an earlier dip.
-The edge tries the slow paths one after another, and reaches a good one too late. `TestPlaybackResumesInTimeWhenThreePathsSlowAtOnce` is marked as expected to fail.
+**Fixed since: seed 7100007840, crowded.** Three links fall below the bitrate within 100 ms, just as a group ends, and the judge's clock has been running since an earlier dip.
+The edge gave each new detour to the same source its time, though all crossed a link at which an earlier one's frames were known to wait. It asked the other source 0.65 s later than it could have.
+Such a detour is still asked, but no longer counted on (`joinsLateQueue` in `splice/backlog.go`). That needed no new threshold, since reports already name the link.
+Of 100 scenarios nearby, 41 failed and none does now. The test is `TestPlaybackResumesInTimeWhenThreePathsSlowAtOnce`. The cost is one more spare copy while a hedge is late.

@@ -47,25 +47,6 @@ faults:
   - {do: stall, sources: {name: main}, at: 12.993s}
   - {do: slow, links: [[r2, r0]], at: 6.301s, rate: 149.558kbit}
 `},
-		"a joiner with two tracks on 1.1 copies": {`P2 at .*audio: group \d+ was skipped`, `
-mesh:
-  links:
-    - {between: [r1, r0], rtt: 2ms}
-    - {between: [r3, r1], rtt: 20ms}
-channels:
-  - path: news/one
-    tracks: [video, audio]
-    bitrate: 51.2kbit
-    group: 2s
-    frames: 50
-    keyframe: 1
-    sources:
-      - {name: main, at: [r0]}
-viewers:
-  - {at: [r3], join: 21.324s}
-faults:
-  - {do: slow, links: [[r1, r0]], at: 1.419s, rate: 125.185kbit}
-`},
 		"a standby of whole groups on 2 copies": {`P2 at .*audio: no group that ended after the fault`, `
 mesh:
   links:
@@ -134,4 +115,28 @@ faults:
 			keepsThePromises(t, c.text)
 		})
 	}
+}
+
+// The tracks take turns by whole groups while they catch up, so each has waited long when its turn begins.
+func TestAJoinersTwoTracksCatchUpOnANarrowLink(t *testing.T) {
+	t.Parallel()
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r3, r1], rtt: 20ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0]}
+viewers:
+  - {at: [r3], join: 21.324s}
+faults:
+  - {do: slow, links: [[r1, r0]], at: 1.419s, rate: 125.185kbit}
+`)
 }

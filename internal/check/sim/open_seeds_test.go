@@ -22,7 +22,6 @@ func TestTwoTracksKeepTheirSourceOnAnOverfullLink(t *testing.T) {
 
 func TestTwoTracksShareAnOverfullLink(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `a track stopped`)
 	r := pass(t, strings.Replace(twoTracksOnAnOverfullLink, "36.864kbit", "36kbit", 1))
 	if report := judge.Verdict(r.Plan, r.Record); report.Signals > 0 {
 		t.Errorf("a track stopped, with %d signals", report.Signals)
@@ -155,7 +154,6 @@ faults:
 
 func TestPlaybackResumesInTimeWhenThreePathsSlowAtOnce(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `P2 at .*no group that ended after the fault`)
 	keepsThePromises(t, `
 mesh:
   links:

@@ -60,6 +60,7 @@ type backlog struct {
 	own         int     // of its own frames
 	roomy       bool    // they wait, but come so fast that it is no backlog
 	short, long window
+	turn        sample // just before the first frame of the latest group
 
 	share time.Duration // of the track that the latest frame is, going by its size
 
@@ -108,6 +109,9 @@ func (f *Feed) marked(now time.Time, m wire.Mark) {
 func (f *Feed) measure(now time.Time, c *Copy, frame wire.Frame) {
 	b, size := &f.backlog, len(frame.Data)
 	wait := b.arrived.Sub(b.mark.Due) // the frame's own time on the line is no queue
+	if c != nil && len(c.Frames) == 1 {
+		b.turn = sample{b.arrived, b.bytes, b.own}
+	}
 	if came := f.link.came; f.opening() && f.asked.From > 0 {
 		b.bytes += came.all - b.came.all // it may be racing another copy, and only one of them will be kept
 	} else {
@@ -177,11 +181,24 @@ func (f *Feed) opening() bool { return f.backlog.lastAt.Before(f.carried) }
 
 // takes returns how long the link needs for so many bytes, at its recent rate.
 func (b *backlog) takes(bytes int) time.Duration {
-	least := float64(time.Hour)
-	for _, from := range []sample{b.short[0], b.long[0]} {
-		least = min(least, float64(b.arrived.Sub(from.at))*float64(bytes)/float64(max(b.bytes-from.bytes, 1)))
+	return min(b.takesSince(b.short[0], bytes), b.takesSince(b.long[0], bytes))
+}
+
+// foresee returns how long the rest of c will take, and each group after it. Feeds that are behind take turns by whole groups.
+// So c goes on as it has begun, and the rate counts its whole turn as well as the wait for that.
+func (f *Feed) foresee(c *Copy) (rest, each time.Duration) {
+	b := &f.backlog
+	lacks, size := max(b.mark.Size-c.Size, 0), min(b.mark.Size, cmp.Or(b.lastSize, b.mark.Size))
+	if f.opening() {
+		return b.takes(lacks), b.takes(size) // viewers are waiting, and a first group that is given up late delays the next
 	}
-	return time.Duration(least)
+	rest = min(b.takes(lacks), b.takesSince(b.turn, lacks))
+	withRest := sample{at: b.long[0].at.Add(-rest), bytes: b.long[0].bytes - lacks}
+	return rest, min(b.takes(size), b.takesSince(withRest, size))
+}
+
+func (b *backlog) takesSince(from sample, bytes int) time.Duration {
+	return time.Duration(min(float64(time.Hour), float64(b.arrived.Sub(from.at))*float64(bytes)/float64(max(b.bytes-from.bytes, 1))))
 }
 
 // shed has the sender leave out c, or the groups after it, if they would miss the budget at the link's rate.
@@ -195,7 +212,7 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 	if !f.upstream.Steady || period <= 0 || b.mark.Size == 0 || b.omit.Has(c.Seq) || c.Seq < f.asked.From || now.Sub(b.since) < shortProof || doubted {
 		return
 	}
-	each := b.takes(min(b.mark.Size, cmp.Or(b.lastSize, b.mark.Size)))
+	rest, each := f.foresee(c)
 	if budget -= max(f.asked.Margin, leastMargin+f.upstream.Cover+f.upstream.Lag); each+f.gap()-f.upstream.Cover >= budget {
 		return // no group fits, so none is worth making room for
 	}
@@ -205,7 +222,7 @@ func (f *Feed) shed(now time.Time, c *Copy) {
 		ahead = max(budget-losingMargin, min(second, budget))
 	}
 	born := func(after int) time.Time { return c.Born.Add(time.Duration(after) * period) }
-	free := now.Add(b.takes(max(b.mark.Size-c.Size, 0))) // when c will have come
+	free := now.Add(rest) // when c will have come
 	if live := max(int(now.Sub(c.Born)/period), 1); f.asked.Need > 0 && free.Add(time.Duration(live)*each).Sub(born(live)) <= ahead {
 		return // somebody wants the old groups, and they hold up nobody
 	}

@@ -39,7 +39,7 @@ type Class struct {
 	feeds       map[wire.FeedID]*backlog // those with something to send
 	live        fifo[*backlog]           // may still hold feeds that have moved to bursts
 	bursts      fifo[*backlog]
-	turn        int // bytes that the first burst has sent in its turn
+	turn        int // bytes of frames that the first burst has sent in its turn
 	cut         int // bytes sent of the first burst's first frame
 	piece       int // if set, any larger frame goes as a burst does, in pieces of this size
 	bytes       int // in frames
@@ -278,11 +278,13 @@ func (c *Class) take(out []wire.Message, now time.Duration, room int, withBursts
 	}
 	for withBursts && room > 0 && c.bursts.len() > 0 {
 		b := c.bursts.first()
-		ended := b.entries.len() > 0 && is[wire.End](b.entries.first().msg)
+		ended := false
 		if b.entries.len() > 0 {
 			var sent int
+			e := b.entries.first()
+			ended = is[wire.End](e.msg) && c.turn > 0 // a group whose frames were dropped has had no turn
 			out, sent = c.takeBurst(out, b, now)
-			room, c.turn = room-sent, c.turn+sent
+			room, c.turn = room-sent, c.turn+min(sent, e.size)
 		}
 		if b.entries.len() == 0 || ended || c.turn >= burstTurn && c.cut == 0 {
 			c.bursts.pop()

@@ -221,6 +221,16 @@ func TestBurstsTakeTurnsByTheGroup(t *testing.T) {
 	}
 }
 
+func TestAGroupWhoseFramesWereDroppedTakesNoTurn(t *testing.T) {
+	var q Class
+	pushAll(&q, 0, group(1, 1000)...)
+	q.sift(1, is[wire.Frame])
+	pushAll(&q, 0, slices.Concat(group(1, 1000), group(2, 1000))...)
+	if q.take(nil, 0, 65*1000, true); q.feeds[1] != nil || q.feeds[2] == nil {
+		t.Error("the first feed lost its turn, though it had sent no frame")
+	}
+}
+
 func TestAFrameInPiecesGoesOnWhenItsFeedBecomesPrimary(t *testing.T) {
 	var q Queue
 	f := frame(1, 10_000)

@@ -91,6 +91,13 @@ func (s *Splicer) getsNoRoom(now time.Time, c *candidate) bool {
 	return c != s.contest.primary && (slices.ContainsFunc(s.candidates, fills) || s.sharesOverfullLink(now, c))
 }
 
+// joinsLateQueue reports whether c crosses a link at which the frames of a late hedge are waiting. It will be late too.
+func (s *Splicer) joinsLateQueue(now time.Time, c *candidate) bool {
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		return other != c && other.hedged() && other.queuesWith(c) && s.late(now, other)
+	})
+}
+
 // isNoWider reports whether the active route is still getting on, and c's link would do no better: it is the same link, or c was left for a
 // backlog and has shown no room since. That link sheds a group now and then, and viewers would change source for every one.
 func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
