@@ -14,7 +14,7 @@ func TestOneConnectionCannotSpendAnothersProbes(t *testing.T) {
 		}
 		synctest.Wait()
 		conns := r.conns()
-		defer conns[0].Ping() // the budget is the loop's, and this orders our use of it before the loop's next
+		defer func() { conns[0].Ping() }() // the budget is the loop's, and this orders our use of it before the loop's next
 		for range 1000 {
 			(*host)(conns[0]).MayProbe(false)
 		}
