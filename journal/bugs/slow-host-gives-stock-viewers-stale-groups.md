@@ -21,3 +21,17 @@ Writing no end so late cured it, but failed four tests of slow lines. Doing so o
 An end that is lost looks like one on its way until the kernel resends it. So only refusing or aborting every late end would close that, which is the cure that failed.
 
 **Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`, which is marked for what is open. No other test of overload there lets a breach of P3 by any more.
+
+**On a slow host again.** One run of `TestARelayWhoseHostSlowsDownHarmsNobody` gave a stock viewer a group at 4.55 s. The likely cause is that a connection shows its first loss only by sending the bytes again, and until then has its swollen round trip.
+The relay knows sooner, from its machine's count of drops. In a trial, every stock connection counted as losing for 2 s after those, and its ends expired up to 300 ms early.
+
+These are from `slow-host.yaml` cut to four relays and 2,200 viewers, 30% of them stock, with 66% of one host taken over 10 s.
+
+| | Seeds with a stale group | The oldest |
+|---|---|---|
+| Before | 4 of 8 | 4.89 s |
+| Counting as losing, alone | 1 of 4 | 4.11 s |
+| With 300 ms, after any drop | 0 of 8 | |
+| With 300 ms or half the time left, after an overflow | 1 of the 5 that had ever had one | 4.28 s |
+
+The third would disconnect a joiner whose first group is old, on any machine that drops a packet now and then. The last left more stock viewers dark: with 68% taken in 12 s it breached P4 13 times, where the test knows of at most 5. None was kept.

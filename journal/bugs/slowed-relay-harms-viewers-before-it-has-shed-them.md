@@ -7,3 +7,13 @@ If a host takes half of the machine at once, [neighbours call most viewers away]
 
 **Test.** `TestARelayWhoseHostSlowsDownHarmsNobody`, in `internal/check/world`, slows a host over 32 s. Some builds and seeds harm nobody, with under 0.1 s to spare, and others a few, which is marked. Before, 70 froze and 213 groups were skipped.
 `TestARelayWhoseHostSuddenlyHalvesItHarmsNobody` does it in a second, and is marked too.
+
+**Tried since,** on `slow-host.yaml`, once each. None ends the harm, about half of which is to stock viewers. Taking stolen time more seriously would also empty relays that [real hosts](../leaving.md#a-slow-host) leave sound, so none was kept.
+
+| Breaches of P2, and viewers who froze | 68% in 12 s | 66% in 18 s |
+|---|---|---|
+| As it is | 26, 31 | 15, 45 |
+| Neighbours call viewers away from a strain of 1.2, not 1.5 | 26, 31 | |
+| Up to 30% are handed over each second, not 8% | 22, 22 | |
+| Stolen time counts for about half as much again | | 4, 36 |
+| Both of those | 8, 18 | 10, 16 |
