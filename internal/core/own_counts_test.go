@@ -62,11 +62,20 @@ type rester struct {
 
 func (r *rester) Rests(rests bool) { r.rests = rests }
 
-func TestEventsFromASourceOfTheirOwnMayRestBesideWatchedVideo(t *testing.T) {
+func TestEventsFromASourceOfTheirOwnMayRestBesideWatchedVideo(t *testing.T) { ownEventsRest(t, true) }
+
+func TestEventsFromASourceOfTheirOwnMayRestBesideALibrarysUnwatchedVideo(t *testing.T) {
+	ownEventsRest(t, false)
+}
+
+func ownEventsRest(t *testing.T, watched bool) {
+	t.Helper()
 	m := pair(t)
 	main, captioner := m.airVideo("in1", "main", 0, programme{declared: byLibrary}), m.encode("in2", "news", "captioner", 0, nil)
 	main.library, captioner.library = true, true
-	m.view("video", media.DefaultBudget)
+	if watched {
+		m.view("video", media.DefaultBudget)
+	}
 	m.run(5 * time.Second)
 	s := &rester{screen: screen{m: m}}
 	var err error

@@ -327,11 +327,12 @@ func (s *Splicer) eventsRest(now time.Time) bool {
 		return false
 	}
 	lead := s.channel.leadTrack(now)
+	unwatched := lead == nil && slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Report.Beat != wire.Beat{} && c.Usable() })
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		missed := c.Live() && c.Clock != nil && now.Sub(c.DoneAt) < unavailableAfter-workingSlack && c.Report.Born.After(s.created) &&
 			c.DoneAt.After(s.output.At.Add(media.DefaultBudget)) && !slices.Contains(c.spent, c.Hold.Copy(c.Report.Head))
 		// A source with no media of its own can show only that it is connected, so it goes by the channel's.
-		beside := c.Live() && c.Report.Beat == wire.Beat{} && lead != nil && lead.flows(now) && lead.output.Count.Source.Name != c.Source.Name
+		beside := c.Live() && c.Report.Beat == wire.Beat{} && (unwatched || lead != nil && lead.flows(now) && lead.output.Count.Source.Name != c.Source.Name)
 		return (c.Report.Rests || beside) && s.runs(c) && !missed
 	})
 }
