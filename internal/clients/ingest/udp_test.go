@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"testing"
@@ -33,6 +34,7 @@ func TestASenderThatReturnsFromAnotherPortKeepsItsFirstDatagram(t *testing.T) {
 		defer senders[i].Close()
 	}
 	_, _ = senders[0].Write([]byte("old"))
+	_, _ = senders[1].Write([]byte("early"))
 	old := new(feed)
 	if old.sender, err = port.next(t.Context()); err != nil {
 		t.Fatal(err)
@@ -48,7 +50,7 @@ func TestASenderThatReturnsFromAnotherPortKeepsItsFirstDatagram(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, _ = senders[1].Write([]byte("second"))
-	if _, err := port.next(t.Context()); err != nil || string(port.first) != "new" {
+	if _, err := port.next(t.Context()); err != nil || fmt.Sprintf("%s", port.first) != "[early new]" {
 		t.Errorf("the new sender begins with %q, and %v", port.first, err)
 	}
 }
