@@ -88,3 +88,57 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+func TestStateDoesNotGoBackAtATakeOfASourceBehindASlowLink(t *testing.T) {
+	if r, err := Run("scenario", `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], free: true}
+    - {between: [r2, r0]}
+    - {between: [r3, r2], rtt: 6ms}
+    - {between: [r4, r1], free: true, rtt: 2ms}
+    - {between: [r3, r1], rtt: 6ms}
+channels:
+  - path: news/one
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4]}
+      - {name: spare, at: [r2], skew: 418ms}
+viewers:
+  - {at: [r0], join: 1.779s}
+faults:
+  - {do: slow, links: [[r2, r0]], at: 12.139s, for: 13.812s, rate: 2.048kbit}
+  - {do: take, sources: {name: spare}, at: 15.733s, to: r1}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
+
+func TestACaptionComesThoughItsIngressDiesJustAfterAReconnect(t *testing.T) {
+	knownbug.Always(t, `event lost at .* caption 69`)
+	if r, err := Run("scenario", `
+events: true
+mesh:
+  links:
+    - {between: [r2, r0]}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 371ms, batch: 10}
+viewers:
+  - {at: [r0], join: 2.274s}
+faults:
+  - {do: drop, sources: {name: main}, at: 18.759s, for: 2.215s}
+  - {do: power-off, relays: [r2], at: 21.403s, for: 6.865s}
+`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
