@@ -172,3 +172,23 @@ func TestAShortBudgetAmongLongerOnesFollowsAFlappingSourceOnlyOnce(t *testing.T)
 		t.Errorf("there were %d switches", len(m.at("edge").switches))
 	}
 }
+
+// The main source stalls briefly at the ends of two groups, and the standby then hangs at the end of one.
+func TestBriefStallsAreNotWaitedOutAtTheCostOfAShortBudget(t *testing.T) {
+	const budget, ms = 2600 * time.Millisecond, time.Millisecond
+	m, p := pair(t), withMediaTime()
+	p.declared = byLibrary
+	p.sent = func(at time.Duration) time.Duration {
+		return heldUp(61750*ms, 62650*ms)(heldUp(31750*ms, 32650*ms)(at))
+	}
+	m.airVideo("in1", "main", 0, p)
+	p.sent = heldUp(81750*ms, time.Hour)
+	m.airVideo("in2", "backup", 100, p)
+	s := m.view("video", media.DefaultBudget)
+	m.run(70*time.Second - m.clock())
+	s.watch.SetShortBudgets(shortAmongLonger(budget))
+	s.groups, s.times = nil, nil
+	m.run(20 * time.Second)
+	s.wantUnbroken(t, 0)
+	s.wantNoOlderThan(t, p, budget)
+}

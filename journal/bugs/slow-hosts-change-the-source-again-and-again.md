@@ -21,4 +21,4 @@ After two in five minutes, no source is given up early for ten minutes, and the 
 **Tests.** `TestBriefPausesOfBothIngressesChangeTheSourceSeldom` in `internal/check/sim`. The judge now allows four changes in five minutes if a run's only faults are stalls that players can wait out.
 `TestStallsThatPlayersCanWaitOut` aims such stalls at the ends of groups. It fails without the fix, and 200 seeds pass with it.
 
-**Cost.** In those ten minutes, a source that really dies in silence makes its group up to 800 ms late, where it was 450 ms. That is over the target, and within a player's margin. The run at full size has not been repeated.
+**Cost.** In those ten minutes, a source that really dies in silence makes its group up to 800 ms late, where it was 450 ms. That is over the target, and within a player's margin. The run at full size has not been repeated. That cost has [since been narrowed](long-silence-is-taken-for-a-brief-stall.md).

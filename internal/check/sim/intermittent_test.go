@@ -4,8 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/drill/judge"
 )
 
 const sharedTransit = `
@@ -87,5 +90,18 @@ func TestStallsThatPlayersCanWaitOut(t *testing.T) {
 			text += fmt.Sprintf("\n  - {do: %s, at: %v, for: %dms}", faults[rng.IntN(len(faults))], end-time.Duration(100+rng.IntN(300))*ms, 300+rng.IntN(400))
 		}
 		pass(t, text)
+	}
+}
+
+// The main source stalls briefly at the ends of two groups, and the standby then hangs early in one.
+func TestALongSilenceIsNotTakenForOneMoreBriefStall(t *testing.T) {
+	t.Parallel()
+	r := pass(t, sharedTransit+`
+  - {do: stall, sources: {name: main}, at: 11.75s, for: 900ms}
+  - {do: stall, sources: {name: main}, at: 41.75s, for: 900ms}
+  - {do: stall, sources: {name: spare}, at: 60.5s}
+`)
+	if report := judge.Verdict(r.Plan, r.Record); slices.ContainsFunc(report.Hits, func(h judge.Hit) bool { return h.Max > h.TargetMax }) {
+		t.Error(report)
 	}
 }

@@ -7,8 +7,12 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// stallsWithin is how close two brief stalls must be for more to be expected.
-const stallsWithin = 5 * time.Minute
+const (
+	// stallsWithin is how close two brief stalls must be for more to be expected.
+	stallsWithin = 5 * time.Minute
+	// briefStall is the furthest that one puts a source behind.
+	briefStall = time.Second
+)
 
 // stalls follows the failovers that players could have waited out, from whichever source. No hold on failback limits those.
 type stalls struct {
@@ -30,4 +34,13 @@ func (k *stalls) hear(now time.Time, c *candidate) {
 // recur reports whether the next silence is likely to be as brief.
 func (k *stalls) recur(now time.Time) bool {
 	return k.last.Sub(k.before) < stallsWithin && now.Sub(k.last) < forgiveAfter
+}
+
+// waitsOutStalls reports whether brief stalls recur, and every viewer's budget has room for one more.
+func (s *Splicer) waitsOutStalls(now time.Time) bool {
+	if !s.verdict.stalls.recur(now) {
+		return false
+	}
+	needs := playersWait + lastCall - s.edge.Trails(s.active.Feed)
+	return s.timeLeft(s.active) >= needs && (s.tight.budget == 0 || s.tightLeft(s.active) >= needs)
 }
