@@ -84,3 +84,20 @@ func TestASlowSourceKeepsItsLeadOverTheStandby(t *testing.T) {
 		}
 	}
 }
+
+// The edge has seen the standby only ahead of the main source, which says nothing of how the two began.
+func TestASourceThatFellBehindUnwatchedMayHaveBeenTheEarlier(t *testing.T) {
+	m, p := pair(t), withMediaTime()
+	p.declared, p.sent = byLibrary, stepAt(24*time.Second, 3*time.Second)
+	m.airVideo("in1", "main", 0, p)
+	p.sent = func(at time.Duration) time.Duration {
+		return stepAt(36*time.Second, 1700*time.Millisecond)(at) + 450*time.Millisecond
+	}
+	m.airVideo("in2", "backup", 100, p)
+	m.run(30*time.Second - m.clock())
+	s := m.view("video", media.DefaultBudget)
+	if m.run(13 * time.Second); len(s.groups) == 0 {
+		t.Fatal("no group came")
+	}
+	s.wantNoOlderThan(t, p, media.DefaultBudget)
+}
