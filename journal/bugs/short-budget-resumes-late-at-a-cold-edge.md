@@ -6,8 +6,9 @@
 
 **How it shows.** A viewer has a budget of 3 s, and its sources are 400 ms apart. Its edge pauses early in a group, and it moves to one where nobody watches the channel. It skips that group, and has the next 3.1 to 3.4 s after the fault. With 3.2 s of budget, or an edge that already carries the channel, it skips nothing.
 
-**Cause.** In virtual time the group reaches the viewer when it is 2.5 s old, and the library drops it. So the new edge must date it about 0.5 s too old, most likely for a lead that it has not yet measured.
+**Cause.** In virtual time the group reaches the viewer when it is 2.5 s old, and the library drops it. The paused edge was also the only way to the other source. The new edge has never heard that one, so it holds 0.5 s back in case it was the earlier.
 
 **Tried.** A change to the budget below which a viewer checks on its relay in mid-group did nothing: 3 s is already below it.
+Passing on the old edge's word that the source had no lag mended the test, but [served stale groups](survivor-loses-groups-within-the-budget.md).
 
 **Test.** `TestAShortBudgetResumesInTimeAtAnEdgeThatLackedTheChannel`, in `internal/check/world`, is expected to fail.

@@ -29,3 +29,6 @@ At 69efab40, `faults/slow-links.yaml` froze nobody in five seeds, with 39 to 52 
 `faults/slow-links.yaml` keeps its mark: at e51aae6f, seed 12 froze 4 viewers.
 
 The link that is narrow from the start has since kept every promise in 16 seeds of 16, with no skip or freeze. Which change mended it is not known.
+
+**Tried, for the freeze that is left.** A link fell to 40% at four times in a group's last 0.4 s, and the longest gaps were 3.03, 2.98, 2.70 and 2.60 s.
+Halving the second for which the edge watches the link left 3.04, 2.98, 2.70 and 2.60 s. So that wait is not the cause, and it stays.

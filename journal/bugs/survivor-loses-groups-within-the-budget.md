@@ -17,4 +17,7 @@
 
 **Still open.** It takes an edge that watched both, and sources with periods and timestamps. Those cases of both tests are marked in which no edge did.
 No relay can decide them: a survivor that was level and one that trailed by 0.5 s send the same, and a group that is 1.7 s late must be served in one history and dropped in the other.
-An edge that comes after another has watched could be told through the ingress. That needs a new field in requests and reports, and was not built.
+
+**Tried, and undone.** An edge that comes after another has watched could be told through the ingress. Edges already tell it when its source has no lag, so it passed that on for 17 s, and later edges held nothing back.
+But an edge says the same of a source whose partner had fallen behind before it looked. Groups were then served 4.12 s old, which `TestASourceThatFellBehindUnwatchedMayHaveBeenTheEarlier` now guards.
+A word for a lead that was really measured needs a new field in requests and reports, and was not built.
