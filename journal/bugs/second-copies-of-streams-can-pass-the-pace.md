@@ -11,3 +11,15 @@
 **Test.** `TestAStreamsSecondCopyIsKnownBeforeItsTurn`, in `internal/session/cursor`. `TestOnAFullPortAFailoverCostsWholeGroupsNothingMoreBesideViewersWithABuffer` showed it.
 
 **Tried.** The first guess was that a copy which comes a few frames at a time passed for keeping up. A stricter rule for that changed nothing.
+
+## The group behind the copy
+
+**Found by** an independent check of that fix, with a build whose runners yield 200 times before each turn. The same test then failed otherwise: a low-latency viewer resumed after 3.24 s.
+
+**Cause.** The next group's frames gather while the copies go, and their turns booked nothing either. 57 viewers were each written 675 kB at once.
+
+**Fix.** After a failover, the turn that begins a group books it too. In that build, 19 runs of 23 had taken over 3 s, and now all of 7 took 2.6 s, as they do undisturbed.
+
+**Test.** `TestTheFramesThatGatheredBehindASecondCopyAreKnownBeforeTheirTurn`, in `internal/session/cursor`.
+
+**Tried.** Measuring the copy as its turn is taken, not as it is queued, changed nothing.

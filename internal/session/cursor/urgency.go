@@ -114,10 +114,12 @@ func (c *Cursor) NextWrite(group, batch int) int {
 	return group
 }
 
-// EarlyCopy returns the bytes of a second copy that a viewer of early frames is owed at once, which NextWrite leaves out.
+// EarlyCopy returns the bytes that a viewer of early frames is owed at once after a failover, which NextWrite leaves out.
+// They are a second copy, or what has gathered of the next group behind that.
 func (c *Cursor) EarlyCopy(v *fanout.View) (size int) {
 	o := &v.Open
-	if cut := c.writing && c.attempt == o.LastCut || !c.writing && !c.brokeOff.IsZero(); c.Delivery != fanout.Early || !cut {
+	cut := c.writing && c.attempt == o.LastCut || !c.writing && !c.brokeOff.IsZero()
+	if behind := !c.writing && !v.FailedAt.IsZero(); c.Delivery != fanout.Early || !cut && !behind {
 		return 0
 	}
 	if rest := v.From(c.next); len(rest) > 0 {

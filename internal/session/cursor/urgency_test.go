@@ -132,3 +132,17 @@ func TestAStreamsSecondCopyIsKnownBeforeItsTurn(t *testing.T) {
 		t.Errorf("it is owed %d bytes before the cut, and %d after", before, after)
 	}
 }
+
+func TestTheFramesThatGatheredBehindASecondCopyAreKnownBeforeTheirTurn(t *testing.T) {
+	r := run{Cursor: cursor.New(cursor.Contract{Delivery: fanout.Early, Terms: lite.Terms{MaxLatency: media.DefaultBudget}, Notices: true}, start, start), now: start}
+	for i := range r.lines {
+		r.lines[i] = 1e6
+	}
+	r.track.FailedAt = start
+	r.track.Open = fanout.Opening{Attempt: 3, LastCut: 1, Born: start, Frames: []media.Frame{make(media.Frame, 100), make(media.Frame, 200)}}
+	before := r.EarlyCopy(&r.track)
+	r.turn(new(cursor.Turn))
+	if after := r.EarlyCopy(&r.track); before != 300 || after != 0 {
+		t.Errorf("it is owed %d bytes before its turn, and %d after", before, after)
+	}
+}
