@@ -37,6 +37,7 @@ The limit may still be a line that the whole audience shares, so it can't last f
 **Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain` and `TestSlowLinesOfTheirOwnAreNotTakenForAnOverfilledPort`, in `internal/check/world`, and those in `room/overfilled_test.go`. The first used to run on made-up connections, whose rates were set once a group, and which counted no bytes.
 
 **Cost.** The newest viewers are turned out. An audience behind one slow line, with private addresses or several, closes the relay to others for a minute, and the limit then takes a minute to double.
+Viewers are also turned out if the network is slow only for their first 14 s. The older tests that forbid both count no bytes, and so still pass. `TestASharedLineWhoseBytesAreCountedHarmsNobodyElse`, in `internal/session/admit`, counts them, and has those two cases marked.
 A connection that has been through the collapse can stay slow. In one run of fifteen, two viewers on lines of 40 ms were still dark after 30 s.
 
 ## Earlier attempts

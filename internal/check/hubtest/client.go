@@ -36,6 +36,8 @@ type Client struct {
 	AckDelay time.Duration      // beyond that
 	lost     uint64             // packets
 	Deaf     bool               // none is
+	// Arrivals, if set, counts the connection's bytes.
+	Arrivals func() (arrived uint64, inFlight int)
 
 	Pacing   float64 // the kernel's, in bytes a second; 0 is unlimited
 	Restarts int

@@ -62,6 +62,9 @@ func (c *Client) Progress() (p transport.Progress) {
 	c.Mu.Lock()
 	defer c.Mu.Unlock()
 	p.Lost, p.Segment = c.lost, c.rig.Uplink.Segment
+	if c.Arrivals != nil {
+		p.Arrived, p.InFlight = c.Arrivals()
+	}
 	for _, at := range c.acks {
 		if p.Sent++; !c.Deaf && !at.Add(c.AckDelay).After(time.Now()) {
 			p.Answered++

@@ -17,6 +17,12 @@ import (
 // It returns how many are left, and how many of those had the last three groups. Whatever is to follow goes on from group 15.
 func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64, then ...func(*hubtest.Rig, port.Sink)) (in, playing int) {
 	t.Helper()
+	return shareAPortAs(t, func(*hubtest.Client, int) {}, outside, carries, then...)
+}
+
+// shareAPortAs lets prepare see each of the 30 first.
+func shareAPortAs(t *testing.T, prepare func(c *hubtest.Client, n int), outside int, carries func(seq media.Seq) float64, then ...func(*hubtest.Rig, port.Sink)) (in, playing int) {
+	t.Helper()
 	hubtest.Run(t, viewer.Options{CPU: func() time.Duration { return 0 }}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
 		hubtest.Play(sink, 0, 0)
@@ -24,8 +30,9 @@ func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64, 
 			r.Connect(10, false).Ask(1, 1, lite.Terms{})
 		}
 		controls := map[*hubtest.Client]*hubtest.Stream{}
-		for range 30 {
+		for n := range 30 {
 			c := r.Connect(carries(0)/30, false)
+			prepare(c, n)
 			c.Subscribe(&hubtest.Stream{Client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
 			controls[c] = c.Ask(1, 1, lite.Terms{})[0]
 		}
@@ -128,20 +135,22 @@ func TestALineThatSomeShareIsNotTakenForThePortWhileAnotherViewerPlays(t *testin
 
 func TestALineThatTheWholeAudienceSharesKeepsNobodyElseOut(t *testing.T) {
 	for outside := range 2 {
-		shareAPort(t, outside, func(media.Seq) float64 { return 12 }, func(r *hubtest.Rig, sink port.Sink) {
-			controls := map[*hubtest.Client]*hubtest.Stream{}
-			for range 10 {
-				c := r.Connect(10, false)
-				controls[c] = c.Watch("video", lite.Terms{})
-			}
-			hubtest.Play(sink, 15, 20)
-			hubtest.Sleep(hubtest.Period)
-			for c, control := range controls {
-				if len(c.Finished(18)) != 3 {
-					r.Errorf("with %d outside, a newcomer on a line of its own had %v, and then %q", outside, c.Finished(0), control.Ending())
-				}
-			}
-		})
+		shareAPort(t, outside, func(media.Seq) float64 { return 12 }, newcomersPlay)
+	}
+}
+
+func newcomersPlay(r *hubtest.Rig, sink port.Sink) {
+	controls := map[*hubtest.Client]*hubtest.Stream{}
+	for range 10 {
+		c := r.Connect(10, false)
+		controls[c] = c.Watch("video", lite.Terms{})
+	}
+	hubtest.Play(sink, 15, 20)
+	hubtest.Sleep(hubtest.Period)
+	for c, control := range controls {
+		if len(c.Finished(18)) != 3 {
+			r.Errorf("a newcomer on a line of its own had %v, and then %q", c.Finished(0), control.Ending())
+		}
 	}
 }
 
