@@ -286,6 +286,23 @@ func TestLateGroupIsNeverFinished(t *testing.T) {
 	})
 }
 
+func TestAWriteThatTimedOutCanBeContinued(t *testing.T) {
+	overAll(t, func(t *testing.T, a, b end) {
+		out, want := must(a.OpenUni(t.Context())), []byte("a notice")
+		must(0, out.SetWriteDeadline(time.Now().Add(-time.Millisecond)))
+		n, err := out.Write(want)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("got %v, want a timeout", err)
+		}
+		must(0, out.SetWriteDeadline(time.Now().Add(patience)))
+		must(out.Write(want[n:]))
+		must(0, out.Close())
+		if got := must(io.ReadAll(await(t, b.uni))); !bytes.Equal(got, want) {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
 func TestCloseCarriesItsCodeAndIsNoFIN(t *testing.T) {
 	overAll(t, func(t *testing.T, a, b end) {
 		out := must(a.OpenBidi(t.Context()))

@@ -17,7 +17,10 @@ In drills, newcomers and movers whose lines were stalled for 6 to 16 s before th
 
 **Open: no fix is possible without a limit on an address or a token.** Sessions that ask afresh every few seconds still take every seat. That is open, and `TestSessionsThatKeepComingAndReadNothingKeepNobodyOut` is marked as expected to fail.
 No rule on reading can stop it. Until its first group is due, such a session looks the same as a mover on a slow line, whose seat P2 forbids giving away. It takes a limit on one address or one token, and an audience may share both.
-A bound on all unread seats together would let the same sessions keep everybody out more cheaply, since a newcomer has read nothing either. Taking seats from the oldest only makes them dial again. One that has read, and then leaves even its notices unread, can keep its seats until it is closed for that after 60 s.
+A bound on all unread seats together would let the same sessions keep everybody out more cheaply, since a newcomer has read nothing either. Taking seats from the oldest only makes them dial again.
+
+**Fixed later.** One that had read, and then left even its notices unread, kept a seat until it was closed for that after 60 s. Its subscription was stuck in the notice's write, so it gave up no group.
+After 4 s that write now passes to a goroutine of its own (`notice/outbox.go`), and the rules above apply. `TestViewersThatLeaveEvenTheirNoticesUnreadLoseTheirSeats` left 35% of the room free after 16 s, and now leaves over 90%. It was not tried on real processes.
 
 **Narrowed.** A token may now have a `seats` claim, which bounds its holders at each relay (`TestATokensHoldersShareItsSeats`). It has no default, since a whole audience may share one token. Public channels, and tokens without it, stay open to this.
 

@@ -1,6 +1,8 @@
 package admit_test
 
 import (
+	"context"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 func TestASessionThatReadsNothingKeepsNobodyOut(t *testing.T) {
@@ -196,5 +199,51 @@ func TestDarkScreensAreToldSoAndKeepNoOthersOut(t *testing.T) {
 		for _, control := range dark {
 			control.ExpectEnd("unavailable", 13*time.Second)
 		}
+	})
+}
+
+// jammed is a session on which even notices wait once the client has stopped reading.
+type jammed struct{ *hubtest.Client }
+
+func (j jammed) OpenUni(ctx context.Context) (transport.SendStream, error) {
+	s, err := j.Client.OpenUni(ctx)
+	return &jammedStream{SendStream: s, client: j.Client}, err
+}
+
+type jammedStream struct {
+	transport.SendStream
+	client   *hubtest.Client
+	deadline time.Time
+}
+
+func (s *jammedStream) SetWriteDeadline(t time.Time) error {
+	s.deadline = t
+	return s.SendStream.SetWriteDeadline(t)
+}
+
+func (s *jammedStream) Write(p []byte) (int, error) {
+	for ; s.client.Stopped.Load(); time.Sleep(10 * ms) {
+		if time.Now().After(s.deadline) {
+			return 0, os.ErrDeadlineExceeded
+		}
+	}
+	return s.SendStream.Write(p)
+}
+
+func TestViewersThatLeaveEvenTheirNoticesUnreadLoseTheirSeats(t *testing.T) {
+	hubtest.Run(t, viewer.Options{Capacity: 20 * hubtest.Bitrate}, func(r *hubtest.Rig) {
+		sink := r.Sink("video")
+		hubtest.Play(sink, 0, 0)
+		for range 10 {
+			c := r.ConnectAs(0, viewer.Config{Mover: true})
+			c.Viewer.Session = jammed{c}
+			c.WatchWithNotices(lite.Terms{})
+			time.AfterFunc(2*hubtest.Period-ms, func() { c.Stopped.Store(true) }) // so that a group's notice is the first to wait
+			time.AfterFunc(11*hubtest.Period, func() { c.Stopped.Store(false) })
+		}
+		if hubtest.Play(sink, 1, 10); r.Hub.Room() < 0.9 {
+			r.Errorf("16 s later, %.2f of the room is free", r.Hub.Room())
+		}
+		hubtest.Sleep(2 * hubtest.Period)
 	})
 }

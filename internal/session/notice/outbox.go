@@ -7,11 +7,16 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
 
 // Patience is how long a viewer may leave control messages unread.
 const Patience = time.Minute
+
+// callersWait is how much of that is the time of whoever flushes. A subscription that waited
+// longer could not give up its groups, and so would keep its seat.
+const callersWait = media.DefaultBudget
 
 // Outbox lets many goroutines put messages on one stream, of whom at most one
 // waits for it.
@@ -47,7 +52,7 @@ func (o *Outbox) Put(limit int, add func([]byte) []byte) (ok, flush bool) {
 	return true, flush
 }
 
-// Flush writes what has been put. It may block.
+// Flush writes what has been put. It may block, but leaves a write that is stuck to a goroutine of its own.
 func (o *Outbox) Flush() {
 	const worthKeeping = 512
 	o.mu.Lock()
@@ -57,16 +62,33 @@ func (o *Outbox) Flush() {
 		o.pending, o.spare = o.spare, nil
 		o.mu.Unlock()
 		transport.AccountOf(o.session).Wrote(len(b))
-		_ = o.stream.SetWriteDeadline(time.Now().Add(Patience))
-		_, err := o.stream.Write(b)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			o.session.Close(transport.Code(lite.CodeTimeout.Closing()), "the viewer has stopped reading")
-		}
+		n, err := o.write(b, callersWait)
 		o.mu.Lock()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			go o.persist(b[n:])
+			return
+		}
 		o.broken = err != nil
 		if cap(b) <= worthKeeping {
 			o.spare = b[:0]
 		}
 	}
 	o.flushing = false
+}
+
+// persist takes over from a Flush that could not write the rest of some messages.
+func (o *Outbox) persist(rest []byte) {
+	_, err := o.write(rest, Patience-callersWait)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		o.session.Close(transport.Code(lite.CodeTimeout.Closing()), "the viewer has stopped reading")
+	}
+	o.mu.Lock()
+	o.broken = err != nil
+	o.mu.Unlock()
+	o.Flush()
+}
+
+func (o *Outbox) write(b []byte, within time.Duration) (int, error) {
+	_ = o.stream.SetWriteDeadline(time.Now().Add(within))
+	return o.stream.Write(b)
 }
