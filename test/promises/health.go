@@ -35,7 +35,7 @@ func judgeHealth(r *Record) (findings []Finding) {
 		}
 		who := fmt.Sprintf("source %s %s at %s", route.Channel, route.Source, route.Hops[0])
 		if what != "" && !told[who] {
-			void := anyOverlaps(r.Hiccups, recently)
+			void := r.explains(margin, recently)
 			told[who] = !void
 			findings = append(findings, Finding{Promise: "health", At: route.At, Who: who, What: what, Void: void})
 		}

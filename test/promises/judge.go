@@ -25,7 +25,7 @@ const (
 	crossing = 550 * time.Millisecond // a group with less of its budget left is not owed
 	ownIdle  = 3 * time.Second        // after which a stock viewer on QUIC gives its connection up
 	nextPing = 2 * time.Second        // a stock viewer on QUIC sends a packet every 1.5 s
-	maxSkew  = 500 * time.Millisecond // by which a standby may lag
+	transit  = 150 * time.Millisecond // that a perfect mesh needs for the end of a group
 	handOver = 30 * time.Millisecond  // from the library's last look at an age to the recorder's
 )
 
@@ -81,17 +81,6 @@ func (c *hearing) find(promise string, at Time, format string, args ...any) {
 		Promise: promise, At: at, What: fmt.Sprintf(format, args...),
 		Who: fmt.Sprintf("%s on %s %s/%s (joined %.2f)", c.w.Viewer, c.w.Scheme, c.w.Channel, c.w.Track, c.w.From.Seconds()),
 	})
-}
-
-// findTimed is find for what a starved machine could cause.
-func (c *hearing) findTimed(promise string, at Time, format string, args ...any) {
-	c.find(promise, at, format, args...)
-	c.findings[len(c.findings)-1].Void = c.excused(at)
-}
-
-// excused reports whether the recorder ran late near some time.
-func (c *hearing) excused(at Time) bool {
-	return anyOverlaps(c.r.Hiccups, Span{at - defaultBudget, at + margin})
 }
 
 func (c *hearing) lives() []*Life {
@@ -187,7 +176,7 @@ func (c *hearing) state() {
 		}
 		played := slices.DeleteFunc(slices.Clone(w.Events), func(e Event) bool { return e.Signal != "" || !c.w.has(e.At) })
 		if len(played) > 0 && played[len(played)-1].At > played[0].At+resume {
-			c.findTimed("P4", played[0].At+resume, "media plays, but no catalog came")
+			c.findLate("P4", played[0].At+resume, played[len(played)-1].At-played[0].At-resume, "media plays, but no catalog came")
 			return
 		}
 	}
@@ -209,7 +198,7 @@ func (c *hearing) changes() {
 	for _, l := range c.lives() {
 		all := l.Sent[Catalog]
 		if n := len(all) - 1; n > 0 && all[n].Slot > held && all[n].To < lately.From && l.To > lately.To && c.r.reaches(l, c.w.Relays, lately) {
-			c.findTimed("P1", c.w.To, "it kept catalog %d, though %s sent %d at %.2f", held, l.Name, all[n].Slot, all[n].To.Seconds())
+			c.findLate("P1", c.w.To, patience-resume, "it kept catalog %d, though %s sent %d at %.2f", held, l.Name, all[n].Slot, all[n].To.Seconds())
 			return
 		}
 	}
@@ -248,15 +237,13 @@ func (c *hearing) playback() {
 		i := slices.IndexFunc(c.groups, func(e Event) bool { return e.Slot >= slot })
 		switch {
 		case i < 0:
-			c.findTimed("P2", deadline, "slot %d ended at %.2f, and nothing came until the viewer left at %.2f", slot, end.Seconds(), c.w.To.Seconds())
-			if !c.excused(deadline) {
+			if !c.findLate("P2", deadline, c.w.To-deadline-period, "slot %d ended at %.2f, and nothing came until the viewer left at %.2f", slot, end.Seconds(), c.w.To.Seconds()) {
 				return
 			}
 		case c.groups[i].At > deadline:
-			if !c.excused(deadline) {
+			if !c.findLate("P2", deadline, overdue(c.groups[i], slot, deadline), "slot %d ended at %.2f, but slot %d came at %.2f", slot, end.Seconds(), c.groups[i].Slot, c.groups[i].At.Seconds()) {
 				quiet = c.groups[i].At
 			}
-			c.findTimed("P2", deadline, "slot %d ended at %.2f, but slot %d came at %.2f", slot, end.Seconds(), c.groups[i].Slot, c.groups[i].At.Seconds())
 		case c.groups[i].Slot == slot && c.groups[i].At > end+margin:
 			c.findTimed("target", end, "slot %d came %.2f s after its end", slot, (c.groups[i].At - end).Seconds())
 		case c.groups[i].Slot == slot || i == 0:
@@ -264,34 +251,62 @@ func (c *hearing) playback() {
 			excused[excuse] = true
 			c.findTimed("target", end, "skipped slot %d", slot)
 		default:
-			if !c.excused(end) {
+			if !c.findTimed("P2", end, "skipped from slot %d to %d", c.groups[i-1].Slot, c.groups[i].Slot) {
 				quiet = c.groups[i].At
 			}
-			c.findTimed("P2", end, "skipped from slot %d to %d", c.groups[i-1].Slot, c.groups[i].Slot)
 		}
 	}
 }
 
-// resumptions checks P2's clock where it is tighter than the margin: a standby that lags may end
-// the group over 2 s after the fault, and the viewer must still have it within the 3 s.
+// overdue returns how much of a group's delay a hiccup's length must explain. As a stall of the sources, any hiccup may cost one skip.
+func overdue(e Event, slot int, deadline Time) Time {
+	if e.Slot > slot {
+		deadline += period
+	}
+	return e.At - deadline
+}
+
+// resumptions runs P2's clock from each fault, whatever playback allows for a standby's lag, a short budget or a later fault.
 func (c *hearing) resumptions() {
 	faults := slices.DeleteFunc(slices.Clone(c.r.Faults), func(f Fault) bool { return f.Planned || !c.touches(f) })
 	for _, f := range faults {
 		clock := Span{f.At, f.At + resume}
-		again := slices.ContainsFunc(faults, func(o Fault) bool { return o.At > f.At && clock.has(o.At) })
-		if again || c.groupsBefore(f.At) == 0 || clock.To > c.w.To || c.w.Budget < defaultBudget {
+		slot, possible := c.firstPossible(clock)
+		told := slices.ContainsFunc(c.findings, func(o Finding) bool {
+			return o.Promise == "P2" && !o.Void && (Span{f.At, clock.To + margin}).has(o.At)
+		})
+		if !possible || told || c.groupsBefore(f.At) == 0 || clock.To > c.w.To || anyOverlaps(c.w.Away, clock) {
 			continue
 		}
-		for slot, end := range c.owed {
-			if !clock.has(c.born[slot]+period) || end <= clock.To-margin || end > f.At+period+maxSkew {
-				continue
-			}
-			if !slices.ContainsFunc(c.groups, func(e Event) bool { s, _ := c.sent(e); return s.To > f.At && e.At <= clock.To }) {
-				c.findTimed("P2", clock.To, "slot %d ended at %.2f, but nothing that ended after the fault had come", slot, end.Seconds())
-				break
-			}
+		next := Event{At: c.w.To + 1, Slot: slot + 1}
+		if i := slices.IndexFunc(c.groups, func(e Event) bool { s, _ := c.sent(e); return s.To > f.At }); i >= 0 {
+			next = c.groups[i]
+		}
+		if next.At > clock.To {
+			c.findLate("P2", clock.To, overdue(next, slot, clock.To), "slot %d ended at %.2f, but nothing that ended after the fault had come", slot, c.owed[slot].Seconds())
 		}
 	}
+}
+
+// firstPossible returns the first group with which a perfect mesh would stop a fault's clock.
+// It needs the margin to get over a further fault in that group's way.
+func (c *hearing) firstPossible(clock Span) (slot int, ok bool) {
+	for _, slot := range slices.Sorted(maps.Keys(c.owed)) {
+		end := c.owed[slot]
+		if end > clock.From && end+transit <= clock.To && !c.endedBy(slot, clock.From) && !slices.ContainsFunc(c.r.Faults, func(f Fault) bool {
+			return !f.Planned && f.At > clock.To-margin && f.At <= min(end+margin, clock.To) && c.inTheWay(f, slot)
+		}) {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
+// endedBy reports whether any source had finished a group by a time.
+func (c *hearing) endedBy(slot int, t Time) bool {
+	return slices.ContainsFunc(c.lives(), func(l *Life) bool {
+		return slices.ContainsFunc(l.Sent[c.w.Track], func(s Sent) bool { return s.Slot == slot && s.To <= t })
+	})
 }
 
 // ages checks P3.
@@ -303,7 +318,7 @@ func (c *hearing) ages() {
 		}
 		unread := c.w.Stock && anyOverlaps(c.w.Away, Span{born, e.At})
 		if age := e.At - born; age > c.w.Budget+handOver && !unread {
-			c.findTimed("P3", e.At, "slot %d from %s is %.2f s old; the budget is %v", e.Slot, c.r.Lives[e.Life].Name, age.Seconds(), c.w.Budget)
+			c.findLate("P3", e.At, age-c.w.Budget-handOver, "slot %d from %s is %.2f s old; the budget is %v", e.Slot, c.r.Lives[e.Life].Name, age.Seconds(), c.w.Budget)
 		}
 	}
 }
@@ -315,11 +330,7 @@ func (c *hearing) silences() {
 		gap := Span{last.At, e.At}
 		excused := anyOverlaps(c.w.Away, gap) || c.w.Stock && anyOverlaps(c.r.Down[c.w.Relays[0]], gap)
 		if last.Signal == "" && e.At-last.At > patience && !excused {
-			at := last.At + patience
-			if c.excused(at) && !anyOverlaps(c.r.Hiccups, Span{e.At - patience, e.At}) {
-				at = e.At - margin // it has had all that time again
-			}
-			c.findTimed("P4", at, "no group or signal from %.2f to %.2f", last.At.Seconds(), e.At.Seconds())
+			c.findLate("P4", last.At+patience, e.At-last.At-patience, "no group or signal from %.2f to %.2f", last.At.Seconds(), e.At.Seconds())
 		}
 		last = e
 	}
@@ -337,7 +348,7 @@ func (c *hearing) signals() {
 		case Unavailable:
 			for _, end := range c.owed {
 				if end >= c.w.From && (Span{e.At - 2*margin, e.At - margin/2}).has(end) {
-					c.findTimed("P4", e.At, "unavailable, but a group that ended at %.2f could be served", end.Seconds())
+					c.findLate("P4", e.At, e.At-end-transit, "unavailable, but a group that ended at %.2f could be served", end.Seconds())
 					break
 				}
 			}
@@ -368,7 +379,7 @@ func (c *hearing) refusable(t Time) bool {
 func (c *hearing) strays() {
 	for _, e := range c.groups {
 		if l := c.r.Lives[e.Life]; l.Counts == Forever && c.owed[e.Slot] > 0 {
-			c.findTimed("P2", e.At, "slot %d came from %s, which is misaligned", e.Slot, l.Name)
+			c.findLate("P2", e.At, margin, "slot %d came from %s, which is misaligned", e.Slot, l.Name)
 			return
 		}
 	}
@@ -406,7 +417,7 @@ func (c *hearing) resets() {
 	for _, f := range c.r.Faults {
 		if f.What == Restart && c.w.Stock && f.Struck[0] == c.w.Relays[0] && c.w.To > f.At+nextPing &&
 			slices.ContainsFunc(c.r.Down[f.Struck[0]], func(s Span) bool { return c.w.Dialled < s.From && s.To-s.From < margin && s.has(f.At) }) {
-			c.findTimed("P4", f.At+nextPing, "the connection outlived its relay's restart at %.2f, until %.2f", f.At.Seconds(), c.w.To.Seconds())
+			c.findLate("P4", f.At+nextPing, c.w.To-f.At-nextPing, "the connection outlived its relay's restart at %.2f, until %.2f", f.At.Seconds(), c.w.To.Seconds())
 		}
 	}
 }
@@ -425,7 +436,13 @@ func (c *hearing) drops() {
 	if !slices.ContainsFunc(c.r.Down[relay], func(s Span) bool {
 		return s.overlaps(open) && (s.To-s.From >= idle || anyOverlaps(c.r.Running[relay], s))
 	}) {
-		c.findTimed("P4", c.w.To, "the connection was lost, though its relay lived")
+		var away Time
+		for _, s := range c.r.Down[relay] {
+			if s.overlaps(open) {
+				away = max(away, s.To-s.From)
+			}
+		}
+		c.findLate("P4", c.w.To, idle-away-nextPing, "the connection was lost, though its relay lived")
 	}
 }
 

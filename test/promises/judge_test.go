@@ -128,8 +128,12 @@ func TestJudgeCatchesPlantedBreaches(t *testing.T) {
 			w.Budget, r.Faults = 3*sec, []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
 			drop(w, 5, 6)
 		}},
-		{"a short budget that it could not", "target", func(r *Record, w *Watch) {
+		{"a shorter one, with time to notice the fault", "targetP2", func(r *Record, w *Watch) {
 			w.Budget, r.Faults = 2*sec+sec*7/10, []Fault{{At: 10*sec + sec/2, Struck: []string{"main"}}}
+			drop(w, 5, 6)
+		}},
+		{"a short budget that it could not", "target", func(r *Record, w *Watch) {
+			w.Budget, r.Faults = 2*sec+sec*7/10, []Fault{{At: 11*sec + sec*9/10, Struck: []string{"main"}}}
 			drop(w, 5, 6)
 		}},
 		{"one skip in a failover", "target", skipAfter("main")},

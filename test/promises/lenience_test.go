@@ -3,8 +3,6 @@ package promises
 import (
 	"slices"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func isBreached(r *Record) bool {
@@ -15,17 +13,13 @@ func TestTheJudgeHoldsEveryFailoverToThreeSeconds(t *testing.T) {
 	const ms, fault = sec / 1000, 10*sec + sec/100
 	for name, c := range map[string]struct {
 		budget, lag, secondFault Time
-		known                    bool
 	}{
 		"a plain failover":               {budget: 4 * sec, lag: 450 * ms},
-		"a short budget":                 {budget: 3 * sec, lag: 450 * ms, known: true},
-		"a standby that lags":            {budget: 4 * sec, lag: 520 * ms, known: true},
-		"a second fault changes nothing": {budget: 4 * sec, secondFault: 500 * ms, known: true},
+		"a short budget":                 {budget: 3 * sec, lag: 450 * ms},
+		"a standby that lags":            {budget: 4 * sec, lag: 520 * ms},
+		"a second fault changes nothing": {budget: 4 * sec, secondFault: 500 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.known {
-				knownbug.Always(t, `the judge accepts [345]\.\d+s`)
-			}
 			var worst Time
 			for skip := range 2 {
 				for late := 15 * ms; late < 2*sec; late += 20 * ms {
@@ -55,10 +49,20 @@ func TestTheJudgeHoldsEveryFailoverToThreeSeconds(t *testing.T) {
 }
 
 func TestAShortHiccupDoesNotExcuseTwoSkippedGroups(t *testing.T) {
-	knownbug.Always(t, `a hiccup of 120 ms voids`)
 	r, w := healthy()
 	w.Events = slices.Delete(w.Events, 5, 7)
 	if r.Hiccups = []Span{{12900 * sec / 1000, 13020 * sec / 1000}}; !isBreached(r) {
 		t.Error("a hiccup of 120 ms voids a gap of 4 s")
+	}
+}
+
+func TestAHiccupExcusesTwiceItsLength(t *testing.T) {
+	for over, want := range map[Time]bool{sec * 39 / 100: false, sec * 41 / 100: true} {
+		r, w := healthy()
+		w.Events[5].At = 12*sec + margin + over
+		r.Hiccups = slices.Repeat([]Span{{12 * sec, 12*sec + sec/5}}, 3) // as three readers saw it
+		if isBreached(r) != want {
+			t.Errorf("%v late after a hiccup of 200 ms: %v", over, Judge(r))
+		}
 	}
 }

@@ -70,17 +70,39 @@ func (c *hearing) touches(f Fault) bool {
 		return true // it was not playing, so it may have been trying anything
 	}
 	for _, e := range c.groups[next-1 : min(next+1, len(c.groups))] {
-		l := c.r.Lives[e.Life]
-		used := []string{l.Name, l.Relay, l.Spare, e.Relay}
-		for _, since := range []Time{1, detour} {
-			before := Span{f.At - since, f.At - 1}
-			used = slices.Concat(used, c.r.between(l.Relay, e.Relay, before), c.r.between(l.Spare, e.Relay, before))
-		}
-		if slices.ContainsFunc(f.Struck, func(part string) bool { return slices.Contains(used, part) }) {
+		if f.strikes(c.r.carriers(c.r.Lives[e.Life], e.Relay, f.At)) {
 			return true
 		}
 	}
 	return false
+}
+
+// inTheWay reports whether a fault struck a source that finished a group, or any part of the mesh that could carry it to the viewer.
+func (c *hearing) inTheWay(f Fault, slot int) bool {
+	var used []string
+	for _, l := range c.lives() {
+		if !slices.ContainsFunc(l.Sent[c.w.Track], func(s Sent) bool { return s.Slot == slot }) {
+			continue
+		}
+		for _, relay := range c.w.Relays {
+			used = append(used, c.r.carriers(l, relay, f.At)...)
+		}
+	}
+	return f.strikes(used)
+}
+
+// carriers lists a source, and the relays and links by which it may have reached an edge just before a time.
+func (r *Record) carriers(l *Life, edge string, at Time) []string {
+	used := []string{l.Name, l.Relay, l.Spare, edge}
+	for _, since := range []Time{1, detour} {
+		before := Span{at - since, at - 1}
+		used = slices.Concat(used, r.between(l.Relay, edge, before), r.between(l.Spare, edge, before))
+	}
+	return used
+}
+
+func (f Fault) strikes(parts []string) bool {
+	return slices.ContainsFunc(f.Struck, func(part string) bool { return slices.Contains(parts, part) })
 }
 
 func (c *hearing) groupsBefore(t Time) int {

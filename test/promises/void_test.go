@@ -12,7 +12,7 @@ func TestAHiccupExcusesOnlyWhatHappensNearIt(t *testing.T) {
 		breached []string
 	}{
 		"one group":       {5, 6, nil},
-		"dark for a time": {5, 12, []string{"P2"}},
+		"dark for a time": {5, 12, []string{"P2", "P4"}},
 		"dark for good":   {5, 20, []string{"P2", "P4"}},
 	} {
 		r, w := healthy()

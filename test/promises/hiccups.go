@@ -1,0 +1,32 @@
+package promises
+
+import (
+	"cmp"
+	"slices"
+)
+
+// explains reports whether the recorder ran late enough during s to account for a delay.
+// After a hiccup it needs as long again to catch up.
+func (r *Record) explains(delay Time, s Span) bool {
+	var held Time
+	counted := -Forever // hiccups of different readers overlap
+	for _, h := range slices.SortedFunc(slices.Values(r.Hiccups), func(a, b Span) int { return cmp.Compare(a.From, b.From) }) {
+		if (Span{h.From, h.To + h.To - h.From}).overlaps(s) && h.To > counted {
+			held, counted = held+h.To-max(h.From, counted), h.To
+		}
+	}
+	return held > 0 && 2*held >= delay
+}
+
+// findLate is find for something that was due at a time, and was late by so much.
+func (c *hearing) findLate(promise string, at, by Time, format string, args ...any) (void bool) {
+	c.find(promise, at, format, args...)
+	void = c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)})
+	c.findings[len(c.findings)-1].Void = void
+	return void
+}
+
+// findTimed is find for what any hiccup could cause. The sources run in the recorder, so each is a stall of theirs.
+func (c *hearing) findTimed(promise string, at Time, format string, args ...any) (void bool) {
+	return c.findLate(promise, at, 0, format, args...)
+}
