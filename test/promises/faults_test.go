@@ -13,7 +13,7 @@ import (
 
 var (
 	faults = flag.Bool("faults", false, "run every scenario, not only the short set; it takes about 25 minutes with -parallel 8")
-	long   = flag.Bool("long", false, "run the crowds, sequences and twins too; unlike with -faults, a void run counts as skipped")
+	long   = flag.Bool("long", false, "run the crowds, sequences, twins and more single faults too; unlike with -faults, a void run counts as skipped")
 	older  = flag.String("older", "", "an older release of hitless, for the meshes that mix it with this one")
 	seed   = flag.Uint64("seed", 1, "sets where faults fall within groups, the skews, and the viewers' choices")
 	keep   = flag.String("keep", "", "a directory in which to keep each run's record and findings, as JSON")
@@ -348,7 +348,7 @@ func inTurn(w *world, do, undo func(string), relays ...string) {
 // are few enough for two of its scenarios to share two cores.
 var (
 	shortScenarios = []string{"source-stalls", "lost-then-clean", "three-at-once", "edge-restarts-at-once"}
-	shortChannels  = []string{"plain", "library", "legacy"}
+	shortChannels  = channelsWhere(func(c channel) bool { return slices.Contains([]string{"plain", "library", "legacy"}, c.name) })
 )
 
 func channelsWhere(keep func(channel) bool) []channel {
@@ -364,8 +364,7 @@ func TestPromises(t *testing.T) {
 				play(t, "odd-"+s.name, s.layout, cast{channels: oddChannels}, i, s.script)
 			}
 		case slices.Contains(shortScenarios, s.name):
-			few := channelsWhere(func(c channel) bool { return slices.Contains(shortChannels, c.name) })
-			play(t, s.name, s.layout, cast{channels: few}, i, s.script)
+			play(t, s.name, s.layout, cast{channels: shortChannels}, i, s.script)
 		}
 	}
 	if *faults {
@@ -378,6 +377,21 @@ func TestPromises(t *testing.T) {
 			w.at(12).strike((*source).stallVideo, "main", "backup")
 			w.at(27).ease(jump, "backup")
 		})
+	}
+}
+
+// longScenarios have the kinds of fault that the short set and the sequences lack.
+var longScenarios = []string{"source-crashes", "source-flaps", "both-stall", "clean-ends", "renumbered", "misaligned-standby", "relays-drain", "one-way-cuts"}
+
+func TestSingleFaults(t *testing.T) {
+	if !*long || *faults {
+		t.Skip("needs -long; with -faults, TestPromises runs these")
+	}
+	t.Parallel()
+	for i, s := range scenarios {
+		if slices.Contains(longScenarios, s.name) {
+			play(t, s.name, s.layout, cast{channels: shortChannels}, i, s.script)
+		}
 	}
 }
 

@@ -203,6 +203,7 @@ func TestSequences(t *testing.T) {
 	if !*faults && !*long {
 		t.Skip("needs -faults or -long")
 	}
+	t.Parallel()
 	for i, s := range sequences {
 		if s.cast.channels == nil {
 			s.cast.channels = channels

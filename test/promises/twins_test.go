@@ -7,6 +7,7 @@ func TestTwins(t *testing.T) {
 	if !*faults && !*long {
 		t.Skip("needs -faults or -long")
 	}
+	t.Parallel()
 	with := func(links string) layout { return layout{ladder.links + " " + links, "i1", "i2", ladder.edges} }
 	play(t, "twin-transit", with("t1'-i1 e1-t1' e2-t1'"), cast{channels: channels, later: []string{"t1'"}}, 0, func(w *world) {
 		w.at(12).launch("t1'")

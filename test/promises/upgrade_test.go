@@ -23,6 +23,7 @@ func TestUpgrades(t *testing.T) {
 	if *older == "" {
 		t.Skip("needs -older")
 	}
+	t.Parallel()
 	for i, s := range scenarios {
 		for _, old := range oldRelays {
 			if slices.Contains(mixedScenarios, s.name) {
