@@ -16,7 +16,7 @@ import (
 // MaxTracks is the most tracks that an entry may list, so that it fits in a health record beside theirs.
 const MaxTracks = 48
 
-// MaxPeriod is the longest period that a line-up may state. Viewers' libraries take 8 s without a group for an outage.
+// MaxPeriod is the longest period that a line-up may state. It leaves a failover 3 s of the 10 s within which a viewer is owed a group or a signal.
 const MaxPeriod = 7 * time.Second
 
 // Timing says what an ingress does with a picture or sound track that has no clock.

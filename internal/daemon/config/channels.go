@@ -154,7 +154,7 @@ func (p *parser) period(f field) time.Duration {
 	case err != nil || period < media.MinPeriod:
 		p.fail(f, "%q is not a period, such as 2s or 2002ms", f.Value)
 	case period > lineup.MaxPeriod:
-		p.fail(f, "%v is over the limit of %v, since viewers take a longer wait for an outage", period, lineup.MaxPeriod)
+		p.fail(f, "%v is over the limit of %v; declare a longer period at the source", period, lineup.MaxPeriod)
 	}
 	return period
 }
