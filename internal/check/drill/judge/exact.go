@@ -105,6 +105,9 @@ func (t *trial) allDeclare() bool {
 // renumbered reports whether any of the channel's sources has changed its count by a time.
 func (t *trial) renumbered(by time.Duration) bool {
 	return slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
+		if t.exact == nil {
+			return slices.ContainsFunc(s.Faults, func(f *plan.Fault) bool { return f.Do == scenario.Renumber && f.At <= by })
+		}
 		counts := t.world.sent(s).Counts
 		return len(counts) > 0 && counts[0].From <= by
 	})

@@ -63,6 +63,7 @@ func (p *libraryPlayer) play(ctx context.Context, s *record.Subscription) error 
 		if !errors.Is(err, client.ErrRenumbered) {
 			return err
 		}
+		p.note(s, record.Event{Kind: record.Renumbered, Relay: -1}, "")
 		p.note(s, record.Event{Kind: record.Restarted, Relay: -1}, "")
 	}
 }
