@@ -5,23 +5,35 @@ import (
 	"slices"
 )
 
-// explains reports whether the recorder ran late enough during s to account for a delay.
-// After a hiccup it needs as long again to catch up.
-func (r *Record) explains(delay Time, s Span) bool {
-	var held Time
+// With starved hiccups near one moment, the machine is short of CPU. Most of its lateness is then too brief to be recorded.
+const starved = 3
+
+// hiccupsFelt counts and sums those that held the recorder up during s. After each it needs as long again to catch up.
+func (r *Record) hiccupsFelt(s Span) (count int, felt Time) {
 	counted := -Forever // hiccups of different readers overlap
 	for _, h := range slices.SortedFunc(slices.Values(r.Hiccups), func(a, b Span) int { return cmp.Compare(a.From, b.From) }) {
-		if (Span{h.From, h.To + h.To - h.From}).overlaps(s) && h.To > counted {
-			held, counted = held+h.To-max(h.From, counted), h.To
+		if !(Span{h.From, h.To + h.To - h.From}).overlaps(s) || h.To <= counted {
+			continue
 		}
+		if h.From >= counted {
+			count++
+		}
+		felt, counted = felt+2*(h.To-max(h.From, counted)), h.To
 	}
-	return held > 0 && 2*held >= delay
+	return count, felt
+}
+
+// explains reports whether the recorder ran late enough during s to account for a delay.
+func (r *Record) explains(delay Time, s Span) bool {
+	count, felt := r.hiccupsFelt(s)
+	return count > 0 && felt >= delay
 }
 
 // findLate is find for something that was due at a time, and was late by so much.
 func (c *hearing) findLate(promise string, at, by Time, format string, args ...any) (void bool) {
 	c.find(promise, at, format, args...)
-	void = c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)})
+	near, _ := c.r.hiccupsFelt(Span{at - defaultBudget, at + margin})
+	void = near >= starved || c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)})
 	c.findings[len(c.findings)-1].Void = void
 	return void
 }
