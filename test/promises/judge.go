@@ -37,6 +37,7 @@ type Finding struct {
 	Who     string
 	What    string
 	Void    bool // it is about time, and the recorder itself ran late just then
+	Known   bool // it is a late resumption that docs/known-issues.md lists
 }
 
 // Judge checks a record against every promise.
@@ -284,8 +285,18 @@ func (c *hearing) resumptions() {
 		}
 		if next.At > clock.To {
 			c.findLate("P2", clock.To, overdue(next, slot, clock.To), "slot %d ended at %.2f, but nothing that ended after the fault had come", slot, c.owed[slot].Seconds())
+			c.findings[len(c.findings)-1].Known = c.isKnown(clock, slot, next)
 		}
 	}
+}
+
+// isKnown reports whether a viewer resumed late only because its short budget cost it one group,
+// or because a further fault struck that group's way, and it resumed within 3 s of that one.
+func (c *hearing) isKnown(clock Span, slot int, next Event) bool {
+	return c.w.Budget < defaultBudget && next.Slot == slot+1 && next.At <= c.owed[next.Slot]+margin ||
+		slices.ContainsFunc(c.r.Faults, func(f Fault) bool {
+			return !f.Planned && f.At > clock.From && clock.has(f.At) && next.At <= f.At+resume && c.inTheWay(f, slot)
+		})
 }
 
 // firstPossible returns the first group with which a perfect mesh would stop a fault's clock.

@@ -66,3 +66,18 @@ func TestAHiccupExcusesTwiceItsLength(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASecondFaultInAGroupsWayMakesALateResumptionAKnownBug(t *testing.T) {
+	for struck, known := range map[string]bool{"main": false, "edge-backup": true} {
+		r, w := healthy()
+		r.Faults = []Fault{{At: 10*sec + sec/10, Struck: []string{"main"}}, {At: 11 * sec, Struck: []string{struck}}}
+		r.Lives[0].Sent = map[string][]Sent{"video": r.Lives[0].Sent["video"][:5]}
+		for i := 5; i < len(w.Events); i++ {
+			w.Events[i].Life = 1
+		}
+		w.Events[5].At = 13*sec + sec/2
+		if found := Judge(r); !slices.ContainsFunc(found, func(f Finding) bool { return f.Promise == "P2" && f.Known == known }) {
+			t.Errorf("with a second fault of %s: %v", struck, found)
+		}
+	}
+}
