@@ -31,3 +31,13 @@ Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 na
 | A third change of source | 0 | Lenient by one for a viewer whose first source was the right one. |
 | A group is owed only if its path was up when it began | 1 | Lenient by up to a group after a heal or a start. |
 | `stranded`, `cutShort` | Read only | They excuse a stock viewer whose one relay is dead. `cutShort` forgives a whole burst. |
+
+## Tries at the remaining gaps
+
+| Gap | Try | Result |
+|---|---|---|
+| No taken source is demanded during a slow link, a starved relay or a drain | Switched off, over 400 seeds with `-takes` | All pass. It stays: a taken source must still fail over from a path that is too slow, and the judge has no rule for when that is. |
+| A third change of source | A limit of two, on the same seeds | All pass. Not adopted, since it was not run on whole relays. |
+| No group is owed that began before a heal | Owed from its end, on the same seeds | The same. |
+| A marked test that may pass | `scripts/test` now names each that did | Ten in one run and eleven in another. |
+| A relay that exited with 1 as it started | 500 starts and kills on the same ports, on busy cores | None exited. The drill and the test meshes keep the log of one that does. |

@@ -16,6 +16,6 @@ A relay that starts has no file to compare with. So a comment at a file's top ca
 
 **Tried, and left.** Refusing a strict prefix of the file in force misses the usual case, in which the file being copied is a new one. Letting the last item lose an end let through a `between` list with one relay a line that was cut, and an item that was being split into pairs. Links that are reordered and cut in one copy can be lost at this end, though they last while the other end lists them.
 
-**Still open, for a file without the two lines.** A relay that starts, or gets SIGHUP, takes a valid half (`TestARelayDoesNotStartWithHalfAFileThatPromisesNoEndMarker`, expected to fail). Such a half is byte for byte a smaller mesh file, which must go on loading, so no rule can refuse the one and take the other. A copy kept on disk would not help a first start, and would make a restart ignore a deliberate edit. Any reload also takes a half that lacks only other settings, such as `public-cert`, and a PEM file that stops between two blocks.
+**Still open, for a file without the two lines.** A relay that starts, or gets SIGHUP, takes a valid half (`TestARelayDoesNotStartWithHalfAFileThatPromisesNoEndMarker`, expected to fail). Such a half is byte for byte a smaller mesh file, which must go on loading, so no rule can refuse the one and take the other. A copy kept on disk would not help a first start, and would make a restart ignore a deliberate edit. Any reload also takes a half that lacks only other settings, such as `public-cert`, and a PEM file that stops between two blocks. Each of those is byte for byte a deliberate edit too: the removal of that setting, or of the last authority.
 
 **With a [line-up](../line-up.md).** A file with `channels` must have the end marker, and a relay does not by itself take one that has lost them (`TestNoFirstPartOfALineupIsObeyed`). A cut above that key still starts a relay, unless the file has the first line too.
