@@ -428,7 +428,9 @@ func report(t testing.TB, name string, r *Record, findings []Finding) {
 	}
 	for _, f := range findings {
 		if f.Known {
-			known++
+			if known++; known <= 5 {
+				t.Logf("known, at %.2f: %s: %s", f.At.Seconds(), f.Who, f.What)
+			}
 			continue
 		}
 		kind, say := f.Promise, t.Errorf
