@@ -111,6 +111,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} sees two live relays with one name"
+      - alert: HitlessMeshFilesDiffer
+        expr: hitless_differing_mesh_files > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} and another relay have different mesh files"
       - alert: HitlessReloadFailed
         expr: hitless_reload_failed == 1
         for: 1m

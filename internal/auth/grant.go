@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -87,7 +88,7 @@ func (g Grant) Revoked() error {
 	if g.token == nil {
 		return nil
 	}
-	return g.store.current.Load().honours(g.token)
+	return cmp.Or(g.store.current.Load().honours(g.token), g.store.revokedElsewhere(g.token))
 }
 
 // Publishes reports whether there is any channel that the connection may publish.
@@ -131,7 +132,10 @@ func (s *Store) authorize(path, token string, verify func(*credentials, string) 
 		return g, nil
 	}
 	var err error
-	if g.token, err = verify(c, token); err != nil {
+	if g.token, err = verify(c, token); err == nil {
+		err = s.revokedElsewhere(g.token)
+	}
+	if err != nil {
 		return Grant{}, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
 	g.publish, g.operate = g.token.publish.reaching(g.Root), g.token.operate

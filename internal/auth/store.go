@@ -62,8 +62,9 @@ func (o Options) Files() []string {
 // Store holds one relay's credentials. It is safe for concurrent use, and the
 // tls.Configs that it returns follow every Reload.
 type Store struct {
-	dev     bool
-	current atomic.Pointer[credentials]
+	dev         bool
+	current     atomic.Pointer[credentials]
+	alsoRevoked atomic.Pointer[map[string]bool] // by fingerprint
 }
 
 // credentials are never changed once built, but for seen.

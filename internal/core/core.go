@@ -46,7 +46,9 @@ type Config struct {
 	OnSwitch  func(status.Switch)
 	OnTake    func(route.Take)    // may be nil; the router calls it
 	OnFailure func(route.Failure) // likewise
-	Saves     bool                // see route.Config
+	// OnRevocations is route.Config's.
+	OnRevocations func(lists []string)
+	Saves         bool // see route.Config
 }
 
 // Output takes what one shard sends to peers. See feed.Config.

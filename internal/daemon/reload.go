@@ -12,6 +12,7 @@ import (
 
 	"github.com/hitless/hitless/internal/daemon/admin"
 	"github.com/hitless/hitless/internal/daemon/config"
+	"github.com/hitless/hitless/internal/relay"
 )
 
 // follow reloads at each SIGHUP and each change of a file, until ctx ends.
@@ -79,6 +80,7 @@ func (d *daemon) reload(first, asked bool) {
 		d.relay.ShowCertificate(d.auth)
 		d.relay.SetRestartSecret(d.auth.RestartSecret())
 	}
+	d.relay.SetCharter(charter(s, mesh))
 	d.relay.SetPeers(peers(s))
 	d.relay.SetLineup(s.Lineup())
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
@@ -102,6 +104,13 @@ func (d *daemon) reload(first, asked bool) {
 			d.log.Warn("a changed setting waits for a restart", "key", key)
 		}
 	}
+}
+
+func charter(s config.Settings, mesh *config.Mesh) relay.Charter {
+	if s.Dev || mesh == nil {
+		return relay.Charter{}
+	}
+	return relay.Charter{Relays: slices.Collect(maps.Keys(s.Sites)), Revoked: mesh.RevokedEverywhere()}
 }
 
 // keepUp takes what it safely can from files that keep changing. A mesh file that does not load is reported once it settles.

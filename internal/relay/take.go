@@ -53,7 +53,7 @@ type sealedTakes struct {
 
 // RestoreTake implements session.Takes.
 func (r *Relay) RestoreTake(take status.Take) {
-	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Restore(now, status.Choices{Takes: []status.Take{take}}) })
+	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Recall(now, take) })
 }
 
 // restore takes effect before anything that the router is told afterwards.

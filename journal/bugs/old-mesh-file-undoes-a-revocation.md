@@ -2,10 +2,21 @@
 
 **Found by** an independent test of backup and restore.
 
-**How it shows.** Revoke a source's token, or remove a relay, and then restore one relay from an older backup. The token publishes there, and every relay's viewers get that source. The removed relay links there, and can take a source for the whole mesh. No status shows that the files differ.
+**How it showed.** Revoke a source's token, or remove a relay, and then restore one relay from an older backup. The token published there, and every relay's viewers got that source. The removed relay linked there, and could take a source for the whole mesh. No status showed that the files differed.
 
-**Cause.** A relay applies its revocations only to its own connections. A source's record does not name its token, and routes and takes that come through a listed relay are believed.
+**Cause.** A relay applied its revocations only to its own connections, and believed whatever came through a listed relay.
 
-**Open.** No fix has been tried. `TestOneRelayWithAnOldMeshFileUndoesNoRevocationForTheRest`, in `test/e2e`, is expected to fail.
+**Fix.** The two kinds need different cures. A revoked token is a stated fact, but "my file lacks that relay" is true both of one that was removed and, at the restored relay, of one that was added.
 
-**What a fix must allow for.** "My file lacks that relay" is true both of a relay that was removed and, at the restored one, of a relay that was added. Ignoring an unlisted relay's takes would also lose those that it made before its removal, at any relay that starts with an empty disk. A source's health record could name its token, but comes up to 2 s after its route.
+- Relays state their revoked tokens, and each honours all that are stated in its reach (`route/charter.go`). So the restored relay itself refuses the token, for sources, viewers and operators alike.
+- Each relay shuns those that its own file lacks (`route/shun.go`): their sources, last words and takes, paths through them, and their place in its site. It still passes all that on, so a restored relay in transit hides no new relay from the rest.
+- A take from before a removal must still reach a relay with an empty disk. A peer that shuns the take's relay, and holds the take anyway, vouches for it.
+- Each relay states a digest of its relays and revocations. Status, a metric and an alert show a difference.
+
+**Test.** `TestOneRelayWithAnOldMeshFileUndoesNoRevocationForTheRest`, and `route/shun_test.go`.
+
+**Cost.** A relay that is added serves only the relays whose files list it. A token stays revoked until no relay in reach lists it. Each relay holds 16 bytes more for each revoked token.
+
+**Considered.** Naming the token and key in each source's record would cover a retired signing key too. But a relay may have keys that no other has, and its sources would then go dark. Cutting unlisted relays out of the graph is simpler than shunning, but a restored relay in transit would stop following a new ingress for those behind it. Neither was built.
+
+**Still open.** An old `token-keys.json` brings back a retired key at that relay, and cannot be told from a key of its own. A restored relay that is cut off knows only its own revocations. One that has obeyed a removed relay's take keeps it, and vouches for it once it has today's file, until the next take.

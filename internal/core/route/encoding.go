@@ -41,6 +41,7 @@ const (
 	kindParting
 	kindUnsaved
 	kindFailure
+	kindVouched
 )
 
 const (
@@ -315,6 +316,8 @@ func (r *reader) item() (item, error) {
 		it = wordedItem{lifeID(r.fixed()), r.number("version", math.MaxInt64)}
 	case kindUnsaved:
 		it = unsavedItem(r.receipt())
+	case kindVouched:
+		it = vouchedItem(r.takeItem())
 	case kindFailure:
 		it = r.failure()
 	default:

@@ -42,6 +42,7 @@ type node struct {
 	edges     []edge // links that both ends advertise, in no particular order
 	draining  bool
 	reachable bool
+	shunned   bool // see Table.Admit
 
 	id          lifeID
 	name        string // empty until its links or its hello arrive
@@ -78,7 +79,7 @@ func (t *Table) node(id lifeID) *node {
 // name gives n its name. It reports false if n has another.
 func (t *Table) name(n *node, name string, incarnation uint64) bool {
 	if n.name == "" {
-		n.name, n.hash, n.incarnation = name, hash(name), incarnation
+		n.name, n.hash, n.incarnation, n.shunned = name, hash(name), incarnation, t.shuns(name)
 		t.byName[name] = append(t.byName[name], n)
 	}
 	return n.name == name

@@ -45,12 +45,12 @@ const (
 func (m *mesh) find(r *record, tm terms) (path, bool) {
 	for {
 		nodes := m.graph.walk(m.graph.tree(tm), r.ingress, r.hash)
-		twin := m.repeated(nodes)
+		unfit := m.unfit(nodes)
 		switch {
 		case nodes == nil, len(nodes) > wire.MaxHops && tm.byHops && len(tm.avoid) == 0:
 			return path{}, false
-		case twin != nil:
-			tm.ban = append(slices.Clip(tm.ban), link{twin, twin})
+		case unfit != nil:
+			tm.ban = append(slices.Clip(tm.ban), link{unfit, unfit})
 		case len(nodes) > wire.MaxHops && tm.byHops:
 			tm.avoid = nil
 		case len(nodes) > wire.MaxHops:
@@ -61,9 +61,12 @@ func (m *mesh) find(r *record, tm terms) (path, bool) {
 	}
 }
 
-// repeated returns a relay to leave out, if two on the path have one name. It is
-// the nearer, unless that is this relay.
-func (m *mesh) repeated(nodes []*node) *node {
+// unfit returns a relay to leave out of a path: one that is shunned, or one of two with the same name.
+// That is the nearer, unless it is this relay.
+func (m *mesh) unfit(nodes []*node) *node {
+	if i := slices.IndexFunc(nodes, func(n *node) bool { return n.shunned }); i >= 0 {
+		return nodes[i]
+	}
 	if len(m.byName) == len(m.nodes) {
 		return nil
 	}

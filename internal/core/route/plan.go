@@ -36,6 +36,9 @@ type planner struct {
 }
 
 func (t *Table) list(r *record, worded bool) {
+	if r.ingress.shunned {
+		return
+	}
 	c, idle := t.channels[r.channel], t.idle(r.channel)
 	if c == nil {
 		c = &channel{name: r.channel}
@@ -48,6 +51,9 @@ func (t *Table) list(r *record, worded bool) {
 }
 
 func (t *Table) unlist(r *record, fate Fate, worded bool) {
+	if r.ingress.shunned {
+		return
+	}
 	c := t.channels[r.channel]
 	c.records = slices.DeleteFunc(c.records, func(o *record) bool { return o == r })
 	t.stats.Sources--

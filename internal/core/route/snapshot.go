@@ -15,7 +15,7 @@ func (t *Table) Snapshot() *Snapshot {
 	}
 	m := mesh{byID: make(map[lifeID]*node, len(t.nodes)), byName: make(map[string][]*node, len(t.nodes))}
 	for _, n := range t.nodes[:len(t.graph.next)] { // later ones are not in the settled graph
-		frozen := &node{index: n.index, draining: n.draining, reachable: n.reachable, id: n.id, name: n.name, hash: n.hash}
+		frozen := &node{index: n.index, draining: n.draining, reachable: n.reachable, shunned: n.shunned, id: n.id, name: n.name, hash: n.hash}
 		m.nodes, m.byID[n.id] = append(m.nodes, frozen), frozen
 		if n.name != "" {
 			m.byName[n.name] = append(m.byName[n.name], frozen)

@@ -84,6 +84,9 @@ func (t *Table) flood(from *peer, channel string, w Word) {
 
 // wordsWith returns the items that go ahead of an update of n's records, which tells the state of keys.
 func (t *Table) wordsWith(n *node, keys []sourceKey) (items [][]byte) {
+	if n.shunned {
+		return nil // the follower writes them
+	}
 	for _, key := range keys {
 		if w, held := t.words.of(key); held {
 			items = append(items, t.encodeWord(key.channel, w, false))
@@ -107,6 +110,9 @@ func (t *Table) spreadLastWords(n *node) {
 }
 
 func (t *Table) receiveWord(from *peer, it wordItem) {
+	if t.shuns(it.Ingress) {
+		return
+	}
 	key, theirs := sourceKey{it.channel, it.Source}, it.Word
 	theirs.At, theirs.Health.Made, theirs.HealthUntil = t.now.Add(-it.age), t.now.Add(-it.healthAge), t.now.Add(-it.healthIdle)
 	if theirs.connected = t.now.Add(-it.span); it.aliveAfter > 0 {

@@ -100,6 +100,8 @@ type Config struct {
 	OnExcess func(Member)
 	// OnShortage, if set, is called when the Shortage changes, and before any OnSilence that has changed it.
 	OnShortage func(Shortage)
+	// Unlisted, if set, reports whether a relay is to be ignored, though a peer tells of it.
+	Unlisted func(name string) bool
 }
 
 // Site is safe for concurrent use. It keeps no time of its own.
@@ -166,7 +168,7 @@ func (s *Site) Receive(from string, report []byte) error {
 		own.Tracks = p.own.Tracks
 	}
 	s.changed = s.changed || differs(p.own, own)
-	p.own, p.others = own, members[1:]
+	p.own, p.others = own, slices.DeleteFunc(members[1:], func(m Member) bool { return s.cfg.Unlisted != nil && s.cfg.Unlisted(m.Name) })
 	s.review()
 	return nil
 }

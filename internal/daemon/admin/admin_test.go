@@ -47,6 +47,7 @@ func (f fakeRelay) LostSources() int          { return f.lostSources }
 func (fakeRelay) Counters() status.Counters   { return status.Counters{} }
 func (f fakeRelay) Topology() route.Topology  { return f.topology }
 func (fakeRelay) RouteStats() route.Stats     { return route.Stats{} }
+func (fakeRelay) Dissenters() []string        { return nil }
 func (fakeRelay) Conflicts() []string         { return nil }
 func (fakeRelay) Viewers() viewer.Stats       { return viewer.Stats{} }
 func (fakeRelay) Sessions() session.Stats     { return session.Stats{} }

@@ -58,6 +58,9 @@ func (s *server) problems(p Process) []string {
 	if p.ReloadError != nil {
 		list = append(list, fmt.Sprintf("The last reload failed, so the earlier settings are in use: %v", p.ReloadError))
 	}
+	if names := s.relay.Dissenters(); len(names) > 0 {
+		list = append(list, "This relay's mesh file differs, in its relays or revoked tokens, from that of "+strings.Join(names, ", ")+".")
+	}
 	for _, name := range s.relay.Conflicts() {
 		list = append(list, fmt.Sprintf("Two live relays are named %s.", name))
 	}

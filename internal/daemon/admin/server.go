@@ -46,6 +46,8 @@ type Relay interface {
 	Topology() route.Topology
 	RouteStats() route.Stats
 	Conflicts() []string
+	// Dissenters returns the relays whose mesh files trust other relays or tokens.
+	Dissenters() []string
 	Viewers() viewer.Stats
 	Audiences() map[string]status.Audience
 	Sessions() session.Stats

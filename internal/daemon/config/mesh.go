@@ -135,3 +135,6 @@ func (ps Problems) sorted() Problems {
 	slices.SortStableFunc(ps, func(a, b Problem) int { return a.Line - b.Line })
 	return ps
 }
+
+// RevokedEverywhere returns the tokens that the file revokes for every relay.
+func (m *Mesh) RevokedEverywhere() []string { return valuesOf(m.defaults, revokedKey) }

@@ -1,0 +1,99 @@
+package route
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// A relay that the mesh file does not list may still be linked to one whose file is older. This relay then shuns it: it uses
+// none of its sources, words or takes, and no path through it. It still passes them on, since its own file may be the old one.
+
+// shunnedTake is the latest take of a channel that was made at a shunned relay.
+type shunnedTake struct {
+	Take
+	late bool // it was news to a relay that had caught up, so it is not from before the removal
+}
+
+// vouchedItem is a take of a relay that the sender shuns, and has held since before it did.
+type vouchedItem takeItem
+
+// Admit names the only relays that this one trusts. With no names it trusts all.
+func (t *Table) Admit(now time.Time, relays []string) {
+	t.now, t.admitted = now, map[string]bool{}
+	for _, name := range relays {
+		t.admitted[name] = true
+	}
+	for _, n := range t.nodes {
+		if n.name != "" && n.shunned != t.shuns(n.name) {
+			t.setShunned(n, !n.shunned)
+		}
+	}
+	for _, channel := range slices.Sorted(maps.Keys(t.shunnedTakes)) {
+		if k := t.shunnedTakes[channel].Take; !t.shuns(k.Relay) {
+			delete(t.shunnedTakes, channel)
+			t.takeBytes -= takeSize(k)
+			t.adoptTake(nil, takeItem{Take: k})
+		}
+	}
+	t.charters.stale = true
+	t.flush()
+}
+
+func (t *Table) shuns(relay string) bool {
+	return len(t.admitted) > 0 && relay != "" && relay != t.cfg.Name && !t.admitted[relay]
+}
+
+func (t *Table) setShunned(n *node, shunned bool) {
+	for _, key := range slices.SortedFunc(maps.Keys(n.records.all), sourceKey.compare) {
+		if n.shunned = false; shunned {
+			t.unlist(n.records.all[key], Live, false)
+		} else {
+			t.list(n.records.all[key], false)
+		}
+	}
+	n.shunned, t.reshaped = shunned, true
+}
+
+// hearTake deals with a take from a peer, or from a publisher if that is nil.
+func (t *Table) hearTake(from *peer, it takeItem) {
+	// A peer of protocol version 5 cannot vouch, and may be all that a relay has to catch up from.
+	if !t.shuns(it.Relay) || from != nil && !from.hasWords && !t.ready && !it.awaited {
+		t.adoptTake(from, it)
+		return
+	}
+	last := t.shunnedTakes[it.Channel].Take
+	if !after(it.Take, t.takes[it.Channel].Take) || !after(it.Take, last) || t.takeBytes+takeSize(it.Take) > maxTakeBytes/2 {
+		return
+	}
+	t.shunnedTakes[it.Channel] = shunnedTake{it.Take, t.ready || it.awaited}
+	t.takeBytes += takeSize(it.Take) - takeSize(last)
+	for _, p := range t.peers {
+		if p != from && p.offered && p.hasWords {
+			t.putTake(p, takeItem{Take: it.Take})
+		}
+	}
+}
+
+// Recall is Restore for a take that a publisher has kept, which any relay may have given it.
+func (t *Table) Recall(now time.Time, k Take) {
+	if t.now = now; fits(k) {
+		t.hearTake(nil, takeItem{Take: k})
+		t.maybeFlush()
+	}
+}
+
+// passTake gives a peer a take that is in force here.
+func (t *Table) passTake(p *peer, it takeItem) {
+	if t.putTake(p, it); t.shuns(it.Relay) {
+		t.putOf6(p, vouchedItem(it)) // it goes first
+	}
+}
+
+func (t *Table) receiveVouched(from *peer, it vouchedItem) {
+	if t.shunnedTakes[it.Channel] != (shunnedTake{it.Take, true}) {
+		t.adoptTake(from, takeItem(it))
+	}
+}
+
+func (it vouchedItem) append(b []byte) []byte { return takeItem(it).appendAs(b, kindVouched) }

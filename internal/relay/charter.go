@@ -1,0 +1,51 @@
+package relay
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/route"
+)
+
+// Charter is what a secured mesh's file says to all of its relays about whom to trust. The zero value says nothing.
+type Charter struct {
+	Relays  []string
+	Revoked []string // tokens; see auth.Options
+}
+
+// SetCharter has the relay use nothing of any relay that c lacks, and has every relay in reach honour its revocations.
+func (r *Relay) SetCharter(c Charter) {
+	r.listed.Store(&c.Relays)
+	var stated route.Charter
+	if len(c.Relays) > 0 {
+		stated.Revoked = auth.PackRevoked(c.Revoked)
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", slices.Sorted(slices.Values(c.Relays)), stated.Revoked))
+		stated.Digest = string(digest[:])
+	}
+	r.engine.router.post(func(router *core.Router, now time.Time) {
+		router.Routes.Admit(now, c.Relays)
+		router.Routes.SetCharter(now, stated)
+	})
+}
+
+func (r *Relay) unlisted(relay string) bool {
+	listed := *r.listed.Load()
+	return len(listed) > 0 && !slices.Contains(listed, relay)
+}
+
+// Dissenters returns, sorted, the relays in reach whose mesh files list other relays, or revoke other tokens.
+func (r *Relay) Dissenters() []string {
+	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.Dissenters() })
+}
+
+// honourRevocations returns the core's OnRevocations.
+func (r *Relay) honourRevocations(s *auth.Store) func([]string) {
+	return func(lists []string) {
+		s.AlsoRevoke(lists)
+		go r.CloseRevoked()
+	}
+}
