@@ -33,4 +33,4 @@ and a link that is always busy with live frames has no room for bursts. A frame 
 So a track that had shed some groups waited a turn for each, measured a lower rate, and shed more. Now only a group that has sent frames ends a turn (`TestAGroupWhoseFramesWereDroppedTakesNoTurn` in `core/sendqueue`).
 With links of 80 to 98% and three times of joining, 12 runs of 24 had an `unavailable`, and one does now. In 100 runs nearby, 13% more groups arrive. No cost was seen.
 
-**Still open.** In that one run, at 83%, a track is briefly `unavailable`, as P4 allows on such a link.
+**Still open.** In that one run, at 83%, a joiner's sound is `unavailable`, and starts only after 19 s. It was not traced. `TestAJoinersSecondTrackStartsOnAnOverfullLink` is marked.

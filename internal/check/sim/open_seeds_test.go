@@ -22,7 +22,18 @@ func TestTwoTracksKeepTheirSourceOnAnOverfullLink(t *testing.T) {
 
 func TestTwoTracksShareAnOverfullLink(t *testing.T) {
 	t.Parallel()
-	r := pass(t, strings.Replace(twoTracksOnAnOverfullLink, "36.864kbit", "36kbit", 1))
+	wantNoTrackStopped(t, strings.Replace(twoTracksOnAnOverfullLink, "36.864kbit", "36kbit", 1))
+}
+
+func TestAJoinersSecondTrackStartsOnAnOverfullLink(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `a track stopped, with 1 signals`)
+	wantNoTrackStopped(t, strings.NewReplacer("36.864kbit", "34kbit", "28.307s", "28.1s").Replace(twoTracksOnAnOverfullLink))
+}
+
+func wantNoTrackStopped(t *testing.T, text string) {
+	t.Helper()
+	r := pass(t, text)
 	if report := judge.Verdict(r.Plan, r.Record); report.Signals > 0 {
 		t.Errorf("a track stopped, with %d signals", report.Signals)
 	}
