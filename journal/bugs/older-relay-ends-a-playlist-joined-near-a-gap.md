@@ -1,0 +1,12 @@
+# An older relay ends the playlist of a player that joined near a gap
+
+**Found by** an independent test of the fixes.
+
+**How it shows.** Link a relay to one of dcde4000, and serve a channel's HLS at both. Let the source finish and start again, and later lose 3 s of its feed. Load the index at the new relay 6 s afterwards, and ask the older one for its playlist.
+The answer is the earlier programme's, with `EXT-X-ENDLIST`, though the channel is live (P4). That happened in two runs of two. It passes with no gap, and with c7859fc5.
+
+**Cause.** The index adds `_j` to `?from=`. The older `parseVariant` drops all of a variant with a letter that it doesn't know, and so loses the edition. By the code, it also loses the run, the floor, the request for silence and ffmpeg's timescale.
+
+**A possible fix.** Use another parameter, as `wait` does. The packaged nginx file would have to pass it on, and key by it.
+
+**Test.** `TestAnOlderRelayCanReadTheURLOfAPlayerThatJoinedNearAGap` is marked as expected to fail.
