@@ -7,4 +7,6 @@ The short budget skips a group, where the target is none. That happened in three
 
 **Cause.** `keepsGroup` gives such a source 800 ms while its other tracks are on time. Only the usual budget bounds that, so the standby's copy is stale for the shorter one.
 
-**Test.** `TestAPictureThatStopsUnderManualFailbackCostsAShortBudgetNoGroup` is marked as expected to fail.
+**Fix.** It gets that time only if every budget has room for it.
+
+**Test.** `TestAPictureThatStopsUnderManualFailbackCostsAShortBudgetNoGroup`.

@@ -5,13 +5,11 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 func TestAPictureThatStopsUnderManualFailbackCostsAShortBudgetNoGroup(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "the short budget skipped 1 groups")
 	var skipped atomic.Uint64
 	onAir(t, pal, usualStart, func(st *station) {
 		st.failBackByHand()

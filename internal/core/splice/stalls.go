@@ -38,9 +38,11 @@ func (k *stalls) recur(now time.Time) bool {
 
 // waitsOutStalls reports whether brief stalls recur, and every viewer's budget has room for one more.
 func (s *Splicer) waitsOutStalls(now time.Time) bool {
-	if !s.verdict.stalls.recur(now) {
-		return false
-	}
+	return s.verdict.stalls.recur(now) && s.budgetsCanWait()
+}
+
+// budgetsCanWait reports whether a group that takes all the time that players have is still fresh for every viewer.
+func (s *Splicer) budgetsCanWait() bool {
 	needs := playersWait + lastCall - s.edge.Trails(s.active.Feed)
 	return s.timeLeft(s.active) >= needs && (s.tight.budget == 0 || s.tightLeft(s.active) >= needs)
 }
