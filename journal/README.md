@@ -140,6 +140,8 @@ One entry for each: who found it, how it showed, its cause, the fix, its test an
 Those that are still open are under [known issues](../docs/known-issues.md).
 
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
+- [A QUIC client's stateless reset is ignored](bugs/quic-clients-reset-is-ignored.md)
+- [A QUIC connection moves to a path that cannot carry it](bugs/quic-moves-to-a-path-that-cannot-carry-it.md)
 - [A QUIC viewer goes dark beside one download](bugs/quic-viewer-goes-dark-beside-a-download.md)
 - [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
 - [A UDP sender that returns from a new port loses its first group](bugs/new-udp-port-loses-a-group.md)
@@ -153,11 +155,13 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
 - [A bridge outlives its removal from the line-up](bugs/bridge-outlives-its-removal.md)
 - [A bridge stays on the source that it should avoid](bugs/bridge-stays-on-the-source-that-it-should-avoid.md)
+- [A browser is told `unavailable` of idle cues, and never hears of an end that it missed](bugs/browser-cannot-subscribe-to-a-track-with-no-timescale.md)
 - [A browser loses a group when its wall clock is set forward](bugs/browser-loses-a-group-when-the-clock-is-set.md)
 - [A browser's screen is dark after a still picture](bugs/browser-screen-is-dark-after-a-still.md)
 - [A browser's track that has not started is called ended](bugs/track-that-has-not-started-is-called-ended.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A cancelled break is played](bugs/cancelled-break-is-played.md)
+- [A caption is lost between a reconnect and a crash (open)](bugs/caption-is-lost-between-a-reconnect-and-a-crash.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
@@ -179,6 +183,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A crowd that fits is refused while spares are being made](bugs/a-crowd-that-fits-is-refused-while-spares-are-made.md)
 - [A crowd that waits for a programme takes all the room that is kept for a neighbour](bugs/a-waiting-crowd-takes-the-whole-reserve.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
+- [A cue comes twice while a pair has two shifts](bugs/cue-comes-twice-while-shifts-differ.md)
 - [A cue is misplaced by a step while the picture is out](bugs/cue-misses-a-step-while-the-picture-is-out.md)
 - [A cue replaces or cancels another that only looks like it](bugs/one-cue-replaces-another.md)
 - [A cue that opens a step in the timestamps lands on another picture](bugs/cue-at-a-step-lands-on-another-picture.md)
@@ -190,8 +195,11 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A drain of many sources takes twice as long](bugs/a-drain-of-many-sources-takes-twice-as-long.md)
 - [A drained viewer asks only its full successor](bugs/a-drained-viewer-asks-only-its-full-successor.md)
 - [A draining relay ignores a revocation](bugs/draining-relay-ignores-a-revocation.md)
+- [A drill blames a breach on a fault of long ago, and accepts a false `renumbered`](bugs/drill-blames-an-old-fault.md)
+- [A drill blames the mesh when a source with its own process runs late](bugs/drill-blames-the-mesh-for-its-late-source.md)
 - [A drill hangs on a scenario from a pipe](bugs/drill-hangs-on-a-piped-scenario.md)
 - [A drill overwrites the operator's `mesh.yaml`](bugs/drill-overwrites-the-mesh-file.md)
+- [A drill passes a fault of a relay that had not started](bugs/drill-passes-a-fault-of-a-relay-that-started-late.md)
 - [A drill passes though a relay crashed as it drained, or hung](bugs/drill-passes-a-relay-that-crashed-or-hung.md)
 - [A drill passes with no viewers, no fault, or missing records of relays](bugs/drill-passes-without-running-its-scenario.md)
 - [A drill's judge allows for a slower port than the relays were given](bugs/judge-allows-for-a-slower-port.md)
@@ -210,6 +218,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A flapping source without a fixed name is never damped](bugs/flapping-source-without-a-name-is-never-damped.md)
 - [A flood closes a cache's connection](bugs/a-flood-closes-a-caches-connection.md)
 - [A flood of newcomers harms the viewers of a weak relay](bugs/a-flood-of-newcomers-harms-a-weak-relay.md)
+- [A forgetful NAT loses the spare connection (partly open)](bugs/a-forgetful-nat-loses-the-spare.md)
 - [A frame that never comes keeps the standby out for good](bugs/frame-that-never-comes-keeps-the-standby-out.md)
 - [A fresh cue is not sent with its pictures](bugs/fresh-cue-is-not-sent-with-its-pictures.md)
 - [A full core that slows makes its viewers skip, and refuses movers](bugs/full-core-that-slows-breaks-the-promises.md)
@@ -226,6 +235,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A group that was lost while it waited keeps a track from ending](bugs/group-that-was-lost-keeps-a-track-from-ending.md)
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
 - [A half-upgraded mesh fails back under manual failback](bugs/half-upgraded-mesh-fails-back-under-manual.md)
+- [A handshake that has queued is thrown away as it ends](bugs/a-queued-handshake-is-thrown-away-as-it-ends.md)
 - [A healthy channel is `off_air` for six minutes after a track is removed](bugs/removed-track-raises-off-air.md)
 - [A hello in two packets is not asked to prove its address](bugs/hello-in-pieces-passes-the-retry.md)
 - [A joiner at an isolated ingress starts late](bugs/joiner-at-an-isolated-ingress-starts-late.md)
@@ -235,6 +245,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A joiner leaves a source that is on time, in its first second](bugs/joiner-leaves-a-source-that-is-on-time.md)
 - [A joiner loses a whole first group when the standby's report is slow](bugs/joiner-loses-a-whole-first-group-to-a-slow-report.md)
 - [A joiner makes another edge's viewers skip behind a narrow link](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
+- [A joiner starts on a short group that the standby has whole](bugs/joiner-starts-on-a-short-group.md)
 - [A joiner stays on a source that was too late from the start, beside a punctual one](bugs/joiner-stays-on-a-source-that-was-always-too-late.md)
 - [A joiner takes the wrong count, and an old report renumbers a track](bugs/joiner-takes-the-wrong-count.md)
 - [A joiner waits for a count that sends no frame](bugs/joiner-waits-for-a-count-that-sends-no-frame.md)
@@ -244,7 +255,9 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A joiner with a long budget is now and then told that groups are too long for 4 s](bugs/long-budget-is-told-that-groups-are-too-long.md)
 - [A joiner's edge flips between a stalled count and a new one](bugs/joiners-edge-flips-between-two-counts.md)
 - [A joiner's first group is passed over, or kept too long](bugs/first-group-is-passed-over-or-kept-too-long.md)
+- [A joiner's second track skipped a group on a narrow link](bugs/joiners-second-track-skips-on-a-narrow-link.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
+- [A keyframe that is forced late in a group costs a long group of sound (open)](bugs/keyframe-forced-late-costs-a-group-of-sound.md)
 - [A ladder at 29.97 fps ends when its first rendition stops](bugs/ladder-at-29.97-ends-when-its-first-rendition-stops.md)
 - [A lag outlasts a source that has caught up, and the channel is dark for 17 s](bugs/lag-outlasts-a-source-that-has-caught-up.md)
 - [A lag that no frame shows, and a pause that looks like one (open)](bugs/lag-that-no-frame-shows.md)
@@ -274,15 +287,19 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lite-04 source that stalls for 10 s as it connects is never announced](bugs/source-that-stalls-as-it-connects-is-never-announced.md)
 - [A live group is dated too old after a stall and a reconnect (partly open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
+- [A lone publisher that starts just before a wrap waits for it](bugs/lone-publisher-waits-for-the-wrap.md)
 - [A lone source leaves its viewers for a side of a cut that has none](bugs/lone-source-leaves-its-viewers-for-a-side-with-none.md)
 - [A lone source stays on an ingress whose link has slowed](bugs/source-stays-behind-a-slow-link.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
+- [A long group of state never crosses a full link](bugs/long-state-never-crosses-a-full-link.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
 - [A loss in a still picture passes for a repeat](bugs/loss-in-a-still-picture-passes-for-a-repeat.md)
+- [A loss that hides a step leaves a pair with two shifts](bugs/loss-that-hides-a-step-parts-a-pair.md)
 - [A lost programme table hides a damaged picture](bugs/lost-table-hides-a-damaged-picture.md)
 - [A lost source that is no longer in the line-up keeps its channel from ending](bugs/source-that-left-the-line-up-keeps-a-channel-from-ending.md)
 - [A manual failover can't be ended between programmes](bugs/failover-cannot-be-ended-between-programmes.md)
+- [A mesh that was short of CPU stayed collapsed (not reproduced)](bugs/a-starved-mesh-stays-collapsed.md)
 - [A misaligned standby's cue stops all later ones](bugs/misaligned-standby-stops-all-cues.md)
 - [A missing rendition lists gaps if the nearest in size has another codec](bugs/missing-rendition-lists-gaps-beside-another-codec.md)
 - [A moment's packet loss leaves a stock viewer dark for good](bugs/brief-loss-darkens-a-stock-viewer-for-good.md)
@@ -294,6 +311,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A new count that answers first after an outage renumbers the track](bugs/new-count-that-answers-first-renumbers-the-track.md)
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
 - [A new token key voids every token that has no `kid`](bugs/new-token-key-voids-tokens-without-a-key-id.md)
+- [A new token restarts the player](bugs/new-token-restarts-the-player.md)
 - [A new track's first groups are never sent, and `Close` returns nil](bugs/first-groups-of-a-new-track-are-never-sent.md)
 - [A packet is made of the datagrams around a lost one](bugs/packet-is-made-of-two-datagrams.md)
 - [A pair flaps behind an overfull link](bugs/pair-flaps-behind-an-overfull-link.md)
@@ -303,8 +321,10 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
 - [A pair that starts together gives `audio` two languages](bugs/pair-that-starts-together-splits-the-names.md)
 - [A parameter set that ends early darkens the channel](bugs/cut-off-parameter-set-darkens-the-channel.md)
+- [A passing rise in the round trip brings a false `too long`](bugs/long-round-trip-brings-a-false-too-long.md)
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
+- [A paused viewer's state track never ends](bugs/paused-viewers-state-track-never-ends.md)
 - [A period that is stated too long darkens a channel that has begun to play](bugs/period-stated-too-long-darkens-a-playing-channel.md)
 - [A picture that is lost at a step moves the healthy source](bugs/loss-at-a-step-moves-the-healthy-source.md)
 - [A picture with 16 flagged or scrambled packets passes for whole](bugs/unreadable-packets-pass-for-whole.md)
@@ -317,9 +337,11 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A publisher sends a copy to every relay that is cut off, and replaces itself without end](bugs/publisher-sends-a-copy-to-every-relay-that-is-cut-off.md)
 - [A publisher that has moved does not end its channel](bugs/publisher-that-has-moved-never-ends.md)
 - [A punctual source of two frames a group is left as late](bugs/punctual-source-of-long-frames-is-left.md)
+- [A quick restart from a new UDP port loses one more group](bugs/quick-restart-on-a-new-udp-port-loses-a-group.md)
 - [A quick restart of a pair's encoder ends every viewer's subscription](bugs/encoder-restart-renumbers-a-pair.md)
 - [A radio sender's restart loses two groups](bugs/radio-restart-loses-a-second-group.md)
 - [A receiver of a feed over 20 Mbit/s fails to start](bugs/receiver-of-a-heavy-feed-fails-to-start.md)
+- [A receiver that is paused across its encoder's restart stays behind the clock](bugs/receiver-paused-across-a-restart-stays-behind.md)
 - [A receiver that restarts renumbers the healthy source](bugs/receiver-that-restarts-renumbers-its-partner.md)
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
@@ -340,7 +362,10 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
+- [A relay that starts serves an ended playlist's URL as live (open)](bugs/ended-playlist-is-live-at-a-relay-that-starts.md)
+- [A relay that starts serving a channel lacks recent groups that only the other source has (open)](bugs/starting-relay-lacks-the-other-sources-past.md)
 - [A relay that starts while its only peer hangs never becomes ready](bugs/relay-beside-a-hung-peer-is-never-ready.md)
+- [A relay that wakes closes its stock viewers on QUIC, though they have waited](bugs/woken-relay-closes-stock-viewers-who-waited.md)
 - [A relay that was drained and starts again beyond a cut is never looked for](bugs/drained-relay-returns-behind-a-cut.md)
 - [A relay that was removed can still make passes (closed)](bugs/removed-relay-can-still-make-passes.md)
 - [A relay whose authority was removed stays linked](bugs/retired-authority-keeps-its-links.md)
@@ -360,6 +385,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A rollback undoes a manual failover, and the next upgrade brings it back](bugs/rollback-undoes-a-manual-failover.md)
 - [A route is dropped just after it has been asked](bugs/route-is-dropped-just-after-it-is-asked.md)
 - [A run of groups that are cut short passes for whole, if `frames` is declared](bugs/run-of-cut-groups-passes-for-whole.md)
+- [A saved take can still undo one that followed a rollback](bugs/saved-take-still-beats-one-after-a-rollback.md)
 - [A scene cut just before a boundary costs a group, and two end the publisher](bugs/scene-cut-beside-a-boundary-ends-the-publisher.md)
 - [A screen that had just gone still was misdated at a new ingress](bugs/still-screen-is-misdated-at-a-new-ingress.md)
 - [A second copy that goes unconfirmed can reach a stock viewer past its budget](bugs/unconfirmed-second-copy-is-over-the-budget.md)
@@ -368,12 +394,15 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A second path through an older relay hides a source's cover](bugs/second-path-through-an-older-relay-hides-the-cover.md)
 - [A second relay with a name in use raises no alert](bugs/name-conflict-raises-no-alert.md)
 - [A second track got no room at a failover on a narrow link](bugs/second-track-gets-no-room-at-a-failover.md)
+- [A second upgrade undoes a later take](bugs/second-upgrade-undoes-a-later-take.md)
 - [A sender that restarts within a minute darkens the channel for up to a minute](bugs/sender-that-restarts-soon-darkens-the-channel.md)
 - [A sender that returns replays a cue whose picture has passed](bugs/returning-sender-replays-a-cue-that-has-passed.md)
+- [A short budget skips a group when a kept source's picture stops](bugs/short-budget-skips-when-a-kept-sources-picture-stops.md)
 - [A short jump in a feed that has become late costs a group (open)](bugs/short-jump-in-a-late-feed-costs-a-group.md)
 - [A short pause of the relay is blamed on the viewer's line](bugs/relays-pause-is-blamed-on-the-line.md)
 - [A short second group of a source without timestamps passes, though the standby has all of it](bugs/short-second-group-without-timestamps-passes.md)
 - [A sign of life follows a request's signal](bugs/sign-of-life-follows-a-signal.md)
+- [A site's edges fail back 16 s apart (not reproduced)](bugs/edges-fail-back-apart.md)
 - [A slow host gives stock viewers stale groups](bugs/slow-host-gives-stock-viewers-stale-groups.md)
 - [A slow source is left late after a link was narrow](bugs/slow-source-is-left-late-after-a-link-was-narrow.md)
 - [A slow source is left too late for a busy edge](bugs/a-slow-source-is-left-too-late.md)
@@ -401,6 +430,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A source that lists several relays finds the far side of a cut after more than 3 s](bugs/long-list-finds-the-far-side-late.md)
 - [A source that makes up a gap, or catches up, went dark](bugs/source-that-makes-up-a-gap-goes-dark.md)
 - [A source that never met its predecessor does not go on from its numbers](bugs/restarted-ingress-forgets-the-timeline.md)
+- [A source that restarts its numbers a little lower waits for 20 s (open)](bugs/source-that-restarts-a-little-lower-waits.md)
 - [A source that skips groups passes for one whose numbers rise by more than one (open for small steps of single frames)](bugs/source-that-skips-groups-passes-for-a-stride.md)
 - [A source that stalled as its frame rate rose had a group dated too late](bugs/undeclared-slow-source-is-dated-too-late.md)
 - [A source that stops in its first groups is left late, though its standby keeps time](bugs/young-source-is-left-late-beside-a-steady-one.md)
@@ -424,6 +454,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A standby that joins costs viewers a group that a scene cut shortened](bugs/joining-standby-holds-up-a-scene-cut.md)
 - [A standby that starts a moment sooner names the sound](bugs/standby-that-starts-a-moment-sooner-names-the-sound.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
+- [A standby with earlier keyframes takes the viewers](bugs/standby-with-earlier-keyframes-takes-the-viewers.md)
 - [A standby with its languages in another order raises no alarm](bugs/standby-with-other-languages-raises-no-alarm.md)
 - [A standby with its own timestamps forgets a break](bugs/standby-with-its-own-timestamps-forgets-a-break.md)
 - [A standby without timestamps that begins with a backlog takes the channel off the air](bugs/standbys-backlog-darkens-the-channel.md)
@@ -436,6 +467,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A starved edge resumes late after a batching source skips a group](bugs/starved-edge-resumes-late-after-a-skipped-batch.md)
 - [A starved relay makes a wide link slow](bugs/starved-relay-makes-a-wide-link-slow.md)
 - [A starved relay's own pauses contradicted a declared period (fixed)](bugs/relays-own-pauses-contradict-a-period.md)
+- [A steered hls.js loops its last two seconds in an outage](bugs/steered-hls-js-loops-in-an-outage.md)
 - [A steered hls.js stops at a short outage if its own relay is dead](bugs/steered-hls-js-ends-on-its-dead-relay.md)
 - [A step in the timestamps misplaces a subtitle that is waiting](bugs/step-misplaces-a-waiting-subtitle.md)
 - [A step in the timestamps, or a reconnect, loses or moves a cue](bugs/step-or-reconnect-loses-a-cue.md)
@@ -443,10 +475,12 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
 - [A stock source changes its language before its catalog (open)](bugs/stock-source-changes-language-before-its-catalog.md)
 - [A stock viewer is disconnected when its round trip rises](bugs/stock-viewer-is-cut-off-when-its-round-trip-rises.md)
+- [A stock viewer on TLS seems to get groups out of order](bugs/stock-viewer-on-tls-seems-to-get-groups-out-of-order.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer on a tight line skips its first groups](bugs/stock-joiner-on-a-tight-line-skips.md)
 - [A stock viewer reads most of a group that is then withdrawn](bugs/stock-viewer-reads-a-group-that-is-withdrawn.md)
 - [A stock viewer reads part of a group that could not have been in time](bugs/stock-viewer-reads-a-group-that-cannot-be-in-time.md)
+- [A stock viewer stays at a relay that is cut off (open)](bugs/a-stock-viewer-stays-at-a-relay-that-is-cut-off.md)
 - [A stock viewer that is held as a channel ends takes a cut group for a whole one](bugs/held-stock-viewer-takes-a-cut-group-for-whole.md)
 - [A stock viewer with a long budget gets `unavailable` a hundred times a second](bugs/long-budget-spins-on-unavailable.md)
 - [A stock viewer with a long budget has no signal for 20 s when its line collapses](bugs/long-budget-puts-off-the-signal.md)
@@ -458,7 +492,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A switch blames the wrong relay or link, or forgets which it was](bugs/switch-blames-the-wrong-part.md)
 - [A switch that `prefer` causes is reported as a take](bugs/prefer-is-reported-as-a-take.md)
 - [A take back to a source that trails comes a group late](bugs/take-back-comes-a-group-late.md)
-- [A take beside a slow link changes the source four times (open)](bugs/take-beside-a-slow-link-changes-source-four-times.md)
+- [A take beside a slow link changes the source four times](bugs/take-beside-a-slow-link-changes-source-four-times.md)
 - [A take is refused for twice the standby's delay](bugs/take-is-refused-for-twice-the-delay.md)
 - [A take of a source that trails is confirmed, and moves nobody](bugs/take-of-a-trailing-source-moves-nobody.md)
 - [A take that a retired relay has sealed is lost at the next restart](bugs/retired-relays-seal-loses-a-take.md)
@@ -468,14 +502,16 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A token with `"exp": null` never expires](bugs/token-with-null-expiry-never-expires.md)
 - [A token with one seat takes all of a relay's room](bugs/one-seat-fills-a-relay.md)
 - [A track marked `State` goes stale unless the relays know its name](bugs/state-track-goes-stale-under-another-name.md)
-- [A track never fails back behind a link with no room for two copies (open)](bugs/no-failback-behind-a-narrow-link.md)
+- [A track never fails back behind a link with no room for two copies](bugs/no-failback-behind-a-narrow-link.md)
+- [A track of events that rests is said to have no source](bugs/resting-events-are-said-to-have-no-source.md)
 - [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
 - [A viewer can freeze when a crowded relay drains](bugs/viewer-freezes-at-a-crowded-drain.md)
-- [A viewer finds the one good relay of a long list late (partly open)](bugs/long-list-of-silent-relays-is-searched-late.md)
+- [A viewer finds the one good relay of a long list late](bugs/long-list-of-silent-relays-is-searched-late.md)
 - [A viewer is never told of its token's expiry while one relay is away](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
 - [A viewer of 200 tracks needs 19 s to get them back after an outage](bugs/many-tracks-return-slowly-after-an-outage.md)
+- [A viewer of cues or captions bounces between two relays](bugs/viewer-of-events-bounces-between-relays.md)
 - [A viewer of over eight pictures loses groups when it moves to a busy relay](bugs/wall-of-screens-loses-groups-when-it-moves.md)
 - [A viewer of several tracks skips a group when it moves on a modest line](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md)
 - [A viewer of several tracks takes a move for a jam, and is late for the next](bugs/a-viewer-of-several-tracks-takes-a-move-for-a-jam.md)
@@ -490,6 +526,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A viewer that has vanished keeps its seat, and locks itself out](bugs/vanished-viewer-keeps-its-seat.md)
 - [A viewer who has changed channel freezes in a failover, and a crowd with sound overfills the port](bugs/viewer-who-changed-channel-freezes.md)
 - [A viewer who joins amid two faults starts late](bugs/joiner-amid-two-faults-starts-late.md)
+- [A viewer who joins as both sources start gets the standby](bugs/joiner-gets-the-standby-when-both-sources-start.md)
 - [A viewer who joins resting captions is told that the channel has ended](bugs/joiner-of-resting-captions-is-told-unavailable.md)
 - [A viewer who moves loses a caption that is still fresh](bugs/a-mover-loses-a-caption-that-is-still-fresh.md)
 - [A viewer who raises its budget after `too long` hangs with no signal](bugs/raised-budget-hangs-after-too-long.md)
@@ -497,6 +534,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A viewer who was waiting misses the first captions of a burst](bugs/a-waiting-viewer-misses-the-first-captions.md)
 - [A viewer whose relay dies as the channel ends is never told `ended`](bugs/mover-is-never-told-that-the-channel-ended.md)
 - [A viewer with a budget of 3 s lost a group 8 s after a backlog](bugs/backlog-after-a-stalled-opening-teaches-a-short-period.md)
+- [A viewer with a short budget resumes late at an edge that lacked its channel](bugs/short-budget-resumes-late-at-a-cold-edge.md)
 - [A viewer with a short budget stays dark on a source that the others can use (open in part)](bugs/short-budget-among-longer-ones-stays-dark.md)
 - [A viewer with a short budget stays dark on a source that trails, and no risk is shown](bugs/short-budget-stays-on-a-source-that-trails.md)
 - [A web page can get past the admin port's guard](bugs/web-page-reaches-the-admin-port.md)
@@ -506,7 +544,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A wrong guess outvotes a declared period, and makes groups stale](bugs/guess-outvotes-a-declared-period.md)
 - [A wrong track that a source adds later takes the channel off the air](bugs/late-misfit-takes-the-channel-off-the-air.md)
 - [A young track waits longer for a silent source (fixed but for its first group)](bugs/young-track-waits-longer-for-a-silent-source.md)
-- [AAC with a layout of its own is dropped (open)](bugs/aac-with-a-layout-of-its-own-is-dropped.md)
+- [AAC with a layout of its own is dropped](bugs/aac-with-a-layout-of-its-own-is-dropped.md)
 - [After `renumbered`, a viewer misses a group that the standby has](bugs/renumbered-viewer-misses-the-standbys-group.md)
 - [After a channel that was too big for the line, the next takes up to 20 s](bugs/next-channel-is-slow-after-one-too-big-for-the-line.md)
 - [After a failover in a break, relays list it differently](bugs/relays-list-a-break-differently.md)
@@ -518,6 +556,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [After every relay restarts, viewers first get the source that the operator left](bugs/restart-plays-the-source-that-was-left.md)
 - [After one track drops out, a stock player never gets it back](bugs/stock-player-never-gets-one-track-back.md)
 - [After three short cuts, a clean exit never ends the channel](bugs/clean-exit-after-three-cuts-never-ends.md)
+- [After two brief stalls, a silent failover was 0.8 s late](bugs/long-silence-is-taken-for-a-brief-stall.md)
 - [An HLS feed that ffmpeg reads without `-re` is `unavailable`](bugs/hls-feed-without-re-misses-the-budget.md)
 - [An HLS player stops between a relay that saw a discontinuity and one that missed it](bugs/hls-player-stops-between-relays-that-count-differently.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
@@ -536,7 +575,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An edge's first viewer starts up to a whole budget behind the newest group](bugs/first-viewer-of-an-edge-starts-on-a-backlog.md)
 - [An edit that is loaded by SIGHUP and undone at once stays in force](bugs/edit-undone-after-sighup-stays-in-force.md)
 - [An empty relay beside a large one admits nobody](bugs/an-empty-relay-beside-a-large-one-admits-nobody.md)
-- [An encoder that happens to restart at the timestamp where it stopped is dark (open)](bugs/restart-at-the-timestamp-where-it-stopped-is-dark.md)
+- [An encoder that happens to restart at the timestamp where it stopped is dark](bugs/restart-at-the-timestamp-where-it-stopped-is-dark.md)
 - [An encoder that is back within the group that it cut darkens a pair](bugs/quick-restart-darkens-a-pair.md)
 - [An encoder that restarts behind the manual's pipeline darkens the channel](bugs/restart-behind-ffmpeg-darkens-the-channel.md)
 - [An encoder that restarts with later boundaries is taken for up to 2 s late](bugs/restart-with-later-boundaries-passes-for-late.md)
@@ -546,6 +585,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An ingress that pauses while it drains costs a group](bugs/relay-that-pauses-in-a-drain-costs-a-group.md)
 - [An ingress that wakes from a long pause serves its backlog as live](bugs/paused-ingress-forgives-its-own-pause.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
+- [An older relay ends the playlist of a player that joined near a gap](bugs/older-relay-ends-a-playlist-joined-near-a-gap.md)
 - [An older take or release beats a later one when a cut heals](bugs/older-take-wins-at-a-heal.md)
 - [An older viewer gets a cue twice when the channel ends](bugs/older-viewer-gets-a-cue-twice-at-the-end.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
@@ -561,6 +601,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An upgrade under manual failback can replace a take](bugs/upgrade-replaces-a-take.md)
 - [Any viewer passes by nginx's cache with a malformed preview](bugs/malformed-preview-passes-by-the-cache.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
+- [Behind a balancer, a viewer is still locked out by its own dead connection](bugs/balancer-answers-for-a-vanished-viewer.md)
 - [Behind the nginx recipe, a short pause of the last relay ends players](bugs/nginx-answers-502-after-a-short-pause.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
 - [Captions are lost for 10 s and more after a source reconnects (open)](bugs/captions-are-lost-after-a-reconnect.md)
@@ -569,11 +610,13 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Captions from a pause pass for fresh, and can end a subscription](bugs/captions-from-a-pause-pass-for-fresh.md)
 - [Captions from a source of their own are `unavailable` at each rest](bugs/captions-of-their-own-source-are-unavailable.md)
 - [Captions that have come evenly are dated an interval too old (partly open)](bugs/even-captions-are-dated-an-interval-too-old.md)
+- [Captions that only a standby with its own count has are lost](bugs/captions-of-a-standby-with-its-own-count-are-lost.md)
 - [Changes to a heavier channel take the movers' room](bugs/heavier-channels-take-the-movers-room.md)
 - [Changing back to a channel overfills a relay for good](bugs/changing-back-overfills-a-relay.md)
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
 - [Cues are lost or repeated while an edge waits for a taken source](bugs/tracks-pass-for-state-while-a-take-waits.md)
 - [Cues for one picture are lost, with no fault](bugs/cues-for-one-picture-are-lost.md)
+- [Cues that have yet to begin are cut off by a hiccup](bugs/cues-that-have-yet-to-begin-are-cut-off.md)
 - [Draining an ingress freezes viewers, or costs them a group](bugs/draining-an-ingress-is-a-crash-to-the-edge.md)
 - [Draining an ingress skips groups when a source's uplink is narrow](bugs/drain-on-a-narrow-uplink-skips-groups.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
@@ -583,8 +626,10 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Every MPEG-TS receiver dies after 26.5 hours, and a pair dies together](bugs/receivers-die-together-after-26-hours.md)
 - [Failback takes over a minute when the feed of both sources turns bursty](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md)
 - [Finished streams and cancelled requests on HTTP/3 fill a relay's memory](bugs/finished-streams-fill-a-relays-memory.md)
+- [Firefox shows no code for a refusal (open)](bugs/firefox-shows-no-code-for-a-reset.md)
 - [Frame rates that fall or differ are misdated behind relays of version 3](bugs/frame-rates-are-misdated-behind-older-relays.md)
 - [Frequent captions stay on a source that has stalled](bugs/frequent-captions-stay-on-a-stalled-source.md)
+- [Go viewers get cues in the wrong timescale](bugs/go-viewers-get-cues-in-the-wrong-timescale.md)
 - [Groups after an undeclared source's rest are lost (partly open)](bugs/groups-after-a-rest-are-lost.md)
 - [Groups of 3.8 to 3.95 s never play](bugs/groups-that-nearly-fill-the-budget-never-play.md)
 - [Groups of 8 s or more bring a false `unavailable`](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
@@ -595,6 +640,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
 - [HLS lists the break of a standby that has another feed](bugs/hls-lists-the-break-of-another-feed.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
+- [HLS players count against no limit of the network](bugs/hls-players-count-against-no-limit.md)
 - [HLS players with valid tokens stop when their channel ceases to be public](bugs/closing-a-public-channel-stops-players-with-tokens.md)
 - [HLS playlists bend four rules of the specification](bugs/hls-playlists-bend-four-rules.md)
 - [HLS plays the wrong language of a radio channel](bugs/hls-plays-the-wrong-language-of-a-radio-channel.md)
@@ -610,6 +656,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Immediate cues keep the time at which the first rendition stopped](bugs/immediate-cues-keep-the-time-of-a-stopped-rendition.md)
 - [In a dense site, faults and slow hosts freeze some viewers](bugs/dense-site-freezes-when-a-relay-fails.md)
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
+- [In an outage, a player with a long budget emits one group again and again](bugs/player-repeats-a-group-in-an-outage.md)
 - [Keyframes that move a little raise both sources' numbers, and the next move costs a group](bugs/moved-keyframes-raise-a-pairs-numbers.md)
 - [Lost packets cut a group, with no fault (open)](bugs/lost-packets-cut-a-group.md)
 - [Manual failback acts as automatic while most relays are down](bugs/manual-failback-needs-a-majority.md)
@@ -617,6 +664,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Muting a publisher's page tells viewers `ended`](bugs/muted-page-ends-the-channel.md)
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
 - [New viewers have no sound after a channel changes its language](bugs/new-viewers-have-no-sound-after-a-new-language.md)
+- [Newcomers who wait for a seat get in as movers](bugs/waiting-newcomers-get-in-as-movers.md)
 - [No alert when the link to a relay without an address is down](bugs/no-alert-for-a-relay-that-only-dials.md)
 - [No revocation applies while the mesh file keeps changing](bugs/file-that-keeps-changing-revokes-nothing.md)
 - [Old cues pass for fresh after a reconnect](bugs/old-cues-pass-for-fresh.md)
@@ -627,6 +675,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [On a full port, other channels' stalls make untouched viewers skip](bugs/untouched-viewers-skip-on-a-full-port.md)
 - [On many cores a crowd slips past the slow start, and overfills the port](bugs/crowd-slips-past-the-slow-start-on-many-cores.md)
 - [Once the earlier source has gone, slow readers get groups up to 0.5 s over their budget](bugs/groups-over-budget-after-the-earlier-source-has-gone.md)
+- [One QUIC client can spend the probes that all share](bugs/one-quic-client-spends-every-probe.md)
 - [One address fills the handshake queue](bugs/one-address-fills-the-handshake-queue.md)
 - [One damaged fragment can exhaust a relay's memory](bugs/damaged-fragment-exhausts-memory.md)
 - [One feed too many closes a gateway's link, for every channel](bugs/one-feed-too-many-closes-a-link.md)
@@ -656,6 +705,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [QUIC viewers who go silent take a relay past its memory](bugs/silent-quic-viewers-hold-memory.md)
 - [RTMP senders that start a moment apart are no pair](bugs/rtmp-senders-that-start-a-moment-apart-are-no-pair.md)
 - [Receivers that place a restart differently repeat a group](bugs/receivers-that-place-a-restart-differently-repeat-a-group.md)
+- [Refused movers ask again late (partly open)](bugs/refused-movers-ask-again-late.md)
 - [Refused newcomers make admitted viewers skip](bugs/refused-newcomers-make-admitted-viewers-skip.md)
 - [Relays disagree on one playlist](bugs/relays-disagree-on-a-playlist.md)
 - [Relays that have renewed their certificates lose all their links at once](bugs/renewed-relays-lose-all-their-links-at-once.md)
@@ -663,13 +713,15 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Removing a link puts viewers on the source that the operator left](bugs/removing-a-link-leaves-the-taken-source.md)
 - [Reports and detours keep a gateway overloaded (fixed in part)](bugs/reports-keep-a-gateway-overloaded.md)
 - [SIGTERM does nothing while a read of the mesh file hangs](bugs/sigterm-does-nothing-while-a-read-hangs.md)
+- [Second copies of streams can all pass the pace at once](bugs/second-copies-of-streams-can-pass-the-pace.md)
 - [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
 - [Segments of several groups without timestamps never play (partly open)](bugs/segments-without-timestamps-never-play.md)
+- [Shaka stops for good at a long outage (open)](bugs/shaka-stops-at-a-long-outage.md)
 - [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
 - [Short groups never catch up after one is given up](bugs/short-groups-never-catch-up-after-one-is-given-up.md)
 - [Single frames without timestamps are dark for up to 20 s after their source reconnects (open if it had sent only a backlog)](bugs/single-frames-are-dark-after-a-reconnect.md)
 - [Single frames without timestamps that lower their rate go dark (open)](bugs/single-frames-that-lower-their-rate-go-dark.md)
-- [Slow hosts change the source again and again (open)](bugs/slow-hosts-change-the-source-again-and-again.md)
+- [Slow hosts change the source again and again](bugs/slow-hosts-change-the-source-again-and-again.md)
 - [Small frames fill the cores and keep viewers out](bugs/small-frames-fill-the-cores-and-keep-viewers-out.md)
 - [Some feeds of a full link get a third of their share](bugs/some-feeds-of-a-full-link-get-a-third-of-their-share.md)
 - [Some ways of listing a token revoke nothing, and another logs it](bugs/listed-token-is-not-revoked.md)
@@ -679,22 +731,27 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Sound that a feed loses puts players out of lip sync for good](bugs/lost-sound-breaks-lip-sync.md)
 - [Sound that is cut short and then late passes for a mute (open)](bugs/sound-that-is-cut-and-late-passes-for-a-mute.md)
 - [Sound that the standby lacks stays silent after the main source returns](bugs/sound-that-the-standby-lacks-stays-silent.md)
+- [Sound with no period stops with no signal (open)](bugs/sound-with-no-period-stops-with-no-signal.md)
 - [Sound without timestamps that comes in batches goes dark](bugs/sound-in-batches-without-timestamps-goes-dark.md)
 - [Sources behind one link that is too narrow take turns](bugs/sources-behind-one-link-that-is-too-narrow-take-turns.md)
 - [State goes back at a failover or a move](bugs/state-goes-back.md)
+- [State goes back at a take of a source behind a slow link](bugs/state-goes-back-at-a-take-behind-a-slow-link.md)
 - [State goes back behind a slow link](bugs/state-goes-back-behind-a-slow-link.md)
 - [State stays on a stalled source's old value](bugs/state-stays-on-a-stalled-source.md)
 - [Stock newcomers take the room that is kept for a neighbour's viewers](bugs/stock-newcomers-take-the-reserve.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
+- [Teletext that comes after its group slips to the next (open)](bugs/late-teletext-slips-to-the-next-group.md)
 - [Tests in real time starve on a shared host](bugs/tests-starve-on-a-shared-host.md)
 - [Tests of overload hid breaches](bugs/tests-of-overload-hid-breaches.md)
 - [The Go library hands over stale groups after its machine sleeps](bugs/stale-groups-after-a-viewer-sleeps.md)
+- [The QUIC server does not say why a client has to wait or start again](bugs/quic-server-leaves-clients-untold.md)
 - [The RTMP recipe rounds pictures' times, and groups are delivered short](bugs/encoding-again-rounds-times-and-shortens-groups.md)
 - [The advice that a take gives for misaligned sources takes the channel off the air](bugs/advice-of-a-take-darkens-the-channel.md)
 - [The age of a track's first single pictures leaves out the time that they cover](bugs/first-pictures-are-older-than-their-age.md)
 - [The alert for low headroom is too late for a site of two or three relays](bugs/headroom-alert-is-too-late-for-a-small-site.md)
 - [The backlog of a source that had become the live edge was replayed](bugs/backlog-of-a-forgiven-source-is-replayed.md)
-- [The bridge is late to change after a failback (open)](bugs/bridge-is-late-after-a-failback.md)
+- [The bridge is late to change after a failback](bugs/bridge-is-late-after-a-failback.md)
+- [The browser library does not withdraw early frames when its relay fails](bugs/browser-library-never-withdraws-a-dead-relays-frames.md)
 - [The browser library drops groups with negative timestamps, or numbers from 2^53](bugs/browsers-cannot-read-negative-timestamps.md)
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
 - [The browser library loses a channel's last group, and says `ended`](bugs/browser-loses-the-last-group-at-the-end.md)
@@ -714,6 +771,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The first cue of a source that is forgiven is lost](bugs/first-cue-of-a-forgiven-source-is-lost.md)
 - [The first stock viewer of a pair's long groups is refused with `too long`](bugs/first-stock-viewer-of-a-pairs-long-groups-is-refused.md)
 - [The first viewer of a source with no period starts badly (open in part)](bugs/first-viewer-of-a-source-with-no-period.md)
+- [The judge of real processes accepts late resumptions](bugs/judge-accepts-a-late-resumption.md)
 - [The judge of recorded runs accepts slow failovers, and voids too much](bugs/recorded-check-accepts-slow-failovers.md)
 - [The judge passes a region that a starved gateway has darkened](bugs/judge-passes-a-dark-region.md)
 - [The last group of a standby that has left gets the wrong timescale](bugs/departed-standby-has-the-wrong-timescale.md)
@@ -721,6 +779,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The last programme's loss holds back the next one's end](bugs/last-programmes-loss-holds-back-the-next-end.md)
 - [The limits on HTTP requests held on only some versions](bugs/http-limits-differ-by-version.md)
 - [The live page blames links for stalled sources, hides the ends of names, and counts HLS oddly](bugs/live-page-misleads-in-small-ways.md)
+- [The live page cannot end a manual failover](bugs/page-cannot-end-a-manual-failover.md)
 - [The live page keeps old answers and dead monitors, and marks no source as on the air](bugs/desk-shows-stale-answers-and-dead-monitors.md)
 - [The live page leaves dead relays, links and sources out of its totals](bugs/live-page-leaves-the-dead-out-of-its-totals.md)
 - [The manual's pipeline hangs after a step back, holds cues back, and misplaces them before a wrap](bugs/recipe-hangs-after-a-step-back.md)
@@ -730,12 +789,15 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The outside check blames the relay for a late reader on QUIC](bugs/check-blames-the-relay-for-a-late-reader.md)
 - [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)
 - [The picture oscillates between sources when only the standby has captions](bugs/picture-oscillates-when-only-the-standby-has-captions.md)
+- [The player does not step down for a decoder that is too slow](bugs/player-stalls-on-a-slow-decoder.md)
 - [The player hides a missing token](bugs/player-hides-a-missing-token.md)
 - [The player is dark while only its lowest rendition is dead](bugs/player-is-dark-while-a-rendition-plays.md)
 - [The player says nothing if it has no relays](bugs/player-with-no-relays-says-nothing.md)
+- [The player's sound or menu is wrong after a change of language](bugs/player-mistakes-a-change-of-language.md)
 - [The receiver recipes lose a channel, or its sound, when the feed's streams change](bugs/receiver-loses-a-channel-when-streams-change.md)
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
 - [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
+- [The runbook's restore gives every relay one relay's own token keys](bugs/restore-spreads-one-relays-keys.md)
 - [The runbook's restore puts back old certificates](bugs/restore-puts-back-old-certificates.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
@@ -746,6 +808,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)
 - [Two cuts in a row skip several short groups](bugs/two-cuts-in-a-row-skip-short-groups.md)
 - [Two encoders that restart within 30 s of each other leave the standby useless](bugs/encoders-that-restart-in-turn-pass-for-one-feed.md)
+- [Two encoders that start seconds apart pass for one feed](bugs/encoders-that-start-apart-pass-for-one-feed.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two keyframes off the grid within a minute make both publishers exit](bugs/advert-break-stops-both-sources.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
@@ -787,6 +850,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [When a restarted source dies again, the run before it is replayed](bugs/dead-run-is-replayed.md)
 - [When the video's clock restarts alone, the sound stays apart from the picture](bugs/video-clock-restarts-alone.md)
 - [While one relay is down, a source's move costs more groups and handshakes](bugs/moves-cost-more-while-a-relay-is-missing.md)
+- [While one track is dead, an HLS player that changes relay freezes](bugs/hls-player-freezes-at-a-new-relay-while-a-track-is-dead.md)
 - [With `finish=1`, an RTMP sender that just closes gives `unavailable`](bugs/rtmp-close-ignores-finish.md)
 - [With channels of 500 kbit/s, a relay is full at 47% of its port](bugs/small-groups-fill-half-a-port.md)
 - [With content steering, hls.js stops for good at a rolling restart](bugs/steered-hls-js-stops-at-a-rolling-restart.md)
@@ -815,9 +879,11 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [`unavailable` came just before the group that followed a shed one](bugs/unavailable-just-before-the-group-after-a-shed-one.md)
 - [`unavailable` comes twice, with nothing between](bugs/unavailable-comes-twice.md)
 - [ffmpeg loses its sound at a relay that missed a restart](bugs/ffmpeg-loses-its-sound-at-a-relay-that-missed-a-restart.md)
+- [hls.js shows nothing of a channel whose only sound is AC-3](bugs/hls-js-shows-nothing-of-a-channel-with-only-ac-3.md)
 - [hls.js stops at a failover from AAC to Opus](bugs/hls-js-stops-at-a-new-sound-codec.md)
 - [hls.js stops at a relay that has only seen a standby without sound](bugs/hls-player-loses-a-track-that-the-standby-lacks.md)
 - [hls.js stops at a relay that missed a restart, if the source had run for hours](bugs/hls-js-stops-at-a-leap-after-hours-on-air.md)
 - [hls.js stops when a source returns with slightly shorter groups](bugs/hls-js-stops-at-slightly-shorter-groups.md)
 - [hls.js stops when it moves to a relay that once played the standby](bugs/hls-js-stops-at-a-relay-that-once-played-the-standby.md)
+- [hls.js that joins near a gap never starts](bugs/hls-js-that-joins-near-a-gap-never-starts.md)
 - [nginx answers with another source's picture, or another player's index](bugs/nginx-answers-with-another-requests-file.md)
