@@ -59,3 +59,5 @@ A looser condition would let one office's slow line close a whole relay. It was 
 **Tried with [dismissal](../keeping-admission.md).** All that a relay without `egress` had admitted was counted as growth, to be taken back once it did not fit. 60 viewers of 1 Mbit/s came to 20 Mbit/s in virtual time, once each.
 On TLS nothing changed: 1,188 groups were skipped. On QUIC it was 168 against 217, or 340 if any rate that was found could dismiss viewers. Neither was kept.
 Letting viewers who keep losing groups back off was not built, since a line that heals must play at once.
+
+**Still open.** With round trips of 40 ms the relay keeps two viewers too many, who skip until they are dismissed after 30 s. That case passed when the fix was made, and failed after an unrelated change to the load generator's timers. It is marked.
