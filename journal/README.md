@@ -360,6 +360,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay that announces groups and sends none is left late](bugs/relay-that-only-announces-is-left-late.md)
 - [A relay that announces short groups and sends none is not left](bugs/relay-that-announces-groups-and-sends-none-is-not-left.md)
 - [A relay that drained, and is back beyond a cut, is not missed](bugs/drained-relay-that-returns-beyond-a-cut-is-not-missed.md)
+- [A relay that has just started gives its reserve to newcomers](bugs/restarted-relay-gives-its-reserve-away.md)
 - [A relay that is behind gives an HLS player the header from before a restart](bugs/hls-relay-that-is-behind-serves-the-old-header.md)
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
@@ -694,6 +695,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [One source's unfinished frames run a relay out of memory](bugs/unfinished-frames-exhaust-memory.md)
 - [One stopped track hides a live channel for five minutes](bugs/stopped-track-hides-a-live-channel.md)
 - [One token keeps every other source out of a relay](bugs/one-token-keeps-other-sources-out.md)
+- [One viewer at a site's ingress cancels the edges' reserve](bugs/monitor-at-an-ingress-cancels-the-reserve.md)
 - [One viewer of a channel with no source holds a drain for its whole timeout](bugs/viewer-of-no-source-holds-a-drain.md)
 - [One viewer's long budget keeps the other viewers dark](bugs/long-budget-keeps-other-viewers-dark.md)
 - [One viewer's loop of subscribing and leaving runs a relay out of memory](bugs/subscribe-loop-exhausts-memory.md)

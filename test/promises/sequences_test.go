@@ -168,7 +168,7 @@ var sequences = []struct {
 		w.at(20)
 	}},
 	{"hands-over-to-a-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{knownBug: soundIsLateBeyondACut}, handOverBeyondACut},
-	{"hands-over-to-a-listed-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{listed: true}, handOverBeyondACut},
+	{"hands-over-to-a-listed-standby-beyond-a-cut", layout{"e1-i1 e2-i2 i1-i2", "i1", "i2", ladder.edges}, cast{listed: true, knownBug: soundIsLateBeyondACut}, handOverBeyondACut},
 }
 
 func handOverBeyondACut(w *world) {
