@@ -36,8 +36,8 @@ The limit may still be a line that the whole audience shares, so it can't last f
 
 **Tests.** `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain` and `TestSlowLinesOfTheirOwnAreNotTakenForAnOverfilledPort`, in `internal/check/world`, and those in `room/overfilled_test.go`. The first used to run on made-up connections, whose rates were set once a group, and which counted no bytes.
 
-**Cost.** The newest viewers are turned out. An audience behind one slow line, with private addresses or several, closes the relay to others for a minute, and the limit then takes a minute to double.
-Viewers are also turned out if the network is slow only for their first 14 s. The older tests that forbid both count no bytes, and so still pass. `TestASharedLineWhoseBytesAreCountedHarmsNobodyElse`, in `internal/session/admit`, counts them, and has those two cases marked.
+**Cost.** The newest viewers are turned out. A limit that was wrong lasts a minute, and then takes a minute to double.
+Viewers are also turned out if the network is slow only for their first 14 s. The older tests that forbid that count no bytes, and so still pass. `TestASharedLineWhoseBytesAreCountedHarmsNobodyElse`, in `internal/session/admit`, counts them, and has that case marked.
 A connection that has been through the collapse can stay slow. In one run of fifteen, two viewers on lines of 40 ms were still dark after 30 s.
 
 ## Earlier attempts
@@ -60,4 +60,15 @@ A looser condition would let one office's slow line close a whole relay. It was 
 On TLS nothing changed: 1,188 groups were skipped. On QUIC it was 168 against 217, or 340 if any rate that was found could dismiss viewers. Neither was kept.
 Letting viewers who keep losing groups back off was not built, since a line that heals must play at once.
 
-**Still open.** With round trips of 40 ms the relay keeps two viewers too many, who skip until they are dismissed after 30 s. That case passed when the fix was made, and failed after an unrelated change to the load generator's timers. It is marked.
+## Too many came back
+
+With round trips of 40 ms, the relay kept 12 viewers on a port for 9, and two or three went on skipping. That showed in 6 seeds of 8, and once with no round trip.
+The excess had lost its seats for want of groups before any was dismissed, so it came back as movers, who may fill 97% of a port. Measuring the limit now counts as a dismissal, and ten seeds of every case settle.
+
+## A shared line closed the relay
+
+An independent reading of the tests found that a branch office's line, with private addresses, kept everybody else out for as long as its excess kept asking.
+If those who share a limit are on a few networks (a /24 or a /48), a viewer from any other now brings its own share of the port, up to 100 Mbit/s in all (`admit/sharers.go`). If such viewers play for three periods, and the load is a quarter over the limit, the limit is dropped.
+If they share it too, it is measured again, with their networks. So a real port whose audience was one LAN can be overfilled a second time, by a crowd from elsewhere.
+
+**No fix is possible** for a network that is slow only while the audience joins. Until it recovers, every byte and loss is that of a small port, where the excess must go or nobody plays. Any wait before the dismissal only moves the length of the spell that fails.

@@ -22,3 +22,6 @@ so losses are remembered for the session, and a group that is given up as hopele
 Every send, answer and loss is the same as behind a port of that rate, where those newcomers must be refused. Only sending to one would tell, and on a full port that is at the others' cost. That was not tried.
 
 **Fixed since.** [The trial is gone](../one-measure.md), and that test is unmarked. Probes can still find the rate of a line that the whole audience shares, as they would a port's.
+
+That rate outlasted its audience, and refused the next crowd. A relay that is empty now forgets it when a viewer comes from another network, if the whole audience was on a few (`admit/sharers.go`).
+Forgetting it always would break `TestASmallPortIsNotOverfilledAfterAQuietSpell`, whose sends and answers are the same until the crowd is in. The tests are `TestARateThatOneNetworkShowedIsKeptOnlyForThatNetwork` and `TestALineThatAnAudienceSharedKeepsNoLaterCrowdOut`.

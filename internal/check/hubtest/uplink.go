@@ -1,6 +1,7 @@
 package hubtest
 
 import (
+	"net"
 	"sync"
 	"time"
 
@@ -71,4 +72,12 @@ func (c *Client) Progress() (p transport.Progress) {
 		}
 	}
 	return p
+}
+
+// RemoteAddr is that of Session, or else loopback.
+func (c *Client) RemoteAddr() net.Addr {
+	if c.Session != nil {
+		return c.Session.RemoteAddr()
+	}
+	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}
 }

@@ -34,7 +34,7 @@ func TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain(t *testing.T) {
 		sweep(t, audience, atUnknownPort("13Mbit", audience, 34).run(t), 1, "", settlesBy(24, served))
 	}
 	const distant = "join: 1s..2s, line: {rtt: 40ms}"
-	sweep(t, distant, atUnknownPort("13Mbit", distant, 34).run(t), 1, `it had not settled by 2[46] s`, settlesBy(24, 6))
+	sweep(t, distant, atUnknownPort("13Mbit", distant, 34).run(t), 3, "", settlesBy(24, 6))
 }
 
 func TestSlowLinesOfTheirOwnAreNotTakenForAnOverfilledPort(t *testing.T) {

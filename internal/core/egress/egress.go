@@ -59,6 +59,9 @@ func (p *Port) Measured(rate float64, now time.Time) {
 	p.rising, p.ramp = false, ramp{}
 }
 
+// Forget drops a rate that was not the port's.
+func (p *Port) Forget(now time.Time) { p.rate, p.before, p.cutAt, p.probes = 0, 0, now, p.probes[:0] }
+
 // Unfinished returns the bits of the writes that are under way.
 func (p *Port) Unfinished() float64 { return p.sent - p.backlog.done }
 

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// FirstLoad is what a port that has shown no limit is tried with at once.
+const FirstLoad = 100e6
+
 // ramp lets a load that the port has never carried grow only as in a slow start. A crowd would
 // otherwise be in before the probes had shown that it is too many.
 type ramp struct {
@@ -22,7 +25,7 @@ func (p *Port) SlowStart(now time.Time) (held, doubling bool) {
 // grow brings allowed up to date, and reports whether it is doubling.
 func (a *ramp) grow(load float64, p *Port, now time.Time) (doubling bool) {
 	// A step is about what the probes take to tell.
-	const firstLoad, step = 100e6, 500 * time.Millisecond
+	const step = 500 * time.Millisecond
 	queued, growth := now.Sub(p.queuedAt) < step, 2.0
 	switch {
 	case now.Sub(p.jammedAt) < step:
@@ -41,6 +44,6 @@ func (a *ramp) grow(load float64, p *Port, now time.Time) (doubling bool) {
 		a.carried = max(a.carried, load)
 	}
 	grown := a.allowed * math.Pow(growth, min(now.Sub(a.at), 4*step).Seconds()/step.Seconds())
-	a.allowed, a.at = max(a.allowed, min(grown, growth*load), firstLoad), now
+	a.allowed, a.at = max(a.allowed, min(grown, growth*load), FirstLoad), now
 	return doubling
 }

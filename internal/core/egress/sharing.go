@@ -1,6 +1,9 @@
 package egress
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // On a port that is never idle all probes fare alike, just as they do if every line is slow. But connections that share
 // a limit gain only what others lose, so their sum is far steadier than its parts. Lines of their own vary apart, and their variances add up.
@@ -49,6 +52,15 @@ func (s *Sharing[K]) Sample(total float64, busy map[K]float64) (rate float64) {
 		return sum.mean
 	}
 	return 0
+}
+
+// Sharers returns the connections that were busy in those samples.
+func (s *Sharing[K]) Sharers() map[K]float64 {
+	all := map[K]float64{}
+	for _, one := range s.last {
+		maps.Copy(all, one.busy)
+	}
+	return all
 }
 
 // spread has the mean of some values, and the sum of their squared distances from it.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/egress"
 )
 
 // A crowd can be in before a small port whose rate is not set has shown. What then arrives at the viewers is that
@@ -25,6 +27,10 @@ type overfill struct {
 	measuredAt     time.Time
 	met            int // samples that have shown the limit since
 	term           time.Duration
+
+	local bool    // see Overfilled
+	lent  float64 // what has been added to the rate for viewers who are Apart, since it was last measured
+	loans int     // counts those measurements
 }
 
 // Carried takes, about once a period, whether nearly all groups have reached their viewers.
@@ -40,12 +46,15 @@ func (r *Room) Carried(well bool, now time.Time) (inDoubt bool) {
 	switch {
 	case o.rate == 0:
 	case r.viewers == 0, o.carried > disproved*o.measured:
-		o.rate, r.stale = 0, true
+		if o.lent > 0 {
+			r.egress.Forget(now)
+		}
+		o.rate, o.lent, o.loans, r.stale = 0, 0, o.loans+1, true
 	case !well && o.rate > o.measured:
 		r.standIn(o.measured, now)
 	case well && now.Sub(o.measuredAt) > o.term && r.leastPort(newcomerLimits, 0) > nearlyFull*o.rate:
 		o.rate, r.stale = raise*o.rate, true
-		r.port().Measured(o.rate, now)
+		r.port().Measured(o.rate+o.lent, now)
 	}
 	return !well && r.viewers > 0 && o.carried < smallPort || o.rate > o.measured
 }
@@ -60,11 +69,45 @@ func (r *Room) Queued(rate float64, now time.Time) {
 	}
 }
 
-// Overfilled takes the rate that the viewers have been seen to share, while the load was in doubt.
-func (r *Room) Overfilled(rate float64, now time.Time) {
+// Overfilled takes the rate that the viewers have been seen to share, while the load was in doubt, and reports whether it is believed.
+// local says that they are all on a few networks, so that it may be only their line's.
+func (r *Room) Overfilled(rate float64, local bool, now time.Time) bool {
+	o := &r.overfill
 	// A port that has carried more is in a trouble that may pass. Half of the crowd may be between two requests.
-	if tolerated*rate > r.overfill.carried && rate < min(smallPort, 2*r.leastPort(moverLimits, 0)) {
-		r.standIn(rate, now)
+	if tolerated*rate <= o.carried || rate >= min(smallPort, 2*r.leastPort(moverLimits, 0)) {
+		return false
+	}
+	o.local, o.lent, o.loans = local, 0, o.loans+1
+	r.standIn(rate, now)
+	return true
+}
+
+// lends reports whether a viewer who is Apart would bring its own share of the port. Such viewers may try as much as a new relay's do.
+func (r *Room) lends() bool {
+	return r.overfill.rate > 0 && r.overfill.local && r.overfill.lent < egress.FirstLoad
+}
+
+// loan is one seat's part of overfill.lent.
+type loan struct {
+	rate   float64
+	number int // overfill.loans
+}
+
+// lend adds that share for a viewer at price p.
+func (r *Room) lend(p Price, now time.Time) loan {
+	o := &r.overfill
+	if !p.Apart || !r.lends() || p.Period == 0 {
+		return loan{}
+	}
+	rate := max(p.Size/p.Period.Seconds()/newcomerLimits.mean, p.AtEnd/newcomerLimits.burst.Seconds())
+	o.lent, r.stale = o.lent+rate, true
+	r.port().Measured(o.rate+o.lent, now)
+	return loan{rate, o.loans}
+}
+
+func (r *Room) repay(l loan) {
+	if o := &r.overfill; l.number == o.loans && l.rate > 0 {
+		o.lent, r.stale = math.Floor(max(o.lent-l.rate, 0)), true
 	}
 }
 
@@ -76,5 +119,7 @@ func (r *Room) standIn(rate float64, now time.Time) {
 	o.measured, o.rate, o.measuredAt, o.met, r.stale = rate, rate, now, 0, true
 	o.carried, r.growth.bits = min(o.carried, newcomerLimits.mean*rate), r.mean.bits
 	r.growth.excessSince = now.Add(-growthGrace) // it is no busy scene
-	r.port().Measured(rate, now)
+	// The excess may leave before it is dismissed, and comes back as movers all the same.
+	r.growth.dismissedAt, r.growth.crampedAt, r.filled = now, now, min(r.filled, newcomerLimits.mean*rate)
+	r.port().Measured(rate+o.lent, now)
 }

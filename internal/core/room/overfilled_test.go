@@ -55,7 +55,7 @@ func (b *besieged) run(d time.Duration, port float64) (most int) {
 
 func TestAPortThatWasOverfilledIsNotAgain(t *testing.T) {
 	b := newBesieged(60)
-	b.Overfilled(30e6, b.now)
+	b.Overfilled(30e6, false, b.now)
 	if most := b.run(time.Hour, 30e6); most > 28 || len(b.seats) < 22 {
 		t.Errorf("a port for 30 had up to %d viewers, and has %d", most, len(b.seats))
 	}
@@ -63,7 +63,7 @@ func TestAPortThatWasOverfilledIsNotAgain(t *testing.T) {
 
 func TestALimitThatWasOnlyOneAudiencesIsLifted(t *testing.T) {
 	b := newBesieged(60)
-	b.Overfilled(30e6, b.now)
+	b.Overfilled(30e6, false, b.now)
 	if b.run(3*time.Minute, 1e9); len(b.seats) < 60 {
 		t.Errorf("only %d of 60 are in", len(b.seats))
 	}
@@ -72,7 +72,32 @@ func TestALimitThatWasOnlyOneAudiencesIsLifted(t *testing.T) {
 func TestAPortThatHasCarriedItsLoadKeepsItThroughASlowSpell(t *testing.T) {
 	b := newBesieged(60)
 	b.run(10*time.Second, 1e9)
-	if b.Overfilled(30e6, b.now); b.Review(b.now) > 0 {
+	if b.Overfilled(30e6, false, b.now); b.Review(b.now) > 0 {
 		t.Error("viewers are dismissed")
+	}
+}
+
+func TestViewersOfOtherNetworksBringTheirOwnRoomAndTakeItWithThem(t *testing.T) {
+	for _, local := range []bool{false, true} {
+		b, apart := newBesieged(60), megabit
+		apart.Apart = true
+		b.Overfilled(30e6, local, b.now)
+		fit := b.run(10*time.Second, 30e6)
+		var seats []room.Seat
+		for range 20 {
+			if seat, ok := b.Admit(&b.class, apart, false, b.now); ok {
+				seats = append(seats, seat)
+			}
+		}
+		if (len(seats) == 20) != local {
+			t.Errorf("local %v: %d of 20 got in", local, len(seats))
+		}
+		b.fill(60)
+		for _, seat := range seats {
+			b.Leave(&seat)
+		}
+		if b.fill(60); len(b.seats) != fit {
+			t.Errorf("local %v: the first audience went from %d to %d", local, fit, len(b.seats))
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -44,9 +45,6 @@ func TestASharedLineWhoseBytesAreCountedHarmsNobodyElse(t *testing.T) {
 		"private addresses":  {func(n int) net.IP { return net.IPv4(10, 0, 0, byte(1+n)) }, true},
 	} {
 		t.Run(name+", newcomers", func(t *testing.T) {
-			if audience.known {
-				knownbug.Always(t, `a newcomer on a line of its own had \[\], and then "overloaded"`)
-			}
 			shareAPortAs(t, counting(audience.ip, time.Hour), 0, func(media.Seq) float64 { return 12 }, newcomersPlay)
 		})
 		t.Run(name+", an outage that ends", func(t *testing.T) {
@@ -64,6 +62,25 @@ func TestASharedLineWhoseBytesAreCountedHarmsNobodyElse(t *testing.T) {
 				t.Errorf("only %d of %d play", playing, in)
 			} else if in != 30 {
 				t.Errorf("%d of 30 are in", in)
+			}
+		})
+	}
+}
+
+func TestARateThatOneNetworkShowedIsKeptOnlyForThatNetwork(t *testing.T) {
+	for next, kept := range map[string]bool{"127.0.0.9": true, "192.0.2.1": false} {
+		inCrowd(t, 1000, func(r *hubtest.Rig, join func(int) []*hubtest.Client, play func(int)) {
+			first := join(500)
+			play(6)
+			for _, c := range first {
+				c.Close(0, "")
+			}
+			play(3)
+			c := r.Connect(0, false)
+			c.Session = addressed{ip: net.ParseIP(next)}
+			c.Watch("video", lite.Terms{})
+			if play(1); (r.Hub.Stats().Pace < 100e6) != kept {
+				r.Errorf("after a viewer from %s: %+v", next, r.Hub.Stats())
 			}
 		})
 	}

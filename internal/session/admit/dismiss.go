@@ -13,7 +13,7 @@ import (
 // Bookings go first. Then come the newest viewers whose own tracks have grown, and last the newest of the rest. Calls must not overlap.
 func (g *Gate) Dismiss(rates map[*Party]float64) {
 	const grown = 1.05 // less is a wobble
-	var booked, risen, steady []*Party
+	var booked, risen, steady, apart []*Party
 	var bits float64
 	for _, p := range slices.SortedFunc(maps.Keys(rates), func(a, b *Party) int { return cmp.Compare(b.seniority.Load(), a.seniority.Load()) }) {
 		p.seating.Lock()
@@ -27,13 +27,15 @@ func (g *Gate) Dismiss(rates map[*Party]float64) {
 			bits -= rates[p]
 		case rates[p] > grown*min(h.rate, h.granted):
 			risen = append(risen, p)
+		case p.apart():
+			apart = append(apart, p)
 		default:
 			steady = append(steady, p)
 		}
 		p.seating.Unlock()
 	}
 	g.Meter.Locked(func(r *room.Room, now time.Time) { bits += r.Review(now) })
-	for i, p := range slices.Concat(booked, risen, steady) {
+	for i, p := range slices.Concat(booked, risen, steady, apart) {
 		switch {
 		case bits <= 0:
 			return

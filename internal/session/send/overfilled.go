@@ -7,6 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -61,12 +62,15 @@ func (a *arrivals) sample(s *Sender) {
 	if len(busy) == 0 || onOneLine(busy) {
 		return
 	}
-	s.Gate.Meter.Locked(func(r *room.Room, now time.Time) {
-		if r.Queued(total, now); shared > 0 {
-			r.Overfilled(shared, now)
-			a.forget()
+	s.Gate.Meter.Locked(func(r *room.Room, now time.Time) { r.Queued(total, now) })
+	if shared > 0 {
+		var sharers []*admit.Party
+		for peer := range a.sharing.Sharers() {
+			sharers = append(sharers, peer.Party)
 		}
-	})
+		s.Gate.Overfilled(shared, sharers)
+		a.forget()
+	}
 }
 
 // read returns what egress.Sharing.Sample takes.
