@@ -10,8 +10,8 @@ import (
 func TestAFileFromBeforeARollbackDoesNotBeatATakeOfTheOlderRelease(t *testing.T) {
 	m, _, viewer := onAirOverOlderLinks(t)
 	saved := status.Take{Channel: "news", Source: "backup", Holder: "alice", Relay: "late", Version: status.Stamp(m.now.Add(-20*time.Second), status.Take{})}
-	// A mesh of protocol version 5 that remembers no take counts from 1.
-	if _, err := m.at("edge").Routes.Take(m.now, status.Take{Channel: "news", Source: "main", Holder: "alice", Version: 1}); err != nil {
+	// A mesh of protocol version 5 that remembers no take counts from 1, in a series of its own.
+	if _, err := m.at("edge").Routes.Take(m.now, status.Take{Channel: "news", Source: "main", Holder: "alice", Version: 1, Series: 7}); err != nil {
 		t.Fatal(err)
 	}
 	m.run(6 * time.Second)

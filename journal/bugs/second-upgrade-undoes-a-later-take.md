@@ -11,4 +11,4 @@ Letting every numbered take beat a file would undo a take that was made while th
 
 **Test.** `TestASavedTakeAndOneThatAnOlderRelayNumbered` in `internal/core/route`, and `TestAFileFromBeforeARollbackDoesNotBeatATakeOfTheOlderRelease` in `internal/core`.
 
-**Cost.** The older peers have the file's take for a round trip, as the link opens. A new take that is the replaced one over again, with its number, holder, relay and source, still loses. Deleting the files at a rollback avoids both.
+**Cost.** The older peers have the file's take for a round trip, as the link opens. [Two cases remained](saved-take-still-beats-one-after-a-rollback.md), and their fix replaced this one.

@@ -42,6 +42,7 @@ const (
 	kindUnsaved
 	kindFailure
 	kindVouched
+	kindNumbered
 )
 
 const (
@@ -318,6 +319,8 @@ func (r *reader) item() (item, error) {
 		it = unsavedItem(r.receipt())
 	case kindVouched:
 		it = vouchedItem(r.takeItem())
+	case kindNumbered:
+		it = numberedItem(r.takeItem())
 	case kindFailure:
 		it = r.failure()
 	default:

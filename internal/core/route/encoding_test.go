@@ -197,7 +197,7 @@ func FuzzReceive(f *testing.F) {
 	f.Add(encode(rosterItem{"c", time.Second, []string{"main", "spare"}, []string{"third"}}))
 	f.Add(encode(strandedItem{mainSource, "far", true}))
 	f.Add(encode(unseenItem{1, "far"}))
-	f.Add(encode(takeItem{Take{Channel: "c", Source: "main", Holder: "alice", Relay: "far", Version: 2}, true}, receiptItem{"c", 2, "far"}))
+	f.Add(encode(takeItem{Take{Channel: "c", Source: "main", Holder: "alice", Relay: "far", Version: 2}, true, false}, receiptItem{"c", 2, "far"}))
 	f.Add(encode(failureItem{Channel: "c", Source: "main", Under: 2, Place: 1}, unsavedItem{"c", 2, "far"}))
 	f.Add(encode(hasHealthItem{}, requestItem{kindFollowHealth, selfLife, 0}, healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, "{}", time.Second}}}))
 	far := lifeOf("far", 3)

@@ -90,7 +90,7 @@ func (t *Table) adoptFailure(from *peer, f Failure) {
 func (t *Table) putFailure(p *peer, f Failure) {
 	t.putOf6(p, failureItem(f))
 	if c := t.channels[f.Channel]; !p.hasWords && c != nil && c.leader != "" && c.preferred.stays == "" && slices.Contains(c.preferred.failed, f) {
-		if k := (Take{Channel: f.Channel, Source: c.leader, Relay: t.cfg.Name, Version: f.Under + f.Place}); fits(k) {
+		if k := (Take{Channel: f.Channel, Source: c.leader, Relay: t.cfg.Name, Version: f.Under + f.Place, Series: t.takes[f.Channel].Series}); fits(k) {
 			t.putTake(p, takeItem{Take: k})
 		}
 	}

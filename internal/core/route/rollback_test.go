@@ -9,7 +9,11 @@ import (
 
 func (m mesh) take(t *testing.T, relay, source string, version uint64) {
 	t.Helper()
-	if _, err := m.at(relay).Take(m.Now(), route.Take{Channel: "c", Source: source, Holder: "alice", Version: version}); err != nil {
+	k := route.Take{Channel: "c", Source: source, Holder: "alice", Version: version}
+	if version == 1 { // as at a relay of protocol version 5
+		k.Series = uint64(m.Now().UnixNano())
+	}
+	if _, err := m.at(relay).Take(m.Now(), k); err != nil {
 		t.Fatal(err)
 	}
 	m.Run(time.Second)

@@ -88,6 +88,9 @@ func (t *Table) passTake(p *peer, it takeItem) {
 	if t.putTake(p, it); t.shuns(it.Relay) {
 		t.putOf6(p, vouchedItem(it)) // it goes first
 	}
+	if it.numbered {
+		t.putOf6(p, numberedItem(it))
+	}
 }
 
 func (t *Table) receiveVouched(from *peer, it vouchedItem) {

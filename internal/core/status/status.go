@@ -117,6 +117,8 @@ type Take struct {
 	Relay  string `json:"relay"` // at which it was made
 	// Version is the take's stamp, and the highest wins. See Stamp.
 	Version uint64 `json:"version"`
+	// Series is the life of the relay that made the channel's first take, if that had protocol version 5.
+	Series uint64 `json:"series,string,omitempty"`
 }
 
 // Stamp returns the version for a take that is made now, by somebody who has read another: the
@@ -146,8 +148,6 @@ type Failure struct {
 type Choices struct {
 	Takes    []Take    `json:"takes"`
 	Failures []Failure `json:"failures"`
-	// Replaced are takes of an older release that some of those have followed.
-	Replaced []Take `json:"replaced,omitempty"`
 }
 
 // A Standing says what keeps a channel on a standby under manual failback. The zero value is for nothing.
