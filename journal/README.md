@@ -685,6 +685,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [One high group number crashes every edge that has a viewer of the channel](bugs/high-group-number-crashes-the-edge.md)
 - [One lost keyframe also costs the group before it, picture and sound](bugs/lost-keyframe-costs-the-group-before.md)
 - [One publisher's catalogs stall other channels](bugs/catalogs-stall-other-channels.md)
+- [A relay says `ended` while a source is live at a relay that its file lacks](bugs/unlisted-relays-source-is-called-ended.md)
 - [One relay with an old mesh file undoes a revocation for the rest](bugs/old-mesh-file-undoes-a-revocation.md)
 - [One relay with old keys stops a source, or a viewer, whose own relay restarts](bugs/one-relay-with-old-keys-stops-a-client.md)
 - [One relay's wrong wall clock makes HLS players replay](bugs/wrong-wall-clock-makes-hls-players-replay.md)
