@@ -1,0 +1,21 @@
+package route_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+func TestARemovedRelaysTakeIsLearntWhicheverFileChangesFirst(t *testing.T) {
+	knownbug.Always(t, `e has taken "", want "backup"`)
+	m := start(t, "e-a-b-x", "main@a", "backup@b")
+	m.takeAt("x", "backup", 1)
+	m.Host("x").Crash()
+	m.Host("e").Crash()
+	m.Run(time.Second)
+	m.Host("e").Start()
+	m.admit("e", "abe")
+	m.admit("ab", "abe")
+	m.expectTaken("abe", "backup")
+}
