@@ -61,6 +61,8 @@ func (c copies) shared(before copied) (shared []entry, err error) {
 		got := before[e.id] == e.version
 		if before == nil {
 			got = slices.ContainsFunc(c.chosen, e.sameID) && (slices.ContainsFunc(c.backup, e.same) || e.native && c.everywhere(e.sameID))
+		} else if before[e.id] == "" { // the bundle may have been copied without the list
+			got = c.everywhere(e.same) && (e.native || slices.ContainsFunc(c.backup, e.same))
 		}
 		if got && slices.ContainsFunc(current, e.sameID) && !slices.ContainsFunc(shared, e.sameID) {
 			shared = append(shared, e)

@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 )
 
 func TestOneRelaysPassingEditClearsNoOtherRelaysAlarm(t *testing.T) {
-	knownbug.Always(t, "the edge no longer misses the channel")
 	m := pair(t)
 	m.listNews(lineup.Entry{}, "edge", "in1", "in2")
 	main := m.encodeNews("in1", "main", 0)

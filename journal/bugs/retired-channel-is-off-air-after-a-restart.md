@@ -8,6 +8,6 @@
 
 **Fix.** The dismissal is a flag in each lost source's word, so it travels with the news of the loss. It goes when the source returns. The relay's own list is gone. To mark the sources as replaced would have needed no new flag, but could tell viewers `ended` for a channel that had crashed.
 
-**Cost.** The first relay to get the edit clears the alarm at all of them, unless their own line-up awaits the channel's sources. A relay of mesh protocol 5 does not pass the flag on.
+**Cost.** At first, [one relay's edit cleared the alarm at all of them](one-relays-file-clears-every-alarm.md). A relay of mesh protocol 5 does not pass the flag on.
 
 **Test.** `TestARetiredChannelIsNotMissedByARelayThatStartsLater`, in `internal/core`.

@@ -5,11 +5,9 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheRunbooksRestoreKeepsAKeyThatWasCopiedAlone(t *testing.T) {
-	knownbug.Always(t, "a relay with new credentials refuses an earlier token")
 	o := operate(t, "", "lon,fra")
 	o.shell("mkdir ../current && cp -R mesh.yaml relays ../current")
 	o.run("certs", "--new-token-key")

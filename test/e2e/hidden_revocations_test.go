@@ -7,13 +7,10 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // Either of today's relays may state the revocations, so each is missing from one old file.
 func TestARestoredRelayLearnsRevocationsWhicheverRelayItLacks(t *testing.T) {
-	knownbug.Always(t, "played for the revoked token")
 	o := operate(t, "revoked-tokens: []", "old1,fra fra,nyc nyc,old2")
 	stolen := o.run("token", "--watch", "news")
 	file, err := os.ReadFile(o.file)

@@ -164,6 +164,16 @@ func (l *Lineup) Hidden(i int) (by int, hidden bool) {
 	return by, by < i
 }
 
+// Match returns a text that stands for the pattern of a channel's entry, or "" if it has none.
+func (l *Lineup) Match(channel string) string {
+	if l != nil {
+		if i := l.first(channel, func(p pattern.Pattern) bool { return p.Matches(channel) }); i < len(l.rules) {
+			return fmt.Sprint(l.rules[i].Match)
+		}
+	}
+	return ""
+}
+
 // Drops reports whether an earlier line-up had an entry for a channel, and this one has none, or only a wider one.
 func (l *Lineup) Drops(earlier *Lineup, channel string) bool {
 	if earlier == nil {

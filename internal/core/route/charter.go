@@ -10,6 +10,7 @@ import (
 
 // A Charter is what a relay's mesh file says of whom the whole mesh may trust. Every relay states its charter's digest,
 // and the first of those with one digest states the revocations too, so that a relay with an older file can honour them.
+// That relay may shun the first, so its neighbours state them as well.
 //
 // Both travel as health records of no channel, which relays of protocol version 5 pass on as well.
 type Charter struct {
@@ -51,17 +52,23 @@ func (t *Table) reviewCharters() {
 	if !c.stale || c.own.Digest == "" {
 		return
 	}
-	others, toState := map[string]string{}, c.own.Revoked
+	others, first, besideOther := map[string]string{}, true, false
 	for _, n := range t.nodes {
-		switch digest := n.health.all[digestKey].Record; {
+		digest := n.health.all[digestKey].Record
+		besideOther = besideOther || digest != "" && digest != c.own.Digest && t.linked[n.name] != nil
+		switch {
 		case digest == "" || n.shunned:
 		case digest != c.own.Digest && others[digest] == "":
 			if others[digest] = c.others[digest]; others[digest] == "" {
 				others[digest] = n.revocations()
 			}
 		case digest == c.own.Digest && n.id < t.self.id:
-			toState = ""
+			first = false
 		}
+	}
+	var toState string
+	if first || besideOther {
+		toState = c.own.Revoked
 	}
 	for part := 0; toState != "" || t.self.health.all[revokedKey(part)].Record != ""; part++ {
 		key, size := revokedKey(part), min(len(toState), MaxHealth)

@@ -80,16 +80,19 @@ func (d departures) absent(since time.Time) []string {
 }
 
 // Lost reports whether one of a channel's sources has vanished without finishing, and nothing has taken its place: its own name
-// anywhere, or else a newcomer, once it is known to be gone. A flapping source counts too, since it may be away.
+// anywhere, or else a newcomer, once it is known to be gone. A flapping source counts too, since it may be away. So does an unheededSource.
 func (t *Table) Lost(channel string) bool {
 	if c := t.channels[channel]; c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.unstable }) {
 		return true
 	}
-	return len(t.departures(channel).lost) > 0
+	return len(t.departures(channel).lost) > 0 || len(t.unheeded[channel]) > 0
 }
 
 // FinishedAt returns when the last of a channel's sources left, if every one has finished or been replaced. Otherwise it returns the zero time.
 func (t *Table) FinishedAt(channel string) time.Time {
+	if len(t.unheeded[channel]) > 0 {
+		return time.Time{}
+	}
 	words := t.words.byChannel[channel]
 	if len(words) == 1 && words[0].partnered { // every relay that knew of its partner has restarted
 		return time.Time{}

@@ -46,18 +46,19 @@ func (t *Table) LostSources() (n int) {
 // missed is LostSources for one channel.
 func (t *Table) missed(channel string) (n int) {
 	for _, w := range t.words.byChannel[channel] {
-		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && !w.dismissed {
+		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && (w.dismissed == 0 || t.cfg.Match != nil && w.dismissed == hash(t.cfg.Match(channel))) {
 			n++
 		}
 	}
 	return n
 }
 
-// Dismiss takes a channel out of LostChannels, and its sources out of LostSources, at every relay until another goes. Its viewers are told nothing new.
-func (t *Table) Dismiss(channel string) {
+// Dismiss takes a channel out of LostChannels, and its sources out of LostSources, until another goes.
+// That holds at every relay whose line-up no longer has a pattern for it. Its viewers are told nothing new.
+func (t *Table) Dismiss(channel, match string) {
 	for _, w := range t.words.byChannel[channel] {
-		if !w.Present && !w.dismissed {
-			w.dismissed = true
+		if !w.Present && w.dismissed == 0 {
+			w.dismissed = hash(match)
 			t.flood(nil, channel, *w)
 		}
 	}

@@ -37,8 +37,10 @@ type planner struct {
 
 func (t *Table) list(r *record, worded bool) {
 	if r.ingress.shunned {
+		t.noteUnheeded(r, true)
 		return
 	}
+	t.dropUnheeded(r.channel, func(u unheededSource) bool { return u.source == r.source && !t.holds(u.ingress, r.sourceKey) })
 	c, idle := t.channels[r.channel], t.idle(r.channel)
 	if c == nil {
 		c = &channel{name: r.channel}
@@ -52,6 +54,7 @@ func (t *Table) list(r *record, worded bool) {
 
 func (t *Table) unlist(r *record, fate Fate, worded bool) {
 	if r.ingress.shunned {
+		t.noteUnheeded(r, fate == Lost && !t.present(r.sourceKey))
 		return
 	}
 	c := t.channels[r.channel]

@@ -3,12 +3,9 @@ package route_test
 import (
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestARemovedRelaysTakeIsLearntWhicheverFileChangesFirst(t *testing.T) {
-	knownbug.Always(t, `e has taken "", want "backup"`)
 	m := start(t, "e-a-b-x", "main@a", "backup@b")
 	m.takeAt("x", "backup", 1)
 	m.Host("x").Crash()

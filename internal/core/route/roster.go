@@ -71,7 +71,7 @@ func (t *Table) receiveRoster(from *peer, theirs rosterItem) {
 		if w, known := t.words.of(key); known {
 			w.newcomer = false
 			if t.store(key.channel, w); t.crashedUnseen(from, theirs, &w) {
-				w.Fate, w.At, w.Replaced, w.dismissed, w.generation = Lost, t.now.Add(-theirs.idle), false, false, w.generation+1
+				w.Fate, w.At, w.Replaced, w.dismissed, w.generation = Lost, t.now.Add(-theirs.idle), false, 0, w.generation+1
 				t.adopt(key.channel, w)
 				t.flood(from, key.channel, w)
 			}

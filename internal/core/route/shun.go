@@ -20,6 +20,7 @@ type vouchedItem takeItem
 
 // Admit names the only relays that this one trusts. With no names it trusts all.
 func (t *Table) Admit(now time.Time, relays []string) {
+	trusted := slices.DeleteFunc(slices.Sorted(maps.Keys(t.takes)), func(channel string) bool { return t.shuns(t.takes[channel].Relay) })
 	t.now, t.admitted = now, map[string]bool{}
 	for _, name := range relays {
 		t.admitted[name] = true
@@ -36,6 +37,13 @@ func (t *Table) Admit(now time.Time, relays []string) {
 			t.adoptTake(nil, takeItem{Take: k})
 		}
 	}
+	for _, channel := range trusted {
+		for _, p := range t.peers {
+			if k := t.takes[channel].Take; p.offered && t.shuns(k.Relay) {
+				t.putOf6(p, vouchedItem{Take: k})
+			}
+		}
+	}
 	t.charters.stale = true
 	t.flush()
 }
@@ -48,11 +56,49 @@ func (t *Table) setShunned(n *node, shunned bool) {
 	for _, key := range slices.SortedFunc(maps.Keys(n.records.all), sourceKey.compare) {
 		if n.shunned = false; shunned {
 			t.unlist(n.records.all[key], Live, false)
+			t.noteUnheeded(n.records.all[key], true)
 		} else {
 			t.list(n.records.all[key], false)
 		}
 	}
-	n.shunned, t.reshaped = shunned, true
+	if n.shunned, t.reshaped = shunned, true; !shunned {
+		t.forgetUnheeded(n)
+	}
+}
+
+// An unheededSource has entered at a shunned relay, and not finished. The others may be playing it,
+// so it holds back its channel's end for as long as that relay is in reach.
+type unheededSource struct {
+	source  string
+	ingress lifeID
+}
+
+// maxUnheeded is how many a channel keeps.
+const maxUnheeded = 16
+
+func (t *Table) noteUnheeded(r *record, unfinished bool) {
+	u := unheededSource{r.source, r.ingress.id}
+	if t.dropUnheeded(r.channel, func(o unheededSource) bool { return o == u }); unfinished && len(t.unheeded) < MaxMeshSources {
+		all := append(t.unheeded[r.channel], u)
+		t.unheeded[r.channel] = all[max(len(all)-maxUnheeded, 0):]
+		t.noteChange(r.channel)
+	}
+}
+
+func (t *Table) forgetUnheeded(n *node) {
+	for _, channel := range slices.Sorted(maps.Keys(t.unheeded)) {
+		t.dropUnheeded(channel, func(u unheededSource) bool { return u.ingress == n.id })
+	}
+}
+
+func (t *Table) dropUnheeded(channel string, which func(unheededSource) bool) {
+	if !slices.ContainsFunc(t.unheeded[channel], which) {
+		return
+	}
+	if t.unheeded[channel] = slices.DeleteFunc(t.unheeded[channel], which); len(t.unheeded[channel]) == 0 {
+		delete(t.unheeded, channel)
+	}
+	t.noteChange(channel)
 }
 
 // hearTake deals with a take from a peer, or from a publisher if that is nil.

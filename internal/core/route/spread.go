@@ -135,14 +135,14 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}
 	if known && order == 0 && theirs.redates(&ours) {
-		order, theirs.Replaced, theirs.dismissed = 1, theirs.Replaced || ours.Replaced, theirs.dismissed || ours.dismissed
+		order, theirs.Replaced, theirs.dismissed = 1, theirs.Replaced || ours.Replaced, max(theirs.dismissed, ours.dismissed)
 		it.flooded = true
 	}
 	merged.newcomer = theirs.newcomer && (!known || ours.newcomer && ours.life == theirs.life)
 	switch {
 	case known && order == 0:
 		merged.Replaced = ours.Replaced || theirs.Replaced
-		merged.dismissed = ours.dismissed || theirs.dismissed && ours.leftWith(&theirs)
+		merged.dismissed = max(ours.dismissed, theirs.dismissed*uint64(bit(ours.leftWith(&theirs))))
 	case known && order < 0:
 		if ours.life != theirs.life { // its writer may never have been told of ours
 			t.pending = true
@@ -206,7 +206,10 @@ func (it wordedItem) append(b []byte) []byte { return appendHead(b, kindWorded, 
 
 func (it wordItem) append(b []byte) []byte {
 	b = appendHead(b, kindWord, it.life, it.generation)
-	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.sole)<<5|bit(it.dismissed)<<6)
+	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.sole)<<5|bit(it.dismissed != 0)<<6)
+	if it.dismissed != 0 {
+		b = binary.BigEndian.AppendUint64(b, it.dismissed)
+	}
 	for _, text := range []string{it.channel, it.Source, it.Ingress, it.Health.Record} {
 		b = appendString(b, text)
 	}
@@ -220,7 +223,9 @@ func (r *reader) word() (it wordItem) {
 	it.life, it.generation = lifeID(r.fixed()), r.number("generation", math.MaxInt64)
 	it.Fate = Fate(r.number("fate of a source", uint64(Live)))
 	flags := r.number("flags of a word", 127)
-	it.dismissed = flags&64 != 0
+	if flags&64 != 0 {
+		it.dismissed = r.fixed()
+	}
 	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered, it.sole = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0, flags&32 != 0
 	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
 	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)

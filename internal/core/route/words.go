@@ -44,8 +44,8 @@ type Word struct {
 	Present bool
 	// Replaced: a newcomer, or the channel's next programme, has taken its place.
 	Replaced bool
-	// dismissed: its channel was retired after it had gone. See Dismiss.
-	dismissed bool
+	// dismissed is the hash of the entry that was taken out of a line-up after it had gone, or 0. See Dismiss.
+	dismissed uint64
 	// At is when it left or went out of reach. It is later than the truth by the time that the word spent on links.
 	At time.Time
 	// Health is its last record that Config.Outdates chose to keep, and HealthUntil when that ceased to stand.
@@ -125,7 +125,9 @@ func (s *words) count(channel string, w *Word, sign int) {
 
 // store makes w its source's word.
 func (t *Table) store(channel string, w Word) {
-	w.dismissed = w.dismissed && !w.Present
+	if w.Present {
+		w.dismissed = 0
+	}
 	s := &t.words
 	i, held := s.find(sourceKey{channel, w.Source})
 	if held {
