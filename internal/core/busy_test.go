@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -86,6 +87,68 @@ func TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp(t *testing.T) {
 			m.run(32 * time.Second)
 			s.wantOnlyWholeGroups(t)
 			s.wantUnbroken(t, 1)
+		})
+	}
+}
+
+// sentBy returns a source of each kind that states no count of frames, whose frames are sent at the given times.
+func sentBy(sent func(time.Duration) time.Duration) map[string]programme {
+	period := media.Declaration{Period: 2 * time.Second}
+	return map[string]programme{
+		"undeclared":              {sent: sent},
+		"times of sending":        {sent: sent, stamp: sent},
+		"no timestamps":           {sent: sent, unstamped: true},
+		"media time":              {sent: sent, captured: true},
+		"a period":                {sent: sent, declared: period},
+		"a period, no timestamps": {sent: sent, declared: period, unstamped: true},
+	}
+}
+
+func wantShortGroupSkipped(t *testing.T, how string, sent func(time.Duration) time.Duration) {
+	for name, p := range sentBy(sent) {
+		t.Run(name+"/"+how, func(t *testing.T) {
+			t.Parallel()
+			m := pair(t)
+			p.frames = cutting(19, 26)
+			m.airVideo("in1", "main", 0, p)
+			s := m.view("video", media.DefaultBudget)
+			m.run(24 * time.Second)
+			s.wantOnlyWholeGroups(t)
+			s.wantUnbroken(t, 1)
+		})
+	}
+}
+
+func TestAShortGroupIsSkippedThoughItsFramesComeUnevenly(t *testing.T) {
+	for _, longest := range []time.Duration{120 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
+		for seed := range uint64(50) {
+			wantShortGroupSkipped(t, fmt.Sprint(longest, "/", seed), onABusyMachine(rand.New(rand.NewPCG(seed, 0)), longest, time.Minute))
+		}
+	}
+}
+
+// The short group runs from 38 to 39 s.
+func TestAShortGroupIsSkippedThoughItsSourceHasOneHiccup(t *testing.T) {
+	for at := 37800 * time.Millisecond; at <= 40*time.Second; at += 100 * time.Millisecond {
+		wantShortGroupSkipped(t, at.String(), heldUp(at, at+300*time.Millisecond))
+	}
+}
+
+// Each group comes a little sooner than the last, so the eleventh that is late comes just under 20 s after the first.
+func TestASourceOfWholeGroupsIsServedAsSoonAsItIsLateForGood(t *testing.T) {
+	for name, p := range sentBy(func(at time.Duration) time.Duration {
+		at = at.Truncate(2*time.Second) + 2*time.Second
+		return stepAt(40*time.Second, 5*time.Second)(at) - at/1000
+	}) {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			m.airVideo("in1", "main", 0, p)
+			s := m.view("video", media.DefaultBudget)
+			m.run(64500*time.Millisecond - m.clock())
+			before := len(s.groups)
+			if m.run(3 * time.Second); s.times[before-1] > 40*time.Second || len(s.groups) == before {
+				t.Errorf("it was late from 45 s on, and groups came at %v", s.times)
+			}
 		})
 	}
 }

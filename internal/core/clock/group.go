@@ -32,6 +32,7 @@ type Group struct {
 	undated   bool          // and its first frames were stamped all at once
 	heldUntil time.Time     // it waits until then to see what follows
 	tail      bool          // and may lack its end
+	gap       time.Duration // the usual wait between frames, or more if its own have come bunched
 	unproven  bool          // see Track.doubt
 	dropped   bool
 }

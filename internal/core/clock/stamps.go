@@ -29,7 +29,7 @@ func (t *Track) beginByStamps(now time.Time, last, g *Group) time.Duration {
 			g.at = last.at - time.Duration(last.Place-g.Place)*t.period()
 		}
 		return 0
-	case t.stamps.Pardon():
+	case t.stamps.Pardon(now, now.Sub(last.Begun) <= t.period()+lateAt):
 		t.recount.leeway = 0
 	}
 	next := last != nil && g.Place == last.Place+1

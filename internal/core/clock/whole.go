@@ -1,6 +1,10 @@
 package clock
 
-import "time"
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/timetable"
+)
 
 // A group that its source finishes early may have been cut, or be the last before a change of scene, a rest or
 // the end. What follows tells which, so its End waits. One with a frame fewer than the others may have lost its
@@ -8,8 +12,8 @@ import "time"
 
 const (
 	seamSlack = 30 * time.Millisecond // beyond the source's usual gap between frames
-	// A source with longer gaps than maxSeamWait sends in batches. It is waited for only if it states enough to settle the matter.
-	maxSeamWait, maxBatchWait = 150 * time.Millisecond, 600 * time.Millisecond
+	// A group that lacks one frame, or several, doesn't wait for a source with longer gaps than these.
+	maxSeamWait, maxTailWait = 150 * time.Millisecond, 600 * time.Millisecond
 	// alikeGroups in a row show that a count doesn't vary. One is enough if it has manyFrames, as no caption does.
 	alikeGroups, manyFrames = 3, 10
 	// Groups under leastTail are sound's. After almost any mute, the next begins about where it would have.
@@ -52,12 +56,10 @@ func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool
 		if len(r.recent) == 0 {
 			frame = g.frame()
 		}
-		// One that is finished only when the next is due had a still picture, or dropped frames. Without
-		// both a period and media time to go by, any delay in finishing it may be that.
+		// One that is finished only when the next is due had a still picture, or dropped frames.
 		wait, lacks := max(gap, frame)+seamSlack, period-frame-g.played()
-		prompt := wait <= maxSeamWait && now.Sub(g.Grew) < wait || g.kind == Stamps && t.claims.believed() && wait <= maxBatchWait
-		if prompt && now.Sub(g.Grew) < lacks/2 && lacks > frame*3/2 {
-			g.heldUntil, g.tail = now.Add(lacks+wait+lateAt), true
+		if wait <= maxTailWait && now.Sub(g.Grew) < lacks/2 && lacks > frame*3/2 {
+			g.heldUntil, g.tail, g.gap = now.Add(lacks+wait+lateAt), true, max(gap, frame*time.Duration(g.Frames)-g.played())
 		}
 	}
 }
@@ -78,7 +80,7 @@ func (t *Track) mayBeCut(now time.Time, g *Group) bool {
 	if stated && len(r.recent) >= alikeGroups && r.frames > fewFrames && r.fill(t.claims.Period) {
 		return true // however many frames they had
 	}
-	return r.fixed() && (len(r.recent) >= alikeGroups && r.frames > fewFrames && (r.steady || stated) || r.frames >= manyFrames && len(r.recent) < alikeGroups)
+	return r.fixed() && (len(r.recent) >= alikeGroups && r.frames > fewFrames && (r.steady || stated) || r.frames >= manyFrames)
 }
 
 // FollowedBy takes the group after g once that has a frame, and reports whether g was waiting for it.
@@ -88,7 +90,7 @@ func (t *Track) FollowedBy(g, next *Group) bool {
 	}
 	if g.heldUntil = (time.Time{}); g.tail {
 		period, turn := t.period(), next.First-g.First
-		g.dropped = (turn-period).Abs() <= period/20 && turn-g.Reach > g.frame()+period/20
+		g.dropped = timetable.LeavesHole(turn-period, turn-g.Reach, period, g.frame(), g.gap, g.kind == Stamps)
 	} else {
 		g.Seamless = g.meets(next)
 	}

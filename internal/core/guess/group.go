@@ -26,6 +26,7 @@ type Group struct {
 	seamless  bool // it has a frame fewer than usual, but none is missing
 
 	usual time.Duration // the length that it has fallen short of; see Track.AwaitTail
+	gap   time.Duration // the usual wait between frames, or more if its own have come bunched
 	ended time.Time     // when that was
 	cut   bool
 	still time.Duration // see Track.noteStill

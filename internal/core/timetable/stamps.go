@@ -115,4 +115,10 @@ func (t *Stamps) arrive(now time.Time, rise time.Duration) {
 }
 
 // Pardon makes a source that has been late for good the live edge, and reports whether it did. Call it between groups, as it makes dates later.
-func (t *Stamps) Pardon() bool { return t.forgive(t.heard) }
+// The wait since the last frame counts if the next group has begun on time, as a source of whole groups waits for nearly all of each.
+func (t *Stamps) Pardon(now time.Time, onTime bool) bool {
+	if !onTime {
+		now = t.heard
+	}
+	return t.forgive(now)
+}
