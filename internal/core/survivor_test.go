@@ -101,3 +101,54 @@ func TestASourceThatFellBehindUnwatchedMayHaveBeenTheEarlier(t *testing.T) {
 	}
 	s.wantNoOlderThan(t, p, media.DefaultBudget)
 }
+
+// Another edge watched both sources, until the viewer's came: soon after the earlier one had died, or long after.
+func TestAnEdgeThatHeardOnlyTheSurvivorIsToldItsLag(t *testing.T) {
+	const ms = time.Millisecond
+	for _, comes := range []time.Duration{37 * time.Second, 64 * time.Second} {
+		for _, c := range []struct{ budget, skew, late time.Duration }{
+			{4000 * ms, 0, 1700 * ms}, {4000 * ms, 150 * ms, 1700 * ms}, {4000 * ms, 450 * ms, 1700 * ms}, {2600 * ms, 450 * ms, 300 * ms},
+		} {
+			t.Run(fmt.Sprint(comes, c), func(t *testing.T) {
+				m, p := pair(t), cutBy(func(int) int { return 50 })
+				p.declared = byLibrary
+				main := m.airVideo("in1", "main", 0, p)
+				p.sent = func(at time.Duration) time.Duration { return stepAt(70*time.Second, c.late)(at) + c.skew }
+				m.airVideo("in2", "backup", 100, p)
+				other := m.watch("in1", "news", "video")
+				m.run(10 * time.Second)
+				main.leave(false)
+				m.run(comes - 2*time.Second - m.clock())
+				other.watch.Close(m.now)
+				m.run(2 * time.Second)
+				s := m.view("video", c.budget)
+				if m.run(88*time.Second - m.clock()); 2*time.Second+c.skew+c.late < c.budget && (s.skipped() > 0 || s.longestGap() > c.budget) {
+					t.Errorf("groups came at %v", s.times)
+				}
+				if s.wantNoOlderThan(t, p, c.budget); len(s.groups) < int((68*time.Second-comes)/(2*time.Second)) {
+					t.Errorf("only %d groups came", len(s.groups))
+				}
+			})
+		}
+	}
+}
+
+// The edge holds a source's first groups until its partner has ended them too. A library counts their doubt against its budget.
+func TestAShortBudgetHasRoomForTheFirstGroupsOfASkewedPair(t *testing.T) {
+	const budget, way = 3 * time.Second, 150 * time.Millisecond
+	for name, p := range sentBy(unchanged) {
+		t.Run(name, func(t *testing.T) {
+			m := pair(t)
+			m.airVideo("in1", "main", 0, p)
+			m.airVideo("in2", "backup", 100, sentBy(stepAt(0, 400*time.Millisecond))[name])
+			s := m.view("video", media.DefaultBudget)
+			m.run(11 * time.Second)
+			s.wantUnbroken(t, 0)
+			for i, g := range s.groups {
+				if age := s.times[i] - g.Born.Sub(m.start); age+media.Margin(g.Doubt, budget, 2*time.Second)+way > budget {
+					t.Errorf("group %d came at the age of %v, with %v of doubt", g.Seq, age, g.Doubt)
+				}
+			}
+		})
+	}
+}

@@ -18,3 +18,5 @@ One with a period and no timestamps keeps 150 ms. The allowance had hidden that 
 `TestALoneSourceThatFallsBehindWithinTheBudgetLosesNoGroups` has lost its mark.
 
 **Cost.** A pair's survivor of cost 0 that says nothing, outside the line-up, is taken for a lone source once every relay has restarted.
+
+**Narrowed since.** If the survivor's ingress has stayed up and edges have kept watching, it [tells them the lead](survivor-loses-groups-within-the-budget.md), whether or not they know of the partner.

@@ -43,7 +43,7 @@ holds the live edge to its last dates for 20 s, and the survivor's groups are 0.
 
 A period failed one draw at first, because such delays contradicted it. `TestASurvivorIsServedAfterItsPartnerWasHeldUpAndCrashed` is marked for a track with no clock. Other draws lose one to three groups, which fits the skipped lite-04 groups.
 
-The short group: a sender that is held up for 0.5 s after it makes it look like the last before a rest. With a period it is skipped (`TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`).
+The short group: a sender that is held up for 0.5 s after it makes it look like the last before a rest. With a period it is skipped (`TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`). Far shorter delays did it too, which is [fixed](uneven-frames-let-a-short-group-pass.md).
 
 These have the symptoms that were seen, but the original runs kept too little to prove that they had the same causes. The mute was not brought back: moq's browser publisher, muted for 12 s, returns within 2 s with `renumbered`.
 

@@ -24,7 +24,7 @@ A source that means to finish a group early, and begins the next on the same gri
 | Lacks one frame | A count that varies, as with AAC |
 | Is of a period under 250 ms | The last sound before a mute |
 
-So does one that comes in batches, whose end would wait too long. With a standby, a first group passes only if it has one frame or lacks less than about 0.3 s.
+So does one that comes in batches [over 0.6 s apart](uneven-frames-let-a-short-group-pass.md), whose end would wait too long. With a standby, a first group passes only if it has one frame or lacks less than about 0.3 s.
 Declare `frames`, or publish with the Go library or `hitless publish`. `TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes` is marked as expected to fail.
 
 **Tried.** Skipping all that falls short of an exact count [lost those groups](groups-that-are-meant-to-be-short-are-lost.md) in ordinary use.
@@ -32,6 +32,6 @@ Declare `frames`, or publish with the Go library or `hitless publish`. `TestAnUn
 **Not tried.** Holding the group across a hang-up, in case the source is back before the next is due. It could only change which history loses: a lost connection is no sign of a cut, since a publisher that exits without closing leaves one too,
 and the next programme may follow on the same grid.
 
-**Since each track has [one clock](../one-clock.md).** A period now decides: a group that is finished early and is followed by a hole, a silence or a hang-up is not whole, however often that happens. With media time that includes a source's first. `TestAPeriodSaysThatAShortGroupBeforeACrashIsNotWhole` and `TestAPeriodSaysThatEveryGroupWhichLeavesAHoleIsNotWhole` pass. A lone source with no period is judged as above, and a group that lacks one frame, or comes in batches, still needs `frames`.
+**Since each track has [one clock](../one-clock.md).** A period now decides: a group that is finished early and is followed by a hole, a silence or a hang-up is not whole, however often that happens. With media time that includes a source's first. `TestAPeriodSaysThatAShortGroupBeforeACrashIsNotWhole` and `TestAPeriodSaysThatEveryGroupWhichLeavesAHoleIsNotWhole` pass. A lone source with no period is judged as above, and a group that lacks one frame, or comes in such batches, still needs `frames`.
 
 `TestALoneSourcesGroupThatLacksOneFrameIsSkipped` marks the group that lacks one frame.

@@ -447,7 +447,7 @@ func report(t testing.TB, name string, r *Record, findings []Finding) {
 	t.Logf("%d subscriptions, %d events, %d hiccups, findings %v", len(r.Watches), events, len(r.Hiccups), counts)
 	switch {
 	case counts["void"] == 0 && known > 0:
-		t.Skipf("known bug: %d subscriptions started or resumed late, with a short budget or after a second fault", known)
+		t.Skipf("known bug: %d subscriptions resumed late, with a short budget or after a second fault", known)
 	case counts["void"] == 0:
 	case *faults:
 		t.Errorf("void: the recorder's timers ran late, so this run shows nothing; use a quieter machine")

@@ -37,7 +37,7 @@ type Finding struct {
 	Who     string
 	What    string
 	Void    bool // it is about time, and the recorder itself ran late just then
-	Known   bool // it is a late start or resumption that docs/known-issues.md lists
+	Known   bool // it is a late resumption that docs/known-issues.md lists
 }
 
 // Judge checks a record against every promise.
@@ -245,7 +245,6 @@ func (c *hearing) playback() {
 			if !c.findLate("P2", deadline, overdue(c.groups[i], slot, deadline), "slot %d ended at %.2f, but slot %d came at %.2f", slot, end.Seconds(), c.groups[i].Slot, c.groups[i].At.Seconds()) {
 				quiet = c.groups[i].At
 			}
-			c.findings[len(c.findings)-1].Known = i == 0 && slot <= 1 && c.undeclaredAndSkewed() && c.lostToBudget(slot, c.groups[i])
 		case c.groups[i].Slot == slot && c.groups[i].At > end+margin:
 			c.findTimed("target", end, "slot %d came %.2f s after its end", slot, (c.groups[i].At - end).Seconds())
 		case c.groups[i].Slot == slot || i == 0:
@@ -298,12 +297,6 @@ func (c *hearing) isKnown(clock Span, slot int, next Event) bool {
 		slices.ContainsFunc(c.r.Faults, func(f Fault) bool {
 			return !f.Planned && f.At > clock.From && clock.has(f.At) && next.At <= f.At+resume && c.inTheWay(f, slot)
 		})
-}
-
-// undeclaredAndSkewed reports whether the channel has a source that declares no period, and runs apart from another.
-func (c *hearing) undeclaredAndSkewed() bool {
-	lives := c.lives()
-	return slices.ContainsFunc(lives, func(l *Life) bool { return !l.Declared && l.Skew != lives[0].Skew })
 }
 
 // lostToBudget reports whether a viewer with a short budget skipped just one group, and had the next on time.

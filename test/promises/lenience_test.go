@@ -81,13 +81,3 @@ func TestOnlyASecondFaultInAGroupsWayMakesALateResumptionAKnownBug(t *testing.T)
 		}
 	}
 }
-
-func TestALateStartIsAKnownBugOnlyOnASkewedPairThatDeclaresNothing(t *testing.T) {
-	for _, standby := range []Life{{Skew: sec * 4 / 10}, {Skew: sec * 4 / 10, Declared: true}, {}} {
-		r, w := healthy()
-		r.Lives[1].Skew, r.Lives[1].Declared = standby.Skew, standby.Declared
-		if known := (&hearing{r: r, w: w}).undeclaredAndSkewed(); known != (standby.Skew > 0 && !standby.Declared) {
-			t.Errorf("it is %v for %+v", known, standby)
-		}
-	}
-}

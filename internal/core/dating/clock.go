@@ -26,6 +26,7 @@ type Clock struct {
 	First      Mark
 	onPace     Mark // since which it has neither gained nor lost time
 	past       []Mark
+	ended      Mark          // its latest whole group
 	lengths    []wire.Length // of its latest groups
 	feed       wire.FeedTime // of its mark
 	heir       heir
@@ -102,6 +103,9 @@ func (e *Edge) Hear(now time.Time, c *Feed) {
 	}
 	if r.Head >= k.Seq { // a slower path to the same source brings older news
 		k.Mark, k.whole, k.leeway, k.slip, k.feed = Mark{r.Head, r.Born}, r.Whole, r.Leeway, r.Slip, r.Feed
+		if r.Whole {
+			k.ended = k.Mark
+		}
 		k.Shift, k.covered, k.vouched = shift, r.Cover > 0, r.Basis == media.Stamped
 		k.withdrawn = r.Period == 0 && (k.withdrawn || k.own.Period > 0)
 		k.own = cadence{r.Period, r.Steady, r.Basis == media.Declared}

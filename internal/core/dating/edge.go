@@ -85,7 +85,8 @@ func (e *Edge) Compare(now time.Time) {
 	e.playing = e.track.Playing() && now.Sub(e.position.At) < OutageAfter
 	e.align(now)
 	e.notePartners()
-	e.inDoubt = e.leadUnknown(now)
+	e.told = e.toldOfLead()
+	e.inDoubt = e.leadUnknown(now) && !e.told
 	e.learnCover()
 	e.comparing, e.changes = false, e.changes+1
 	e.shareLateness(now)

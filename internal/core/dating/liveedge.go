@@ -71,6 +71,7 @@ type Edge struct {
 	paired        bool      // the track has had two sources
 	sighted       bool      // some clock has been
 	uneven        bool      // its groups have differed in length since all its sources last ran
+	told          bool      // see toldOfLead
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
 }
 

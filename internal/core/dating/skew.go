@@ -50,10 +50,9 @@ func (e *Edge) leadUnknown(now time.Time) bool {
 	return e.anySource(unsighted)
 }
 
-// bequeath leaves the lead of a source that no longer tells the time with those that were seen beside it. That takes
-// declared periods: any other count's error grows with each group.
+// bequeath leaves the lead of a source that no longer tells the time with those that were seen beside it.
 func (e *Edge) bequeath(gone *Clock) {
-	measured := func(k *Clock) bool { return k.sighted && k.Declared && !k.Unstamped && !k.misaligned }
+	measured := func(k *Clock) bool { return k.sighted && k.exact() }
 	for _, k := range e.clocks {
 		if k.Source.Name != gone.Source.Name && measured(k) && measured(gone) && gone.slip < LagStep {
 			if k.trailed = max(k.trailed, e.behind(k)+gone.trailed); !slices.Contains(k.outlived, gone.Source.Name) {
@@ -61,6 +60,51 @@ func (e *Edge) bequeath(gone *Clock) {
 			}
 		}
 	}
+}
+
+// exact reports whether a lead over k, or k's own, can be carried on. Without a declared period the error grows with each group.
+func (k *Clock) exact() bool { return k.Declared && !k.Unstamped && !k.misaligned }
+
+// Measured is what to tell c's ingress, for the sake of edges that never hear its source's partner. See wire.Want.
+func (e *Edge) Measured(now time.Time, c *Feed) bool {
+	if c.Clock == nil || e.inDoubt {
+		return false
+	}
+	lasts := !slices.ContainsFunc(e.clocks, func(k *Clock) bool { return !k.exact() })
+	if e.told {
+		return c.Report.Measured && lasts
+	}
+	slipped := slices.ContainsFunc(e.clocks, func(k *Clock) bool { return k.slip >= LagStep && len(k.outlived) == 0 }) ||
+		max(e.position.slip, e.behind(c.Clock)) >= max(c.Report.Lag, c.Report.Slip)+LagStep // by more than its ingress knows of
+	return e.paired && e.Steady && c.Clock.sighted && !slipped && e.hasAtMostTwoSources() && (lasts || !e.lacksASource(now))
+}
+
+// toldOfLead reports whether only one source of a pair tells the time here, and other edges have measured how far it trails.
+func (e *Edge) toldOfLead() bool {
+	return slices.ContainsFunc(e.Feeds, func(c *Feed) bool {
+		return c.Report.Measured && len(e.clocks) == 1 && e.clocks[0] == c.Clock && c.Live() && c.Clock.Steady && e.hasAtMostTwoSources()
+	})
+}
+
+func (e *Edge) hasAtMostTwoSources() bool {
+	first := e.active.Source.Name
+	second := first
+	return !e.anySource(func(name string) bool {
+		if second == first {
+			second = name
+		}
+		return name != first && name != second
+	})
+}
+
+// endedByAll reports whether every source has finished a group, and began it within the allowed skew of born. None can
+// then be earlier, though the track may be too young for their leads to be known.
+func (e *Edge) endedByAll(seq media.Seq, born time.Time) bool {
+	return !e.anySource(func(name string) bool {
+		return !slices.ContainsFunc(e.clocks, func(k *Clock) bool {
+			return k.Source.Name == name && !k.misaligned && !k.opening.unheard && k.ended.Seq == seq && k.ended.Born.Sub(born).Abs() <= maxSkew+LagStep
+		})
+	})
 }
 
 // anySource asks of each source that the channel has, has had or should have. One that
@@ -111,7 +155,7 @@ func (e *Edge) slipAt(seq media.Seq, born time.Time) time.Duration {
 // slipped returns how much earlier than born a group began, as far as this edge or an ingress has seen dates slip.
 // A source that never had a partner is the live edge once it is called live again, so its own slip doesn't count.
 func (e *Edge) slipped(seq media.Seq, born time.Time) time.Duration {
-	if !e.paired {
+	if !e.paired && !e.told {
 		return 0
 	}
 	slip := e.slipAt(seq, born)
@@ -123,13 +167,16 @@ func (e *Edge) slipped(seq media.Seq, born time.Time) time.Duration {
 	return slip
 }
 
-// Lead returns how much earlier than born a group of c's began at a source that has gone, if this edge saw them both.
+// Lead returns how much earlier than born a group of c's began at a source that has gone, if an edge saw them both.
 // The slip bounds that, since it falls when c's source catches up.
 func (e *Edge) Lead(c *Feed, seq media.Seq, born time.Time) time.Duration {
-	if c.Clock == nil || len(c.Clock.outlived) == 0 {
-		return 0
+	switch {
+	case c.Clock != nil && len(c.Clock.outlived) > 0:
+		return min(c.Clock.trailed, e.slipped(seq, born))
+	case e.told && c.Report.Measured:
+		return c.Report.Slip
 	}
-	return min(c.Clock.trailed, e.slipped(seq, born))
+	return 0
 }
 
 // notePartners finds out whether the track has ever had two sources.
@@ -145,7 +192,7 @@ func (e *Edge) doubt(seq media.Seq, born time.Time, late time.Duration) time.Dur
 	switch {
 	case !e.inDoubt && !e.paired && e.active != nil && e.active.Report.Unstamped:
 		return LateAllowance // its period gives its dates, but only arrivals say where that begins
-	case !e.inDoubt:
+	case !e.inDoubt, e.paired && e.endedByAll(seq, born):
 		return doubt
 	case !e.paired, late > maxSkew+LagStep && !e.track.Playing():
 		return maxSkew // the copy's own date bounds nothing

@@ -28,9 +28,10 @@ type Feed struct {
 	carried  time.Time // when it began to ask for frames
 	forgone  media.Seq // what a requester has raised its From to since the last request, or 0
 	upstream wire.Report
-	lag      lag   // at the ingress
-	stray    stray // likewise
-	pace     pace  // likewise
+	lag      lag     // at the ingress
+	stray    stray   // likewise
+	measured measure // likewise
+	pace     pace    // likewise
 	backlog  backlog
 	held     held
 	// An ingress goes on caching for a while as a requester that has left asked, since its viewers may turn up at another relay.
@@ -80,7 +81,7 @@ func (f *Feed) merged() wire.Want {
 	need, primary := media.MaxBudget, false
 	for _, r := range f.requesters {
 		all.Keep, all.Lag, all.Stray = max(all.Keep, r.want.Keep), max(all.Lag, r.want.Lag), all.Stray || r.want.Stray
-		if r.want.Carry {
+		if all.Measured = all.Measured || r.want.Measured; r.want.Carry {
 			all.Timed, need = all.Timed || r.want.Timed, min(need, cmp.Or(r.want.Need, r.want.Keep))
 			primary, all.Behind, all.Margin = primary || !r.want.Spare, max(all.Behind, r.want.Behind), max(all.Margin, r.want.Margin)
 		}
@@ -120,8 +121,7 @@ func (f *Feed) request(now time.Time) {
 			f.opened = true
 			f.table.cfg.Open(now, f)
 		}
-		f.lag.update(now, want.Lag, &f.upstream)
-		f.stray.update(now, want)
+		f.hearEdges(now)
 		f.publish()
 		return
 	}
@@ -269,8 +269,7 @@ func (f *Feed) Apply(now time.Time, m wire.Message) {
 		newLife := m.Life != f.upstream.Life
 		if f.upstream = m.Report; f.local() {
 			f.keepFor(f.asked)
-			f.lag.update(now, f.asked.Lag, &f.upstream)
-			f.stray.update(now, f.asked)
+			f.hearEdges(now)
 			f.pace.update(now, (f.AskedByPeer() || f.viewers > 0) && f.lag.now <= onPace, &f.upstream)
 		} else if newLife && f.resumed && f.asked.Carry && f.recounts() {
 			f.asked.From = maxSeq // so that the request is made again, from where it was meant to start
@@ -399,7 +398,7 @@ func (f *Feed) publish() {
 	}
 	if f.local() {
 		report.Lag, report.Stray, report.Slip = f.lag.now, f.stray.now, max(report.Slip, f.lag.skew)
-		report.Established = f.pace.established
+		report.Established, report.Measured = f.pace.established, f.measured.holds(&f.lag, &f.upstream)
 	}
 	// Backlogs come with overload, and a report goes to every relay downstream. So a wait is news only
 	// when it passes 0.2 s, 0.4 s and so on, or has halved, and watchers are told only that there is one.

@@ -71,3 +71,36 @@ func (s *stray) update(now time.Time, told wire.Want) {
 		s.now = false
 	}
 }
+
+// measure is the edges' word that a lag, or the lack of one, is a partner's whole lead. It outlasts them as a lag does.
+type measure struct {
+	life  wire.Life // that it holds for
+	said  bool      // by some edge, now
+	until time.Time // once none does
+}
+
+func (m *measure) update(now time.Time, told wire.Want, r *wire.Report) {
+	switch {
+	case told.Measured && !m.said:
+		m.life = r.Life
+	case told.Measured:
+	case told.Lag > 0 || !m.said && now.After(m.until): // an edge that compares the two has withheld its word
+		m.life = 0
+	case m.said:
+		m.until = now.Add(lagHeld)
+	}
+	m.said = told.Measured
+}
+
+// holds reports whether the source's dates are still those that were measured.
+func (m *measure) holds(l *lag, r *wire.Report) bool {
+	const jitter = 50 * time.Millisecond
+	return m.life != 0 && m.life == r.Life && r.Slip < jitter && (l.told <= wire.NoLag || l.now > 0 || l.skew > 0)
+}
+
+// hearEdges takes what edges say of a local source.
+func (f *Feed) hearEdges(now time.Time) {
+	f.lag.update(now, f.asked.Lag, &f.upstream)
+	f.stray.update(now, f.asked)
+	f.measured.update(now, f.asked, &f.upstream)
+}

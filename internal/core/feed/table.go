@@ -283,7 +283,7 @@ func (t *Table) Flush(now time.Time) {
 		if len(f.requesters) > 0 {
 			continue
 		}
-		if f.idle, f.asked.Lag, f.asked.Stray = now, 0, false; !f.opened {
+		if f.idle, f.asked.Lag, f.asked.Stray, f.asked.Measured = now, 0, false, false; !f.opened {
 			t.close(f)
 		}
 	}

@@ -33,7 +33,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget}
 	// An ingress need not hear it by every detour. Until the counts have been compared, a lag would deny that one is astray.
 	if s.settledAtStart && (c.role == planned || c == s.active) {
-		want.Lag = s.edge.Lag(now, c.Clock, c.Want.Lag)
+		want.Lag, want.Measured = s.edge.Lag(now, c.Clock, c.Want.Lag), s.edge.Measured(now, c.Feed)
 		if c.Clock != nil && c.Clock.Reinstated(now) {
 			want.Lag = max(want.Lag, wire.NoLag) // its ingress would remember the lag for that long
 		}
@@ -45,7 +45,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
 		}
 	} else if c.role == retired {
-		want.Lag, want.Stray = c.Want.Lag, c.Want.Stray // it is about to be closed, which is not worth an update
+		want.Lag, want.Stray, want.Measured = c.Want.Lag, c.Want.Stray, c.Want.Measured // it is about to be closed, which is not worth an update
 	}
 	if c.Aligned() && s.duty(c) != watching {
 		// A short budget is one viewer's problem, and must not make a link shed what the others can use.

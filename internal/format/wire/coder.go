@@ -60,7 +60,7 @@ func octet[T ~uint8](c *coder, v *T) {
 
 // flags codes up to seven booleans in one byte, the first in the lowest bit.
 func (c *coder) flags(flags ...*bool) {
-	var bits uint8
+	var bits uint32
 	for i, f := range flags {
 		if *f {
 			bits |= 1 << i

@@ -60,6 +60,8 @@ type Want struct {
 	Skip  int           // frames of group From that the requester has already,
 	Life  Life          // and the life that they came from
 
+	// Measured says that this source and its one partner have been seen to keep time side by side, so the last Lag is all that it trails by.
+	Measured bool
 	// Forgoes raises From, which otherwise only falls while a feed carries. What waits of earlier groups is dropped.
 	Forgoes bool
 	// Spare asks for the frames as a second copy: each link sends them only while it has no primary frame waiting.
@@ -102,6 +104,8 @@ type Report struct {
 	Gap   time.Duration // the longest wait between its frames that is usual, 0 if unknown; whole ms
 	Lag   time.Duration // how far the ingress has been told that it trails another source; whole ms
 	Stray bool          // the ingress has been told that its numbers are not the channel's
+	// Measured says that the ingress has lately been told Want.Measured. Lag and Slip are then the partner's whole lead.
+	Measured bool
 	// Leeway is the most that Born can be late by, if the source was seen to count afresh, or else 0.
 	// The new count began no earlier than the old one stopped. Whole ms.
 	Leeway time.Duration

@@ -263,7 +263,7 @@ func (m *Unsubscribe) code(c *coder) kind {
 }
 
 func (w *Want) code(c *coder) {
-	c.flags(&w.Carry, &w.Stray, &w.Timed, &w.Spare, &w.Forgoes)
+	c.flags(&w.Carry, &w.Stray, &w.Timed, &w.Spare, &w.Forgoes, &w.Measured)
 	c.duration(&w.Keep, time.Millisecond)
 	c.duration(&w.Lag, time.Millisecond)
 	number64(c, &w.From)
@@ -285,7 +285,7 @@ func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
 	restarted, beats := m.Leeway != 0, m.Beat != Beat{}
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats)
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured)
 	number64(c, &m.Life)
 	octet(c, &m.Priority)
 	number64(c, &m.Timescale)

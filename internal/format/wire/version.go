@@ -27,8 +27,15 @@ func forVersion5(m Message) Message {
 	if _, ok := m.(Certificate); ok {
 		return nil
 	}
-	if m, ok := m.(Progress); ok {
-		m.Beat = Beat{}
+	switch m := m.(type) {
+	case Progress:
+		m.Beat, m.Measured = Beat{}, false
+		return m
+	case Subscribe:
+		m.Want.Measured = false
+		return m
+	case Update:
+		m.Want.Measured = false
 		return m
 	}
 	return m
