@@ -12,4 +12,4 @@
 
 **Test.** `TestAPlayerThatJoinsAfterAnOutageFindsNoGapUntilTheNext`.
 
-**Cost.** Such a player's first playlists are short. An older relay ignores all of its `from`.
+**Cost.** Such a player's first playlists are short. An older relay lists the gaps.

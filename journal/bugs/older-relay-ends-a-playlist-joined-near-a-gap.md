@@ -7,6 +7,8 @@ The answer is the earlier programme's, with `EXT-X-ENDLIST`, though the channel 
 
 **Cause.** The index adds `_j` to `?from=`. The older `parseVariant` drops all of a variant with a letter that it doesn't know, and so loses the edition. By the code, it also loses the run, the floor, the request for silence and ffmpeg's timescale.
 
-**A possible fix.** Use another parameter, as `wait` does. The packaged nginx file would have to pass it on, and key by it.
+**Fix.** The number has a parameter of its own, `joined`, which an older relay ignores. The packaged nginx file passes it on, and keys by it.
 
-**Test.** `TestAnOlderRelayCanReadTheURLOfAPlayerThatJoinedNearAGap` is marked as expected to fail.
+**Tests.** `TestAnOlderRelayCanReadTheURLOfAPlayerThatJoinedNearAGap`.
+
+**Cost.** A cache that drops the parameter loses [what it is for](hls-js-that-joins-near-a-gap-never-starts.md).

@@ -156,7 +156,7 @@ func TestMadeUpPeriodsTakeNoEditionFromOtherPlayers(t *testing.T) {
 			equal(t, w.Code == http.StatusOK, i < maxRecut)
 		}
 		expect(t, r.get(list), http.StatusOK)
-		equal(t, r.join(t, "video"), list+"_j106") // those requests have waited into an outage
+		equal(t, r.join(t, "video"), list+"&joined=106") // those requests have waited into an outage
 	})
 }
 

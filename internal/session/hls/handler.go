@@ -127,7 +127,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil && strings.Contains("&"+r.URL.RawQuery, "&source=") { // a cache has taken it for a preview
 		return refusal{http.StatusBadRequest, "the query is malformed"}
 	}
-	n.readFrom(query.Get("from"))
+	n.readFrom(query)
 	p, err := h.permit(r, query, n)
 	if err != nil {
 		return err

@@ -34,7 +34,7 @@ type variant struct {
 	codec soundCodec
 	// floor is a number that the track had passed by then.
 	floor media.Seq
-	// joined is where an outage began that was listed then.
+	// joined is where an outage began that was listed then. It is in joinedParam, for the same reason.
 	joined media.Seq
 	// copied marks a segment that was made for a past edition. No other segment's URL has the run.
 	copied bool
@@ -49,6 +49,8 @@ type variant struct {
 	timescale uint32
 }
 
+const joinedParam = "joined"
+
 const (
 	runBits    = 34 // that a run takes, stated or not
 	periodBits = 24
@@ -57,9 +59,9 @@ const (
 func (v variant) String() string {
 	var b []byte
 	run := v.run | (uint64(v.period/time.Microsecond)|uint64(v.codec)<<periodBits)<<runBits
-	for i, n := range [...]uint64{uint64(v.after), run, uint64(v.floor), uint64(v.timescale), uint64(v.joined)} {
+	for i, n := range [...]uint64{uint64(v.after), run, uint64(v.floor), uint64(v.timescale)} {
 		if n > 0 {
-			b = strconv.AppendUint(append(b, '_', "erntj"[i]), n, 10)
+			b = strconv.AppendUint(append(b, '_', "ernt"[i]), n, 10)
 		}
 	}
 	if v.copied {
@@ -87,8 +89,6 @@ func parseVariant(text string) (v variant, ok bool) {
 			}
 		case 'n':
 			v.floor = media.Seq(n)
-		case 'j':
-			v.joined = media.Seq(n)
 		case 't':
 			v.timescale = parseTimescale(part[1:])
 		case 'c':
@@ -122,11 +122,12 @@ type name struct {
 	variant
 }
 
-// readFrom adds what ?from= says. For media that is what not every relay's playlists say: hls.js stops if a number's path changes.
-func (n *name) readFrom(text string) {
-	switch v, _ := parseVariant(text); {
+// readFrom adds what the query says. For media that is what not every relay's playlists say: hls.js stops if a number's path changes.
+func (n *name) readFrom(query url.Values) {
+	switch v, _ := parseVariant(query.Get("from")); {
 	case n.kind == listSuffix:
-		n.variant = v
+		joined, _ := strconv.ParseUint(query.Get(joinedParam), 10, 63)
+		n.variant, n.joined = v, media.Seq(joined)
 	case n.kind == indexFile:
 	case v.absent:
 		n.absent, n.codec, n.timescale = true, v.codec, v.timescale
@@ -221,10 +222,13 @@ func withQuery(link, key, value string) string {
 }
 
 func (l links) list(r rendition) string {
-	if l.floor, l.joined, l.silent, l.codec = r.floor, r.joined, r.silent, r.soundCodec; l.ffmpeg {
+	if l.floor, l.silent, l.codec = r.floor, r.silent, r.soundCodec; l.ffmpeg {
 		l.timescale = r.timescale
 	}
 	link := withQuery(withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String()), languageParam, r.label.Code())
+	if r.joined > 0 {
+		link = withQuery(link, joinedParam, strconv.FormatUint(uint64(r.joined), 10))
+	}
 	return withQuery(link, waitParam, string(l.waits))
 }
 

@@ -4,13 +4,10 @@ import (
 	"regexp"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // An older relay drops the whole of a variant that has a letter which it doesn't know.
 func TestAnOlderRelayCanReadTheURLOfAPlayerThatJoinedNearAGap(t *testing.T) {
-	knownbug.Always(t, `an older relay cannot read .*_j\d+`)
 	known := regexp.MustCompile(`from=(_?([ernt]\d+|[cs]))+(&|$)`)
 	var list string
 	watched(t, func(t *testing.T, r *relay) {
