@@ -1,14 +1,12 @@
 // Shaka, when a playlist ends in gaps.
-import assert from "node:assert/strict";
 import { test } from "node:test";
-import { knownBug } from "../../web/test/known-bug.ts";
 import { sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { startRelay } from "./harness/mesh.ts";
 import { until } from "./harness/process.ts";
 import { startSources } from "./harness/sources.ts";
 import { channel, frameRate } from "./harness/studio.ts";
 
-void test("Shaka plays again after an outage", knownBug(/with its defaults it has stopped/, "sometimes", async (t) => {
+void test("Shaka plays again after an outage", async (t) => {
   const [relay, open] = [await startRelay(t, "relay", []), await startBrowser(t, ["test/interop/pages/shaka.ts"])];
   const encoding = () => ["-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", String(frameRate), "-sc_threshold", "0", "-c:a", "aac"];
   const publish = (name: "a" | "b") => startSources(t, { name, relay, frameRate, rate: 48_000, offset: 0, encoding, publishing: ["--group", "1s"] });
@@ -20,10 +18,12 @@ void test("Shaka plays again after an outage", knownBug(/with its defaults it ha
   for (const page of [plain, patient]) await until("a picture", async () => (await sourceOnScreen(page)) === "a");
 
   source.kill("SIGKILL");
-  await until("each track to stop at a gap twice", () => errors >= 4);
+  let reloads = 0;
+  plain.on("response", (response) => (reloads += Number(response.url().includes("video.list"))));
+  await until("each track to stop at a gap, and the outage to outlast two playlists", () => errors >= 2 && reloads >= 15);
   publish("b");
   await until("the player with the manual's setting to go on", async () => (await sourceOnScreen(patient)) === "b");
   patient.on("request", (request) => (fetched += Number(request.url().includes(".m4s"))));
   await until("it to play on", () => fetched >= 8);
-  assert.equal(await sourceOnScreen(plain), "b", "with its defaults it has stopped");
-}));
+  await until("the player with its defaults to go on", async () => (await sourceOnScreen(plain)) === "b");
+});

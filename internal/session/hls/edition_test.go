@@ -98,7 +98,7 @@ func TestANewPlayerFromARelayThatMissedTheEndIsNotToldOfIt(t *testing.T) {
 func TestASourceThatResumesFarBehindTheGapsGetsANewPlaylist(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		time.Sleep(30 * time.Second)
-		equal(t, r.outline(t), "gap gap gap gap gap gap")
+		equal(t, r.outline(t), "100 101 102"+strings.Repeat(" gap", 12))
 		r.run(103, 105, "video")
 		equal(t, r.outline(t), "gap gap gap 118_c 119_c 120_c")
 		equal(t, r.outlineAt(t, "video.list.m3u8?from=e103"), "103_e103 104_e103 105_e103")

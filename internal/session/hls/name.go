@@ -249,6 +249,10 @@ func (l links) media(track, suffix string, from variant) string {
 const earlyTimes = 2 * time.Hour
 
 func (l links) segment(track string, s *segment) string {
+	const gapsWithToken = 32 // a long outage is listed whole, and tokens would be most of its bytes
+	if s.gap() && s.gapsFrom > 0 && s.number >= s.gapsFrom+gapsWithToken {
+		l.token = ""
+	}
 	label := "." + strconv.FormatUint(uint64(s.number), 10)
 	suffix := l.suffix(segmentSuffix)
 	if l.packs(s.header) {

@@ -29,6 +29,29 @@ func parseWaiting(text string) waiting {
 	return ""
 }
 
+// holdStart keeps what leaves the playlist in an outage, from where players may have run dry. Shaka seeks if that place leaves
+// the playlist. Among gaps it then stops for good, while the seek at the outage's end is what starts it again.
+func (w *window) holdStart(left []*segment) {
+	const maxGaps = 900
+	if w.whole == nil || !w.newest().gap() || w.newest().number-w.whole.number > maxGaps {
+		w.lead = nil
+		return
+	}
+	for _, s := range left {
+		if s.number+runUp > w.whole.number {
+			w.lead = append(w.lead, s)
+		}
+	}
+}
+
+// withLead returns all that a playlist lists.
+func (w *window) withLead() []*segment {
+	if len(w.lead) == 0 || w.lead[0].number+media.Seq(len(w.lead)) != w.first { // a leap or an eviction has come between
+		return w.listed()
+	}
+	return slices.Concat(w.lead, w.listed())
+}
+
 // withoutOutage returns what a playlist that waits quietly lists of one of the track's windows.
 func (t *track) withoutOutage(w *window) []*segment {
 	listed := w.listed()

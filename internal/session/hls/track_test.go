@@ -105,9 +105,14 @@ func TestAnOutageIsGapsForAsLongAsItLasts(t *testing.T) {
 		r.signal(port.Unavailable)
 		equal(t, r.outline(t), "100 101 102 gap")
 		time.Sleep(time.Second)
-		for range 100 {
+		for i := range 100 {
 			time.Sleep(10 * period)
-			equal(t, r.outline(t), "gap gap gap gap gap gap")
+			if gaps := 11 + 10*i; gaps <= 900 { // Shaka's playhead must stay within the playlist
+				equal(t, r.outline(t), "100 101 102"+strings.Repeat(" gap", gaps))
+				expect(t, r.get("video.100.m4s"), http.StatusOK)
+			} else {
+				equal(t, r.outline(t), "gap gap gap gap gap gap")
+			}
 			equal(t, r.outlineOf(t, "audio"), r.outline(t))
 		}
 		expect(t, r.get("index.m3u8"), http.StatusOK)

@@ -24,6 +24,7 @@ type window struct {
 	period   time.Duration // a group's usual duration
 	size     int           // bytes in segments
 	whole    *segment      // the latest that is no gap, however long ago
+	lead     []*segment    // in an outage, what has gone before first; see holdStart
 	source   string        // of the latest that is the track's own
 
 	templates map[links]*template // of its playlist,
@@ -58,10 +59,10 @@ func (w *window) append(s *segment) {
 		}
 	}
 	w.segments, w.size = append(w.segments, s), w.size+s.size
+	if s.gapsFrom = 0; w.whole != nil {
+		s.gapsFrom = w.whole.number + 1
+	}
 	if !s.gap() {
-		if s.gapsFrom = 0; w.whole != nil {
-			s.gapsFrom = w.whole.number + 1
-		}
 		w.whole = s
 	}
 	if s.own() {
@@ -74,6 +75,7 @@ func (w *window) append(s *segment) {
 		lasts += listed[len(listed)-1-n].duration
 	}
 	w.first = s.number + 1 - media.Seq(n)
+	w.holdStart(listed[:len(listed)-n])
 	// A segment that leaves the playlist must stay available for its own duration plus the playlist's (RFC 8216 section 6.2.2).
 	for len(w.segments) > 2*max(n, int(w.length()))+1 {
 		w.evict()
