@@ -12,31 +12,30 @@ var bodyBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, an
 
 // WriteBody writes the body of an answer whose length has been set. It fails only for a client that has left, which the server then sees.
 // The parts must never change.
-func WriteBody(w http.ResponseWriter, r *http.Request, parts [][]byte) {
-	if overQUIC, ok := w.(interface{ WriteShared(parts [][]byte) }); ok {
-		overQUIC.WriteShared(parts)
-		return
+func WriteBody(w http.ResponseWriter, r *http.Request, parts [][]byte) error {
+	if overQUIC, ok := w.(interface{ WriteShared(parts [][]byte) error }); ok {
+		return overQUIC.WriteShared(parts)
 	}
 	if len(parts) == 1 {
-		_, _ = w.Write(parts[0])
-		return
+		_, err := w.Write(parts[0])
+		return err
 	}
 	if c, ok := r.Context().Value(httpConnKey{}).(*httpConn); ok && r.ProtoMajor == 1 {
-		writeInBatches(c.sock, w, parts)
-		return
+		return writeInBatches(c.sock, w, parts)
 	}
 	out := bodyBuffers.Get().(*bufio.Writer)
 	out.Reset(w)
 	for _, part := range parts {
 		_, _ = out.Write(part)
 	}
-	_ = out.Flush()
+	err := out.Flush()
 	out.Reset(nil)
 	bodyBuffers.Put(out)
+	return err
 }
 
 // writeInBatches gives the kernel many TLS records at once, and copies nothing before it is encrypted.
-func writeInBatches(sock *socket.Conn, w http.ResponseWriter, parts [][]byte) {
+func writeInBatches(sock *socket.Conn, w http.ResponseWriter, parts [][]byte) error {
 	var rest []byte
 	batch := func() error {
 		for room := answerCost; room > 0; {
@@ -55,8 +54,9 @@ func writeInBatches(sock *socket.Conn, w http.ResponseWriter, parts [][]byte) {
 		return nil
 	}
 	for len(rest)+len(parts) > 0 {
-		if sock.Batch(batch) != nil {
-			return
+		if err := sock.Batch(batch); err != nil {
+			return err
 		}
 	}
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +53,8 @@ type Handler struct {
 
 	authorize Authorize
 	gate      Gate
-	newcomers newcomers
+	newcomers sync.Map // the connections on which a player has lately been admitted
+	shares    sync.Map // by the id of their token
 	table     table
 	asked     atomic.Pointer[time.Time] // when a player last did
 }
@@ -73,6 +75,7 @@ type file struct {
 	lifetime    time.Duration // in caches
 	outageTag   string        // of a playlist that ends in a gap
 	rate        float64       // of an index: the bit/s of a player that takes the best of it
+	lasts       time.Duration // of a segment
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
 
@@ -177,14 +180,16 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	case f.outageTag != "":
 		w.Header().Set("ETag", f.outageTag)
 	}
-	if newcomer && r.Method == http.MethodGet && !h.newcomers.admit(h.gate, r.RemoteAddr, f.rate) {
+	if newcomer && r.Method == http.MethodGet && !h.admit(r.RemoteAddr, h.shareOf(p), f.rate) {
 		return errOverloaded
 	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
 	if f.substitute {
 		w.Header().Set("X-Accel-Expires", "0") // for nginx, whose recipe ignores Cache-Control
 	}
-	h.send(w, r, f)
+	if sent := send(w, r, f); sent > 0 && h.shareOf(p).take(f.lasts) {
+		h.gate.SentToPlayer(sent)
+	}
 	return nil
 }
 
@@ -200,15 +205,15 @@ func isFFmpeg(r *http.Request) bool {
 // isChromeOrFirefox does not match Edge or televisions, which add words of their own.
 var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (Mobile )?Safari|Firefox)/[\d.]+$`).MatchString
 
-// send ignores Range: a download resumed at another relay could join the
+// send returns the size of the body if all of it went. It ignores Range: a download resumed at another relay could join the
 // halves of two sources' segments.
-func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) {
+func send(w http.ResponseWriter, r *http.Request, f file) (size int) {
 	if f.etag != "" {
 		w.Header().Set("Accept-Ranges", "none") // not for playlists, for which a ninth field would take a larger map
 		w.Header().Set("ETag", f.etag)
 		if strings.Contains(r.Header.Get("If-None-Match"), f.etag) {
 			w.WriteHeader(http.StatusNotModified)
-			return
+			return 0
 		}
 	}
 	if f.gzipped != nil {
@@ -218,20 +223,20 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) {
 			f.parts = [][]byte{f.gzipped()}
 		}
 	}
-	size := 0
 	for _, p := range f.parts {
 		size += len(p)
 	}
 	w.Header().Set("Content-Type", f.contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(size))
 	if r.Method == http.MethodHead {
-		return
+		return 0
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	if transport.WriteBody(w, r, f.parts); r.Context().Err() == nil {
-		h.gate.SentToPlayer(size)
+	if transport.WriteBody(w, r, f.parts) != nil || r.Context().Err() != nil {
+		return 0
 	}
+	return size
 }
 
 func refuse(w http.ResponseWriter, err error) {

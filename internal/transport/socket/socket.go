@@ -177,6 +177,9 @@ func (c *Conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// LimitUnsent makes a write wait while the kernel holds MaxUnsent, so one that succeeds has nearly all gone.
+func (c *Conn) LimitUnsent() { c.stack.LimitUnsent(MaxUnsent) }
+
 // Written is the number of bytes that have been given to Write.
 func (c *Conn) Written() uint64 {
 	c.mu.Lock()

@@ -77,14 +77,15 @@ func (w *response) Write(p []byte) (int, error) {
 }
 
 // WriteShared writes parts of the body without copying them, so they must never change.
-func (w *response) WriteShared(parts [][]byte) {
+func (w *response) WriteShared(parts [][]byte) error {
 	frames, size := make([]media.Frame, len(parts)), 0
 	for i, part := range parts {
 		frames[i], size = part, size+len(part)
 	}
 	if w.beginData(size) {
-		_ = w.send(frames, false) // finish sees it
+		return w.send(frames, false)
 	}
+	return nil
 }
 
 func (w *response) send(frames []media.Frame, fin bool) error {
