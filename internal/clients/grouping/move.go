@@ -135,7 +135,10 @@ func (s *Source) recount(by time.Duration) {
 	for _, t := range s.tracks {
 		t.out.next = 0
 	}
-	if s.runs.cues, s.runs.adopted, s.subtitles.showing = nil, 0, nil; s.cues != nil {
+	for _, q := range s.subtitleQueues() {
+		q.showing = nil
+	}
+	if s.runs.cues, s.runs.adopted = nil, 0; s.cues != nil {
 		s.cues.next = 0
 	}
 	s.numbered = false

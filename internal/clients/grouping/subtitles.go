@@ -7,7 +7,8 @@ import (
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
-// Subtitles travel within the first picture's groups, as captions do. A group has each change in its time, and begins with
+// Subtitles travel within each picture's groups, as captions do, since any may stand in for another.
+// A group has each change in its time, and begins with
 // what is showing. So they fail over with it, and any relay can write a segment's subtitles from that segment alone.
 
 const (
@@ -45,7 +46,9 @@ func (h heardSubtitle) unstepped(p *steps) time.Duration {
 // ListSubtitles names the input's streams of subtitles, each by its language and any role.
 func (s *Source) ListSubtitles(names []string) {
 	s.stale = s.stale || !slices.Equal(names, s.subtitles.names)
-	s.subtitles.names = names
+	for _, q := range s.subtitleQueues() {
+		q.names = names
+	}
 }
 
 // listed may be called on nil.
@@ -58,14 +61,36 @@ func (q *subtitles) listed() []string {
 
 // Subtitle takes a change in one of those, with the input's time.
 func (s *Source) Subtitle(change fmp4.Subtitle) {
-	q, p := &s.subtitles, &s.times.steps
+	p := &s.times.steps
 	h := heardSubtitle{Subtitle: change, shift: p.shift()}
 	if p.lead != nil {
 		h.reached = p.reached()
 	}
-	// A page comes a few rows at a time.
-	q.waiting = slices.DeleteFunc(q.waiting, func(o heardSubtitle) bool { return o.Name == h.Name && o.unstepped(p) >= h.unstepped(p) })
-	q.waiting = append(q.waiting[max(0, len(q.waiting)-maxChanges):], h)
+	for _, q := range s.subtitleQueues() {
+		// A page comes a few rows at a time.
+		q.waiting = slices.DeleteFunc(q.waiting, func(o heardSubtitle) bool { return o.Name == h.Name && o.unstepped(p) >= h.unstepped(p) })
+		q.waiting = append(q.waiting[max(0, len(q.waiting)-maxChanges):], h)
+	}
+}
+
+// subtitleQueues returns each picture's. The first is there before its picture.
+func (s *Source) subtitleQueues() []*subtitles {
+	all := []*subtitles{&s.subtitles}
+	for _, t := range s.tracks {
+		if q := t.out.subtitles; q != nil && q != all[0] {
+			all = append(all, q)
+		}
+	}
+	return all
+}
+
+// nextSubtitleQueue returns that of a picture that is being added.
+func (s *Source) nextSubtitleQueue() *subtitles {
+	q := &s.subtitles
+	if slices.ContainsFunc(s.tracks, func(t *sourceTrack) bool { return t.out.subtitles == q }) {
+		return &subtitles{times: q.times, names: q.names, waiting: slices.Clone(q.waiting), showing: slices.Clone(q.showing)}
+	}
+	return q
 }
 
 // add returns a picture's frame with the changes that are due by its end.

@@ -54,3 +54,23 @@ func TestASubtitleThatComesJustAfterItsGroupsLastPictureIsInThatGroup(t *testing
 		}
 	}
 }
+
+func TestSubtitlesGoOnWhileTheFirstPictureIsDead(t *testing.T) {
+	inStudio(t, func(s *studio) {
+		first := s.addPicture()
+		s.ListSubtitles([]string{"eng"})
+		s.Subtitle(fmp4.Subtitle{Name: "eng", At: time.Second, Text: "one"})
+		s.add("video1", fmp4.Description{ID: 3, Timescale: first.Timescale, Codec: first.Codec})
+		s.Subtitle(fmp4.Subtitle{Name: "eng", At: 2 * time.Second, Text: "two"})
+		for _, track := range []*sourceTrack{s.tracks[1], s.tracks[0]} {
+			q := track.out.subtitles
+			if fmt.Sprint(q.listed()) != "[eng]" {
+				t.Fatalf("%s lists %v", track.out.name, q.listed())
+			}
+			picture := fmp4.Sample{Track: pictureTrack, DTS: toTicks(2 * time.Second), Duration: 3600}
+			if got := fmp4.SubtitlesOf(q.add(nil, picture, true)); len(got) != 2 {
+				t.Errorf("%s has %v", track.out.name, got)
+			}
+		}
+	})
+}
