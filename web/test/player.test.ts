@@ -249,6 +249,19 @@ for (const [mode, early] of modes) {
     }
   }
 
+  test(`${mode} leave a rendition that dies beside its sound in time`, async () => {
+    for (let phase = 100; phase < 2000; phase += 300) {
+      const theatre = withLadder().open(early);
+      await theatre.run(20_000 + phase);
+      theatre.silent.add("video");
+      await theatre.run(8000);
+      const shown = since(theatre.shown, theatre.now - 9000);
+      assertBetween(longestGap(shown), 40, early ? 1100 : 200, "the longest still");
+      assertBetween(longestSkip(shown), 40, early ? 1100 : 40, "the longest skip");
+      finish(theatre);
+    }
+  });
+
   test(`${mode} keep their rendition through a failover`, async () => {
     for (let phase = 100; phase < 2000; phase += 300) {
       const theatre = Object.assign(withLadder(), { line: 24e6, lag: { a: 0, b: early ? 100 : 500 } }).open(early);

@@ -7,6 +7,10 @@ const room = 1.3;
 const [firstWait, longestWait] = [8000, 64_000];
 /** A failover is over within this, so a longer wait for a group is put down to the line. */
 const resumeWithin = 3000;
+/** A picture that brings nothing for this long, beside sound that flows, has stopped alone. A relay holds frames back for less. */
+const aloneAfter = 1000;
+/** A longer pause in the sound's arrival counts as only this much of that. */
+const longestBatch = 400;
 /** How long one rendition may be waited for, while none plays. */
 const longestSearch = 12_000;
 /** A rendition that was too much for the decoder is left alone for this long, and twice as long each time. Only playing it can tell. */
@@ -68,7 +72,11 @@ export class Ladder {
   #period = 2000;
   /** When the playing track was asked for, or last brought a frame. */
   #stirred = 0;
-  /** How many renditions have been tried since then. */
+  /** Its last frame's timestamp, and the step to that. */
+  #last = { at: 0, step: 0 };
+  /** The sound's last frame, and how long it has flowed since the picture's. That is -Infinity while it shows nothing. */
+  #sound = { came: 0, at: -Infinity, alone: -Infinity };
+  /** How many renditions have been tried since it stirred. */
   #searches = 0;
   /** The lowest rung that is not known to be dead. */
   #floor = 0;
@@ -96,10 +104,15 @@ export class Ladder {
     if (track === this.trial && this.#searches > 0) this.#trialEnds = now + this.#period + resumeWithin;
     if (track !== this.playing) return;
     this.#stir(now);
+    [this.#last, this.#sound.alone] = [{ at, step: Math.min(Math.abs(at - this.#last.at), this.#period) }, 0];
     const limit = Math.min(this.#pace.buffer / 2, 300);
-    if (!this.#trends.some((trend) => trend.frame(now, now - at, limit))) return;
-    if (this.trial === undefined) this.#descend(now);
-    else this.#fail(now);
+    if (this.#trends.some((trend) => trend.frame(now, now - at, limit))) this.#ease(now);
+  }
+
+  /** Takes the arrival of a frame of sound. One that comes again shows a failover, in which the picture may take longer. */
+  sound(now: number, at: number): void {
+    const before = this.#sound;
+    this.#sound = { came: now, at, alone: at <= before.at ? -Infinity : before.alone + Math.min(now - before.came, longestBatch) };
   }
 
   /** Takes the arrival of a whole group, with its length and its age. */
@@ -138,6 +151,8 @@ export class Ladder {
       if (this.#searches === 0) this.#fail(now);
       this.trial = undefined;
     }
+    const needed = this.#pace.early || now - this.#heard > this.#period + this.#pace.buffer / 2;
+    if (needed && this.#sound.alone > aloneAfter + this.#last.step) this.#ease(now);
     if (now - this.#heard > this.#period + resumeWithin) this.#descend(now);
     const silent = now - this.#stirred > resumeWithin + (this.#joining ? 0 : this.#period);
     if (silent && this.trial === undefined && this.#rung(this.playing) === 0) this.#search(now);
@@ -160,6 +175,11 @@ export class Ladder {
     return this.#rungs.findIndex((name) => name === track);
   }
 
+  #ease(now: number): void {
+    if (this.trial === undefined) this.#descend(now);
+    else this.#fail(now);
+  }
+
   #fail(now: number): void {
     [this.#ceiling, this.trial, this.#trends] = [this.#rung(this.trial), undefined, trends()];
     if (this.#ceiling === this.#rung(this.playing) + 1) [this.#nextTrial, this.#wait] = [now + this.#wait, Math.min(2 * this.#wait, longestWait)];
@@ -175,6 +195,7 @@ export class Ladder {
 
   #play(now: number, rung: number): void {
     [this.playing, this.trial, this.#heard, this.#joining, this.#trends] = [this.#rungs[rung], undefined, now, true, trends()];
+    this.#sound.alone = -Infinity;
     this.#stir(now);
   }
 }
