@@ -19,6 +19,9 @@ One that misses part of it answers 503 for playlists, and 403 to a cache that ca
 **Cost.** With no fault too, one who asks over 4 s after the end now waits for the next programme, whoever else is at its relay. While any relay is missing, an HLS player that has not reloaded in the time above gets 503 and not the end.
 
 **Second fix.** For those 4 s, an edge that was cut off just after the end still said `ended`, for the sake of viewers whose relay had died. The libraries now say that they have been watching, so only they are told (`TestAnEdgeThatIsCutOffJustAfterAnEndDoesNotRepeatIt` in `internal/core`).
-A stock client or an older library whose relay dies just after the end gets `unavailable`. HLS still repeats the end for two target durations, since a newcomer looks like a player that reloads.
+A stock client or an older library whose relay dies just after the end gets `unavailable`.
+
+**Third fix.** HLS still repeated the end for two target durations. But only a new player asks for the index, so a relay that is cut off refuses that from the moment of the end (`TestANewPlayerAtARelayThatHasJustBeenCutOffGetsNoOldEnd`).
+A player that starts on a track's own playlist can't be told from one that reloads it.
 
 **Not tried.** Making the whole track unavailable after 4 s. That would take the end from a slow viewer, and from HLS players of long groups, with no fault at all.

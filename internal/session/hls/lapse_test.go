@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 )
 
@@ -32,13 +31,16 @@ func TestARelayThatIsCutOffDoesNotRepeatAnOldEnd(t *testing.T) {
 	})
 }
 
-// The channel may be back beyond the cut. But a player that reloads its playlist is owed the end, and asks in the same way.
+// The channel may be back beyond the cut. But a player that reloads its playlist is owed the end.
 func TestANewPlayerAtARelayThatHasJustBeenCutOffGetsNoOldEnd(t *testing.T) {
-	knownbug.Always(t, "status 200, want 503")
 	watched(t, func(t *testing.T, r *relay) {
 		r.signal(port.Ended)
 		r.gone, r.cutOff = true, true
-		time.Sleep(3 * time.Second)
-		expect(t, r.get("video.list.m3u8"), http.StatusServiceUnavailable)
+		for range 4 {
+			expect(t, r.get(indexFile), http.StatusServiceUnavailable)
+			expect(t, r.try(indexFile), http.StatusForbidden)
+			equal(t, r.outline(t), "100 101 102 end")
+			time.Sleep(time.Second)
+		}
 	})
 }
