@@ -1,6 +1,8 @@
 package drill
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -21,6 +23,10 @@ func jobWith(t *testing.T, mesh, relayFlags string) *Job {
 }
 
 func TestTheJudgeAllowsNoMoreTimeThanTheRelaysEgressNeeds(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "mesh.yaml")
+	if err := os.WriteFile(file, []byte("defaults: {egress: 1Gbit/s}\nrelays:\n  a: {address: 'a.example.com:4443'}\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	for _, c := range []struct {
 		mesh, flags string
 		want        scenario.Rate
@@ -30,6 +36,8 @@ func TestTheJudgeAllowsNoMoreTimeThanTheRelaysEgressNeeds(t *testing.T) {
 		{"egress: 750Mbit", "--egress=1Gbit/s", 1e9},
 		{"egress: 750Mbit", "--egress 500Mbit", 750e6},
 		{"egress: 750Mbit", "--egress", 750e6},
+		{"egress: 750Mbit", "--config " + file, 1e9},
+		{"egress: 750Mbit", "--egress 800Mbit --config=" + file, 800e6},
 		{"port: 100Mbit", "--egress 1Gbit", 100e6},
 		{"", "--egress 1Gbit", 0},
 	} {

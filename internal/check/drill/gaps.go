@@ -21,6 +21,9 @@ func gaps(p *plan.Plan, sum *record.Record) (reasons []string) {
 	if len(sum.Egress) > 1 {
 		add("the viewers were not judged by the relays' rate: give both parts the same --egress, after --")
 	}
+	if sum.Swamped {
+		add("this machine could not carry the viewers' lines at their rate: use slower ports, or several machines")
+	}
 	// A drill of a running mesh has no relays of its own, and so can neither strike nor measure them.
 	needsRelays, struck := len(sum.Relays) > 0 || p.Flat, map[int]bool{}
 	for _, f := range slices.Concat(p.Faults, p.Takes) {

@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/fleet"
@@ -43,6 +44,7 @@ type Job struct {
 	atHome func(start func() error) error
 	// egressFlags tell those processes what HeedEgress found.
 	egressFlags []string
+	swamped     *atomic.Bool // see record.Record
 }
 
 func (j *Job) say(line string) {

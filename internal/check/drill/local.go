@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -90,7 +91,8 @@ func (j *Job) onLoopback(ctx context.Context) error {
 // behindLastMile builds the ports and lines, until ctx ends. A --dev relay serves
 // only loopback, so these relays get credentials.
 func (j *Job) behindLastMile(ctx context.Context) (err error) {
-	if j.atHome, err = lastmile.Open(ctx, j.Plan); err != nil {
+	j.swamped = new(atomic.Bool)
+	if j.atHome, err = lastmile.Open(ctx, j.Plan, func() { j.swamped.Store(true) }); err != nil {
 		return err
 	}
 	j.Hosts, j.Credentials = lastmile.Hosts(j.Plan), Credentials(filepath.Join(j.Dir, "credentials"))
@@ -123,6 +125,7 @@ func (j *Job) play(ctx context.Context, relays *fleet.Fleet, network *network) e
 			running.Go(func() { r.Links = countTraffic(ctx, j.Plan, clock, len(network.links), network.carried) })
 			relays.Run(ctx, clock, r)
 			running.Wait()
+			r.Swamped = j.swamped != nil && j.swamped.Load()
 			return nil
 		})
 	})

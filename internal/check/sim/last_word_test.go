@@ -3,10 +3,12 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/record"
+	"github.com/hitless/hitless/internal/check/drill/scenario"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/pattern"
 )
@@ -43,6 +45,49 @@ func TestTheOperatorHasTheLastWord(t *testing.T) {
 			settle(t, text, lineup.Entry{Manual: true})
 		})
 	}
+}
+
+// One death is the only fault, so a return to the source from before it is a failback.
+func TestViewersStayOnTheStandbyUnderManualFailback(t *testing.T) {
+	t.Parallel()
+	deaths, automatic := []scenario.Action{scenario.Kill, scenario.Exit, scenario.Stall, scenario.PowerOff}, 0
+	for seed := range 3 * *operatedSeeds {
+		draft := Declaring(Random(seed))
+		if len(draft.Faults) == 0 || !slices.Contains(deaths, draft.Faults[0].Do) {
+			continue
+		}
+		expectNothing(draft)
+		draft.Faults = draft.Faults[:1]
+		if n := failbacks(t, draft, lineup.Entry{Manual: true}); n > 0 {
+			t.Errorf("%d subscriptions failed back:\n%v", n, draft)
+		}
+		automatic += failbacks(t, draft, lineup.Entry{})
+	}
+	if automatic == 0 {
+		t.Error("nobody fails back in these stories when that is automatic")
+	}
+}
+
+func failbacks(t *testing.T, draft *scenario.Scenario, entry lineup.Entry) (n int) {
+	t.Helper()
+	catalog := max(1, len(draft.Channels[0].Tracks))
+	for _, sub := range settle(t, draft.String(), entry).Simulation.Subscriptions {
+		var sources []int
+		for _, e := range sub.Events {
+			if e.Kind != record.Delivered || int(sub.Track) == catalog {
+				continue
+			}
+			if e.At < draft.Faults[0].At {
+				sources = []int{int(e.Source)}
+			} else if sources != nil {
+				sources = slices.Compact(append(sources, int(e.Source)))
+			}
+		}
+		if len(sources) > 1 && slices.Contains(sources[1:], sources[0]) {
+			n++
+		}
+	}
+	return n
 }
 
 // mustHaveSpare demands that nothing is skipped, and that every group after some time is the second source's.

@@ -334,6 +334,7 @@ type auditor struct {
 	bodies              map[string]string // by URL
 	list                string            // the playlist's URL, once the first has ended
 	unstated            bool              // its source states no period, so a segment may be long
+	mayEnd              bool              // its source has begun a new count since this playlist began
 }
 
 func (a *auditor) check(t *testing.T, r *relay, track string) {
@@ -390,6 +391,10 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 	}
 	a.next = number
 	if strings.HasSuffix(w.Body.String(), "#EXT-X-ENDLIST\n") {
+		if !a.mayEnd {
+			fail("it has ended with no new count")
+		}
+		a.mayEnd = false
 		if a.list = (links{variant: r.table.channels["news/one"].present()}).list(rendition{track: track}); a.list == list {
 			fail("it has ended, and has no successor")
 		}
@@ -437,6 +442,7 @@ func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
 						pass(n - 1)
 						seq = media.Seq(random.IntN(300))
 						r.restart(runFrom(2, seq))
+						auditors["video"].mayEnd, auditors["audio"].mayEnd = true, true
 					case 4:
 						r.recatalog(soundAt([]uint32{32000, 44100, 48000}[n%3]))
 					case 5:
@@ -476,6 +482,7 @@ func TestNonsenseFromASource(t *testing.T) {
 					r.send(seq, start, duration, tracks[random.IntN(2)])
 					seq, start = seq+media.Seq(random.IntN(4)), max(0, start+tenths(80)-2*time.Second)
 					for track, a := range auditors {
+						a.mayEnd = true // its groups may change their length
 						a.check(t, r, track)
 					}
 				}

@@ -21,6 +21,10 @@ const (
 const (
 	mtu        = 1500
 	headerSize = 20
+	// A read that takes over longestRead has waited for its packet.
+	longestRead = 200 * time.Microsecond
+	// longestBusy is a whole group of the default length, in which even full ports fall idle.
+	longestBusy = 2 * time.Second
 )
 
 // forwarder carries the packets of one direction over every viewer's line.
@@ -50,14 +54,20 @@ func newForwarder(p *plan.Plan, direction int, to io.Writer) *forwarder {
 	return f
 }
 
-// run forwards until from is closed.
-func (f *forwarder) run(from io.Reader) {
+// run forwards until from is closed. It calls swamped whenever it has not had to wait for a packet for longestBusy.
+func (f *forwarder) run(from io.Reader, swamped func()) {
 	defer f.timer.Stop()
-	buf := make([]byte, mtu)
+	buf, rested := make([]byte, mtu), time.Now()
 	for {
+		asked := time.Now()
 		n, err := from.Read(buf)
-		if err != nil {
+		switch now := time.Now(); {
+		case err != nil:
 			return
+		case now.Sub(asked) > longestRead:
+			rested = now
+		case now.Sub(rested) > longestBusy:
+			swamped()
 		}
 		if n < headerSize || buf[0]>>4 != 4 {
 			continue

@@ -15,7 +15,8 @@ const portQueue = 20 * time.Millisecond
 
 // Open builds a plan's ports and lines, which last until ctx ends. The process must
 // be one that Isolated started. Viewers are to be started through the function returned.
-func Open(ctx context.Context, p *plan.Plan) (atHome func(start func() error) error, err error) {
+// It calls swamped if the machine can't carry the lines' packets as fast as they come.
+func Open(ctx context.Context, p *plan.Plan, swamped func()) (atHome func(start func() error) error, err error) {
 	access, err := newNamespace(ctx)
 	if err != nil {
 		return nil, err
@@ -47,10 +48,10 @@ func Open(ctx context.Context, p *plan.Plan) (atHome func(start func() error) er
 	if err := access.do(func() error { return batch(ctx, "ip", "link set lo up\n"+there.String()) }); err != nil || !p.HasLines() {
 		return access.do, err
 	}
-	return openLines(ctx, p, access)
+	return openLines(ctx, p, access, swamped)
 }
 
-func openLines(ctx context.Context, p *plan.Plan, access *namespace) (atHome func(func() error) error, err error) {
+func openLines(ctx context.Context, p *plan.Plan, access *namespace, swamped func()) (atHome func(func() error) error, err error) {
 	homes, err := newNamespace(ctx)
 	if err != nil {
 		return nil, err
@@ -67,7 +68,7 @@ func openLines(ctx context.Context, p *plan.Plan, access *namespace) (atHome fun
 	if err != nil {
 		return nil, err
 	}
-	go newForwarder(p, downstream, far).run(near)
-	go newForwarder(p, upstream, near).run(far)
+	go newForwarder(p, downstream, far).run(near, swamped)
+	go newForwarder(p, upstream, near).run(far, swamped)
 	return homes.do, access.do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) })
 }

@@ -19,4 +19,6 @@ func IsIsolated() bool { return false }
 func Isolated(context.Context) (*exec.Cmd, error) { return nil, errNeedsLinux }
 
 // Open fails, for the same reason.
-func Open(context.Context, *plan.Plan) (func(func() error) error, error) { return nil, errNeedsLinux }
+func Open(context.Context, *plan.Plan, func()) (func(func() error) error, error) {
+	return nil, errNeedsLinux
+}

@@ -27,6 +27,8 @@ type Record struct {
 	Parts  []string  `json:"parts"` // such as "viewers 3/100"
 	// Egress has each rate, in bit/s, that a part took the relays' ports to have.
 	Egress []float64 `json:"egress,omitempty"`
+	// Swamped: the machine could not carry all the packets on the viewers' lines.
+	Swamped bool `json:"swamped,omitempty"`
 
 	Counts
 	Breaches       []*Breach `json:"breaches"`
@@ -209,6 +211,7 @@ func (h *Hit) Merge(other *Hit) {
 func (r *Record) Merge(o *Record) {
 	r.Parts = append(r.Parts, o.Parts...)
 	r.Egress = slices.Compact(slices.Sorted(slices.Values(append(r.Egress, o.Egress...))))
+	r.Swamped = r.Swamped || o.Swamped
 	if r.Needless == 0 {
 		r.NeedlessSwitch = o.NeedlessSwitch
 	}
