@@ -33,4 +33,4 @@ Every record of a source with tagged sound now carries the names. A relay of dcd
 ## What is open
 
 - A name is kept for ten minutes after its language has gone, so that a stock player which reconnects gets no other. A new viewer who asks for that name looks the same (`TestANewViewerOfANameGetsItsNewLanguageSoon`).
-- Relays of dcde4000 keep no last words. If the only source's relay restarts among those alone, its new viewers get the names afresh (`TestNamesOutlastARestartAmongOlderRelays`).
+- Relays of dcde4000 keep no last words. If the only source's relay restarts among those alone, its new viewers get the names afresh (`TestNamesOutlastARestartAmongOlderRelays`). No relay can do better: the old names were only in its memory, and it now gets exactly the messages that it would if that source had always been alone. Only a file could tell, and relays save nothing but takes.

@@ -11,4 +11,4 @@ Each record has the rate that its part assumed, and a drill is inconclusive if t
 
 **Tests.** `TestTheJudgeAllowsNoMoreTimeThanTheRelaysEgressNeeds` and `TestViewersWhoWereJudgedByAnotherEgressVoidADrill` in `internal/check/drill`.
 
-**What is left.** The judge does not know a rate that is set in a mesh file. The published runs have not been repeated.
+**What is left.** The published runs have not been repeated, since they need many machines. The judge now also reads the rate from a mesh file that the relays are given.

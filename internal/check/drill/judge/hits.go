@@ -133,7 +133,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 		if delivered {
 			relay, supplier = int(t.deliveries[i].Relay), t.Channel.Sources[t.deliveries[i].Source]
 		}
-		if !t.owed(group) || !delivered && t.cutShort(group) {
+		if delivered && !t.timed(group) || !delivered && (!t.owed(group) || t.cutShort(group)) {
 			if !delivered {
 				t.record.Excused++
 				earliest = plan.Never
@@ -160,7 +160,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			if o.pace = pace; offset < earliest {
 				earliest, pace = offset, e
 			}
-			if !o.aside && t.owed(group-1) {
+			if !o.aside && t.timed(group-1) {
 				t.record.Gaps.Add(o.gap)
 			} else {
 				o.gap = 0

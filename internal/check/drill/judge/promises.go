@@ -274,13 +274,13 @@ func (t *trial) eventsBefore(at time.Duration) int {
 // world explains one switch away and one back.
 func (t *trial) checkSwitches() {
 	var cause *window
-	switches, since, most := 0, t.From, 3 // a viewer's first group at a relay may be from a source that merely came first
+	switches, since := 0, t.From
 	for i := 1; i < len(t.deliveries); i++ {
 		from, to := t.deliveries[i-1], t.deliveries[i]
 		if from.Relay != to.Relay {
 			t.record.Moves++
 			t.trouble(to.At, int(from.Relay), record.Trouble{Moves: 1})
-			switches, most = 0, 3
+			switches = 0
 			continue
 		}
 		if from.Source == to.Source {
@@ -291,9 +291,6 @@ func (t *trial) checkSwitches() {
 		at := to.At + t.world.ClockError
 		for _, w := range t.windows {
 			if w.At <= at && (cause == nil || w.At > cause.At) {
-				if switches > 0 {
-					most = 2
-				}
 				cause, switches = w, 0
 			}
 		}
@@ -318,9 +315,10 @@ func (t *trial) checkSwitches() {
 		if switches == 0 {
 			since = from.At
 		}
-		if switches++; switches > most {
+		// A viewer's first group may be from a source that merely came first.
+		if switches++; switches > 3 {
 			// Each stall of a source's process explains one switch away and one back.
-			t.breach(5, to.At, switches <= most+2*t.channelLate.Count(since-aftermath, to.At), "the source changed %d times with no fault in between", switches)
+			t.breach(5, to.At, switches <= 3+2*t.channelLate.Count(since-aftermath, to.At), "the source changed %d times with no fault in between", switches)
 		}
 	}
 }

@@ -21,8 +21,6 @@ const (
 const (
 	mtu        = 1500
 	headerSize = 20
-	// A read that takes over longestRead has waited for its packet.
-	longestRead = 200 * time.Microsecond
 	// longestBusy is a whole group of the default length, in which even full ports fall idle.
 	longestBusy = 2 * time.Second
 )
@@ -54,17 +52,19 @@ func newForwarder(p *plan.Plan, direction int, to io.Writer) *forwarder {
 	return f
 }
 
+// A reader reads one packet, and says whether it had to wait for it.
+type reader func([]byte) (n int, waited bool, err error)
+
 // run forwards until from is closed. It calls swamped whenever it has not had to wait for a packet for longestBusy.
-func (f *forwarder) run(from io.Reader, swamped func()) {
+func (f *forwarder) run(from reader, swamped func()) {
 	defer f.timer.Stop()
 	buf, rested := make([]byte, mtu), time.Now()
 	for {
-		asked := time.Now()
-		n, err := from.Read(buf)
+		n, waited, err := from(buf)
 		switch now := time.Now(); {
 		case err != nil:
 			return
-		case now.Sub(asked) > longestRead:
+		case waited:
 			rested = now
 		case now.Sub(rested) > longestBusy:
 			swamped()

@@ -2,6 +2,7 @@ package lastmile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -99,6 +100,19 @@ func (n *namespace) tun(ctx context.Context, commands string) (device *os.File, 
 		return batch(ctx, "ip", fmt.Sprintf("link set tun up mtu %d txqueuelen %d\n%s", mtu, tunQueue, commands))
 	})
 	return device, err
+}
+
+func packetsOf(device *os.File) reader {
+	raw, _ := device.SyscallConn() // only a nil file fails
+	return func(buf []byte) (n int, waited bool, err error) {
+		closed := raw.Read(func(fd uintptr) bool {
+			n, err = unix.Read(int(fd), buf)
+			empty := errors.Is(err, unix.EAGAIN)
+			waited = waited || empty
+			return !empty
+		})
+		return n, waited, errors.Join(closed, err)
+	}
 }
 
 // batch gives lines of commands to a program of iproute2.

@@ -68,7 +68,7 @@ func openLines(ctx context.Context, p *plan.Plan, access *namespace, swamped fun
 	if err != nil {
 		return nil, err
 	}
-	go newForwarder(p, downstream, far).run(near, swamped)
-	go newForwarder(p, upstream, near).run(far, swamped)
+	go newForwarder(p, downstream, far).run(packetsOf(near), swamped)
+	go newForwarder(p, upstream, near).run(packetsOf(far), swamped)
 	return homes.do, access.do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) })
 }
