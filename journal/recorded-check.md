@@ -81,6 +81,23 @@ Nobody else has read these changes.
 **The whole check, on a0d9eab6.** 32 of 33 runs held, none was void, and no planted breach was missed. The run with stalled sources broke no promise, but failed on 12 needless moves among 124 viewers, where 6 are allowed.
 Earlier builds made one, so the quicker doubt when frames stop is the suspect. It was not traced.
 
+### The changes after c7859fc5
+
+A model that wrote none of them ran the six-relay recorder on 62320af6, with its rules unchanged. Of seeds 3001 to 3016, twelve were clean.
+In 3003 and 3008, [a planned move changed the source in mid-group](bugs/planned-move-changes-the-source-in-mid-group.md). In 3006 and 3009, a relay restarted twice within 20 s, and its playlist's start went back, since the first restart had left it short. No segment came twice.
+
+It also judged 27 statements of the manual that this recorder had left out, once or twice each. Twenty-three held.
+
+| Statement | What happened |
+|---|---|
+| If only the path fails, the group goes on from the next frame | [A transit's crash cuts it](bugs/transits-crash-cuts-a-group-that-could-go-on.md). |
+| A channel has at most eight sources | Nine were accepted at two relays, since the limit is each relay's. |
+| A flapping source shows as `unstable` | The edge that watched it showed `standby`. Not traced. |
+| The edge hedges at the first sign of trouble | A stall of 300 ms raised no count of hedges, and cost nothing. Not traced. |
+
+Reading the changes to admission led to two bugs, which then showed on real processes. The room of HLS players is given away [in an outage](bugs/outage-gives-away-the-room-of-hls-players.md), and [as they arrive](bugs/hls-players-and-viewers-who-come-together-overfill-a-relay.md).
+The changes to second copies, dating and ports with no `egress` were read, but had no case of their own.
+
 ## A second reading of the changed tests
 
 This covers b1cbac16 to bfc4c379.
