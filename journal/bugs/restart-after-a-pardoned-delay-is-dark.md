@@ -1,0 +1,10 @@
+# A restart darkens a pair whose feed had become late
+
+**Found by** an independent test of the clients.
+
+**How it shows.** The feed of both receivers lost 0.4 s and was then 2.5 s later, which they forgave. 14 s on, its encoder restarted on the same UDP port, and was away for 1.1 s. Viewers got no video for 29 s, and `unavailable`.
+So they did after 2.1 and 3.65 s away, but not after 0.6 or 2.4 s. Without the earlier delay, playback goes on.
+
+**Cause.** By the code, a step's shift is rounded up to 0.5 s, so the feed seems to gain up to that much. `pace.frame` takes a gain of over 0.3 s for a backlog, and withdraws the whole pardon. Both sources are then late until they have kept pace for 20 s.
+
+**Test.** `TestARestartKeepsThePardonOfAFeedThatBecameLate` is marked as expected to fail.
