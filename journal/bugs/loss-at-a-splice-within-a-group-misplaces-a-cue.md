@@ -1,0 +1,10 @@
+# One receiver's loss at a splice within a group misplaces a cue and the sound
+
+**Found by** an independent test of the clients.
+
+**How it shows.** A feed had a keyframe each second, in groups of 2 s, and was spliced at one in mid-group. Only the main receiver lost 0.3 s there. Viewers got the standby's picture beside the main source's sound, which was nearly 1 s out for 3 to 5 s, and then skipped 1 s.
+A cue for 2 s after the splice was put on a picture 1 s too early, in HLS too. Neither happens without the loss, or with a keyframe every 2 s.
+
+**Cause.** By the log and the code, the healthy receiver moves the splice's keyframe to the next boundary (`skipToBoundary`). The other missed that keyframe, and `realign` takes the next one, which is on the old beat, to confirm its shift. The two are 1 s apart until it hears of its partner's, and meanwhile the edge takes tracks from both.
+
+**Test.** None yet. It showed on real processes in five runs of five.
