@@ -2,8 +2,12 @@
 
 **Found by** the sweep with events, a line-up and takes, at seed 2250046.
 
-**How it shows.** The lead's ingress loses power. The standby changes the state 0.07 s later, and exits 0.3 s after that. Viewers keep the value before, and are told `unavailable`.
+**How it showed.** The lead's ingress loses power. The standby changes the state 0.07 s later, and exits 0.3 s after that. Viewers kept the value before.
 
-**Cause.** A value that comes within the skew of the lead's last may be older, so it waits until its source is seen to run on. This source has gone by then.
+**Cause.** A value that comes within the skew of the lead's last may be older, so it waited until its source was seen to run on. This source had gone by then.
 
-**Open.** Serving it would let state go back when a standby that trails dies with its partner, and nothing tells the two apart. `TestAStandbysLastStateComesThoughItLeavesJustAfterTheLeadDies` in `internal/check/sim` is marked as expected to fail.
+**Fix.** An ingress reports the last time at which its source's state stood (`Report.AsOf`), and the beats give the skew. Of sources that are lost, the edge serves the one that got furthest (`outlasted` in `core/state`). A standby that trailed is still not served.
+
+**Test.** `TestAStandbysLastStateComesThoughItLeavesJustAfterTheLeadDies` and `TestAStandbysLastStateComesThoughBothSourcesDieWithinTheirSkew` in `internal/check/sim`.
+
+**Cost.** None beyond [those reports](state-goes-back-at-a-take-behind-a-slow-link.md).

@@ -56,6 +56,7 @@ type eventSource struct {
 	told   int // the next frame whose events are to be made
 	made   []*event
 	pulled []string
+	parted map[*relay]time.Duration // when each was last out of its reach
 }
 
 // makeEvents follows the frames that have been encoded.

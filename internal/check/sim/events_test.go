@@ -3,8 +3,6 @@ package sim
 import (
 	"fmt"
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestSeedsWithEventsAndState(t *testing.T) {
@@ -61,8 +59,7 @@ func TestStateThatASlowLinkHeldUpDoesNotReplaceANewerValue(t *testing.T) {
 }
 
 func TestAStandbysLastStateComesThoughItLeavesJustAfterTheLeadDies(t *testing.T) {
-	knownbug.Always(t, `state stuck at .* lacks the score 53`)
-	if r, err := Run("scenario", `
+	pass(t, `
 events: true
 mesh:
   links:
@@ -84,13 +81,11 @@ viewers:
 faults:
   - {do: power-off, relays: [r0], at: 15.831s}
   - {do: exit, sources: {name: main}, at: 16.173s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
 }
 
 func TestStateDoesNotGoBackAtATakeOfASourceBehindASlowLink(t *testing.T) {
-	if r, err := Run("scenario", `
+	pass(t, `
 events: true
 mesh:
   links:
@@ -113,14 +108,11 @@ viewers:
 faults:
   - {do: slow, links: [[r2, r0]], at: 12.139s, for: 13.812s, rate: 2.048kbit}
   - {do: take, sources: {name: spare}, at: 15.733s, to: r1}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
 }
 
 func TestACaptionComesThoughItsIngressDiesJustAfterAReconnect(t *testing.T) {
-	knownbug.Always(t, `event lost at .* caption 69`)
-	if r, err := Run("scenario", `
+	pass(t, `
 events: true
 mesh:
   links:
@@ -138,7 +130,215 @@ viewers:
 faults:
   - {do: drop, sources: {name: main}, at: 18.759s, for: 2.215s}
   - {do: power-off, relays: [r2], at: 21.403s, for: 6.865s}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
+`)
+}
+
+func TestACueComesThoughItsIngressDiesJustAfterARestart(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r5, r2], rtt: 6ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], batch: 10}
+viewers:
+  - {at: [r5], join: 2.4s}
+faults:
+  - {do: kill, relays: [r2], at: 17.099s, for: 721ms}
+  - {do: kill, relays: [r2], at: 18.963s}`)
+}
+
+func TestAStandbysLastStateComesThoughBothSourcesDieWithinTheirSkew(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r2, r1], rtt: 12ms}
+    - {between: [r4, r1], cost: 5, rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 228ms}
+      - {name: spare, at: [r4]}
+viewers:
+  - {at: [r1], join: 1.982s}
+faults:
+  - {do: kill, sources: {name: spare}, at: 11.06s}
+  - {do: kill, sources: {name: main}, at: 11.004s}`)
+}
+
+func TestStateDoesNotGoBackWhenALinkSlowsJustAfterAChangeOfSource(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 8ms}
+    - {between: [r2, r1], rtt: 16ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0], skew: 156ms}
+      - {name: spare, at: [r2]}
+      - {name: third, at: [r2]}
+viewers:
+  - {at: [r2], join: 239ms}
+faults:
+  - {do: stall, sources: {name: third, track: video}, at: 20.639s, for: 6.658s}
+  - {do: slow, links: [[r1, r0]], at: 21.103s, for: 5.441s, rate: 1.024kbit}
+  - {do: stall, sources: {name: spare, track: video}, at: 15.264s}`)
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 18ms}
+    - {between: [r2, r1], rtt: 14ms}
+channels:
+  - path: news/one
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2]}
+      - {name: spare, at: [r0]}
+viewers:
+  - {at: [r2], join: 1.636s}
+faults:
+  - {do: slow, links: [[r2, r1]], at: 10.457s, rate: 36.864kbit}
+  - {do: take, sources: {name: spare}, at: 10.537s, to: r1}`)
+}
+
+func TestStateThatLayAtAPausedIngressDoesNotPassForNew(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 14ms}
+    - {between: [r3, r1], rtt: 2ms}
+    - {between: [r4, r3], rtt: 12ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0]}
+      - {name: spare, at: [r4]}
+viewers:
+  - {at: [r1], join: 21.979s}
+faults:
+  - {do: pause, relays: [r1], at: 23.811s, for: 1.75s}
+  - {do: pause, relays: [r0], at: 23.323s, for: 1.56s}`)
+}
+
+func TestCuesFollowTheirPicturesRoundASlowLink(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], cost: 100, rtt: 26ms}
+    - {between: [r2, r1], rtt: 8ms}
+    - {between: [r3, r1], rtt: 18ms}
+    - {between: [r0, r2], rtt: 14ms}
+    - {between: [r3, r2], rtt: 22ms}
+channels:
+  - path: news/one
+    tracks: [video, audio]
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3]}
+      - {name: spare, at: [r1]}
+viewers:
+  - {at: [r0], join: 16.367s}
+faults:
+  - {do: omit, sources: {name: main, track: video}, at: 19.871s, for: 3.558s}
+  - {do: slow, links: [[r3, r2]], at: 21.926s, rate: 1.024kbit}
+  - {do: omit, sources: {name: spare, track: video}, at: 17.501s, for: 12.303s}
+  - {do: slow, links: [[r0, r1]], at: 20.011s, for: 10.948s, rate: 18.432kbit}
+  - {do: slow, links: [[r0, r2]], at: 23.871s, for: 3.063s, rate: 1.024kbit}`)
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r6, r1], rtt: 8ms}
+    - {between: [r7, r1], rtt: 2ms}
+    - {between: [r6, r7], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r7]}
+      - {name: spare, at: [r1]}
+viewers:
+  - {at: [r1], join: 554ms}
+faults:
+  - {do: truncate, sources: {name: spare}, at: 15.898s, finish: true}
+  - {do: slow, links: [[r1, r7]], at: 14.202s, rate: 1.024kbit}`)
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 4ms}
+    - {between: [r2, r1], rtt: 2ms}
+    - {between: [r3, r0], rtt: 6ms}
+    - {between: [r4, r3], rtt: 10ms}
+    - {between: [r6, r4], rtt: 2ms}
+    - {between: [r2, r6], rtt: 2ms}
+channels:
+  - path: news/one
+    bitrate: 2.048kbit
+    group: 2s
+    frames: 2
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1]}
+      - {name: spare, at: [r3]}
+viewers:
+  - {at: [r2], join: 4.173s}
+faults:
+  - {do: slow, links: [[r1, r2]], at: 16.03s, rate: 0.1024kbit}
+  - {do: move, sources: {name: spare}, at: 23.665s, for: 2.727s, to: r6}`)
+}
+
+func TestCuesOfANewCountComeWithItsFirstPictures(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r2, r1], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2]}
+      - {name: spare, at: [r2], guessed: true}
+viewers:
+  - {at: [r2], join: 2.46s}
+faults:
+  - {do: renumber, sources: {name: main}, at: 13.242s, for: 9.913s, offset: 15000000}
+  - {do: stall, sources: {name: spare}, at: 13.242s, for: 3.856s, then: jump}`)
 }

@@ -48,6 +48,9 @@ func (s *Source) keepBeat(now time.Time) bool {
 
 // beat is wire.Report.Beat. A catalog needs none: it lists every source's tracks, and its viewers watch the media.
 func (k *track) beat() wire.Beat {
+	if k.source == nil && k.feed.HoldsState() {
+		return k.report.Beat // its last state may yet be compared with another source's
+	}
 	if k.source == nil || k.dater != (events{k}) || k.name == catalog.Track {
 		return wire.Beat{}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -19,6 +20,8 @@ const (
 	flowsFor = 3 * time.Second
 	// listenEvery is how often sources are checked for silence.
 	listenEvery = 250 * time.Millisecond
+	// confirmEvery is how often edges hear that a state still stands.
+	confirmEvery = 2 * listenEvery
 )
 
 // silence is what a source's media says of whether it is running.
@@ -48,9 +51,10 @@ func (t *Table) listen(now time.Time) {
 			s.until = now.Add(catchUp)
 		}
 		s.sortUnheard(now)
-		silent := now.Before(s.until)
-		if flowing := !silent && now.Sub(s.flowed) < flowsFor; s.keepBeat(now) || silent != s.silent || flowing != s.flowing {
-			s.silent, s.flowing, changed = silent, flowing, append(changed, s)
+		s.silent = now.Before(s.until)
+		s.flowing = !s.silent && now.Sub(s.flowed) < flowsFor
+		if s.keepBeat(now); s.owesReport(now) {
+			changed = append(changed, s)
 		}
 	}
 	slices.SortFunc(changed, func(a, b *Source) int {
@@ -58,11 +62,47 @@ func (t *Table) listen(now time.Time) {
 	})
 	for _, s := range changed {
 		for _, k := range t.tracksOf(s.key) {
-			if k.feed.HoldsState() && k.report.Silent != s.silent || k.report.Rests != k.rests() || k.report.Beat != k.beat() {
+			if k.owesReport(now) {
 				k.send(now)
 			}
 		}
 	}
+}
+
+// confirms reports whether edges go by when the track's state stood. A catalog must fit the media, so it never waits for that.
+func (k *track) confirms() bool { return k.feed.HoldsState() && k.name != catalog.Track }
+
+// asOf is wire.Report.AsOf.
+func (k *track) asOf(now time.Time) time.Time {
+	switch s := k.source; {
+	case !k.confirms():
+		return time.Time{}
+	case s == nil:
+		return k.report.AsOf
+	case s.silent || s.gone:
+		return s.heard
+	}
+	return k.readUpTo(now)
+}
+
+// owesReport reports whether what the track last said of its source is out of date.
+func (k *track) owesReport(now time.Time) bool {
+	r := &k.report
+	return r.Silent != k.silent() || r.Rests != k.rests() || r.Beat != k.beat() || r.State == wire.Live && k.asOf(now).Sub(r.AsOf) >= confirmEvery
+}
+
+// silent is wire.Report.Silent.
+func (k *track) silent() bool {
+	return k.source != nil && k.source.silent && k.feed.HoldsState() || k.endedAlone
+}
+
+func (s *Source) owesReport(now time.Time) bool {
+	for _, k := range s.table.tracks[s.key] {
+		if k.owesReport(now) {
+			return true
+		}
+	}
+	return false
 }
 
 // sortUnheard looks again at the tracks that have had no group, since a catalog or a declaration may have shown them to be of events.

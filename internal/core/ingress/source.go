@@ -195,6 +195,7 @@ func (s *Source) detach(now time.Time, clean bool) {
 		for s.refused && len(k.open) > 0 {
 			k.abort(now, k.open[0])
 		}
+		k.report.AsOf = k.asOf(now)
 		k.source, k.endedAlone = nil, k.endedAlone && !clean
 		if k.over(now, clean || k.report.State == wire.Ended); countOver {
 			k.guess.CountOver()

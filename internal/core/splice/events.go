@@ -24,7 +24,8 @@ type events struct {
 	ledger ledger
 	newest time.Time   // the latest birth among them
 	kin    []wire.Life // the connections that have been seen to use these numbers
-	since  time.Time   // those born before this belong to an earlier count
+	since  time.Time   // those born before this belong to an earlier count,
+	heir   wire.Life   // but for the cues of this connection, which has brought the new one
 }
 
 func (s *Splicer) holdsCues() bool { return s.track == catalog.CueTrack }
@@ -39,6 +40,7 @@ func (s *Splicer) stepEvents(now time.Time) {
 	}
 	s.edge.NoteBeats(now)
 	s.follow(now)
+	s.followPath(now)
 	s.goToLead(now)
 	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
 		return
@@ -60,15 +62,15 @@ func (s *Splicer) stepEvents(now time.Time) {
 	s.streamEvent(now)
 	if s.keepWitness(now); s.lacksPath(now) {
 		s.failover.helpless = cmp.Or(s.failover.helpless, now)
-		s.tryDetours(now)
+		s.seekPath(now)
 	} else {
 		s.failover.helpless, s.failover.search = time.Time{}, search{}
 	}
 }
 
-// goToLead makes the lead's best route the active one, or else the best that runs.
+// goToLead makes the lead's route the active one, or else the best that runs.
 func (s *Splicer) goToLead(now time.Time) {
-	old, to := s.active, cmp.Or(s.firstRunning(s.following.lead), s.firstRunning(""), s.active)
+	old, to := s.active, cmp.Or(s.besidePictures(now), s.firstRunning(s.following.lead), s.firstRunning(""), s.active)
 	if to == old {
 		return
 	}
@@ -104,11 +106,11 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 	}
 	c.spent = slices.DeleteFunc(c.spent, func(g *feed.Copy) bool { return c.Hold.Copy(g.Seq) != g })
 	for _, g := range copies {
-		if g.Dead || slices.Contains(c.spent, g) || !g.Whole && (g.Life != c.Report.Life || !c.Live()) {
+		if g.Dead || slices.Contains(c.spent, g) || !g.Whole && (g.Life != c.Report.Life || !c.Live() || s.wholeElsewhere(c, g)) {
 			continue
 		}
 		switch born := s.bornOf(c, g); {
-		case !s.fresh(now, born) || born.Before(s.events.since) || s.sound.Refuses(s.channel.Names(), c.Source, g):
+		case !s.fresh(now, born) || born.Before(s.events.since) && g.Life != s.events.heir || s.sound.Refuses(s.channel.Names(), c.Source, g):
 		case g.Whole && s.isRepeat(c, g):
 			c.spent = append(c.spent, g)
 		default:
@@ -116,6 +118,14 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 		}
 	}
 	return nil
+}
+
+// wholeElsewhere reports whether another path has brought all of a copy that c has begun.
+func (s *Splicer) wholeElsewhere(c *candidate, g *feed.Copy) bool {
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		its := other.Hold.Copy(g.Seq)
+		return other.Source == c.Source && its != nil && its.Whole && its.Life == g.Life
+	})
 }
 
 // hasOtherFeed reports whether c's source has another feed than the picture that plays. Its cues are then for another programme.
@@ -295,10 +305,15 @@ func (s *Splicer) startsAfresh(now time.Time) *feed.Copy {
 }
 
 // followRenumbering starts a track of events again with its channel, unless the connection that supplied it goes on.
-func (s *Splicer) followRenumbering(now time.Time) {
+func (s *Splicer) followRenumbering(now time.Time, to dating.SourceID) {
 	l := s.events.ledger
 	if len(l) > 0 && s.active != nil && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.runs(c) && c.Report.Life == l[len(l)-1].life }) {
 		s.renumber(now, s.active, "the channel's group numbers have started again")
+		for _, c := range s.candidates {
+			if s.holdsCues() && c.Source == to && c.Live() && c.Astray && !slices.ContainsFunc(l, func(old entry) bool { return old.life == c.Report.Life && s.fresh(now, old.born) }) {
+				s.events.heir = c.Report.Life
+			}
+		}
 	}
 }
 

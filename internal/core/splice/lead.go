@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/dating"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -65,6 +66,36 @@ func (s *Splicer) follow(now time.Time) {
 	if c := s.firstRunning(f.lead); c != nil {
 		f.beat, f.heard = cmp.Or(c.Report.Beat, f.beat), now
 		s.judge(track)
+	}
+}
+
+// followPath keeps a route along the detour by which the pictures come. Only they can show that the planned one is too slow.
+func (s *Splicer) followPath(now time.Time) {
+	track := s.channel.leadTrack(now)
+	if track == nil || track.active == nil || track.active.role == planned || !track.active.Live() {
+		return
+	}
+	if c := s.find(track.active.route); c != nil {
+		c.needed = now
+	} else if len(s.candidates) < maxCandidates {
+		s.addDetour(now, track.active.route)
+	}
+}
+
+// besidePictures returns the route to the lead that shares the pictures' path, if it runs.
+func (s *Splicer) besidePictures(now time.Time) *candidate {
+	if track := s.channel.leadTrack(now); track != nil && track.active != nil && track.active.Source.Name == s.following.lead {
+		if c := s.find(track.active.route); c != nil && s.runs(c) {
+			return c
+		}
+	}
+	return nil
+}
+
+// seekPath tries detours, unless the pictures are doing so: followPath takes the one that they find.
+func (s *Splicer) seekPath(now time.Time) {
+	if track := s.channel.leadTrack(now); s.track == catalog.Track || track == nil || !track.failover.search.on {
+		s.tryDetours(now)
 	}
 }
 

@@ -55,7 +55,7 @@ func (s *Splicer) renumberMedia(now time.Time) {
 	c := s.bestProgressing(now, s.candidates)
 	if s.renumber(now, c, s.whyRenumbered(c.Clock.Seq)); s.channel.leadTrack(now) == s {
 		for _, sibling := range s.channel.tracks {
-			sibling.followRenumbering(now)
+			sibling.followRenumbering(now, c.Source)
 		}
 	}
 }

@@ -134,6 +134,8 @@ type Report struct {
 	Feed FeedTime
 	// Beat is that of the source's media. Only on tracks of events and state.
 	Beat Beat
+	// AsOf is the last time at which the source is known to have had no change after Head. Only on state other than catalogs.
+	AsOf time.Time
 }
 
 // Length is how much a source sent of one group. The zero value is none.

@@ -284,7 +284,7 @@ func (w *Want) code(c *coder) {
 func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
-	restarted, beats := m.Leeway != 0, m.Beat != Beat{}
+	restarted, beats := m.Leeway != 0, m.Beat != Beat{} || !m.AsOf.IsZero()
 	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured)
 	number64(c, &m.Life)
 	octet(c, &m.Priority)
@@ -299,6 +299,10 @@ func (m *Progress) code(c *coder) kind {
 	}
 	if beats {
 		m.Beat.code(c)
+		dated := !m.AsOf.IsZero()
+		if c.flags(&dated); dated {
+			c.instant(&m.AsOf)
+		}
 	}
 	lengths := m.Ended != Length{} || m.Feed.Stated
 	backlog := lengths || m.Backlog != Backlog{} || m.Silent || m.Paired || m.Awaited || m.Unheard || m.Established || m.Rests || m.Cover != 0 || m.Stride != 0

@@ -1,5 +1,7 @@
 package wire
 
+import "time"
+
 // The protocol versions that this build speaks.
 const (
 	OldestVersion = 5
@@ -29,7 +31,7 @@ func forVersion5(m Message) Message {
 	}
 	switch m := m.(type) {
 	case Progress:
-		m.Beat, m.Measured = Beat{}, false
+		m.Beat, m.AsOf, m.Measured = Beat{}, time.Time{}, false
 		return m
 	case Subscribe:
 		m.Want.Measured = false
