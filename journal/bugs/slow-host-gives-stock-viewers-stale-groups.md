@@ -17,10 +17,10 @@ At first the pings stopped two round trips before the expiry. That gave up repai
 The margin is not measured. Without it, the seed that CI runs of `lines/early-fault` took another course, in which loss alone cost one viewer a group, as it does in about one seed in ten.
 Writing no end so late cured it, but failed four tests of slow lines. Doing so only after a loss passed those, and was undone too: an independent test showed that it left viewers on modest lines dark for good.
 
-**Open.** Another track's packets can reveal the loss as the pings did: with two tracks, 1 or 2 of about 200 groups were stale, in four runs of four at 80 and 200 ms, and none at 30 ms.
-An end that is lost looks like one on its way until the kernel resends it. So only refusing or aborting every late end would close that, which is the cure that failed.
+**Two tracks.** Another track's packets could reveal the loss as the pings did: with two tracks, 1 or 2 of about 200 groups were stale, in four runs of four at 80 and 200 ms, and none at 30 ms.
+An end that is lost looks like one on its way until the kernel resends it. See the last section.
 
-**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`, which is marked for what is open. No other test of overload there lets a breach of P3 by any more.
+**Tests.** `TestASwollenRoundTripGivesTCPNoTimeToResendAStaleEnd`, in `internal/transport/qmux`, and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, in `internal/check/world`. No other test of overload there lets a breach of P3 by any more.
 
 **On a slow host again.** One run of `TestARelayWhoseHostSlowsDownHarmsNobody` gave a stock viewer a group at 4.55 s. The likely cause is that a connection shows its first loss only by sending the bytes again, and until then has its swollen round trip.
 The relay knows sooner, from its machine's count of drops. In a trial, every stock connection counted as losing for 2 s after those, and its ends expired up to 300 ms early.
@@ -35,3 +35,30 @@ These are from `slow-host.yaml` cut to four relays and 2,200 viewers, 30% of the
 | With 300 ms or half the time left, after an overflow | 1 of the 5 that had ever had one | 4.28 s |
 
 The third would disconnect a joiner whose first group is old, on any machine that drops a packet now and then. The last left more stock viewers dark: with 68% taken in 12 s it breached P4 13 times, where the test knows of at most 5. None was kept.
+
+## A late end goes alone
+
+**Cause.** A trace of every packet showed that each stale group was sent again while its end had grace, that is, after its expiry and before its acknowledgement was due. The relay can't know that an end is lost, but it does know what makes TCP resend.
+
+| What let TCP resend | Fix |
+|---|---|
+| A later packet arrived: another track's, the next group's or a ping | Nothing is sent behind such an end until it is acknowledged, or the answer would come after the abort (`qmux/hush.go`). That is about 60 ms. |
+| The end itself showed that an earlier packet was lost | On a connection that is losing, it waits until all before it is acknowledged. Ends that are ready together share one packet. |
+| The grace followed the variance, and outlasted TCP's probe of the tail | It is fixed when the end is written, and lasts for twice the mean round trip at most. |
+| Two ends shared an entry, and the first got the second's grace | They share none if either has grace. |
+| The expiry allowed for a round trip that had been read up to 5 s earlier | It is read again (`send/held.go`). |
+
+| Seeds with a stale group at a stock viewer | Before | After |
+|---|---|---|
+| Two tracks at 30, 80 and 200 ms, of 30 each | 7, 20, 26 | 0, 0, 0 |
+| The slow host with four relays | 1 of 4 (4 of 8 earlier) | 0 of 10 |
+
+Without the second and fourth rows, 7 of 12 seeds at 80 and 200 ms still had one. The other rows were not measured apart. All of this is in virtual time.
+
+**Cost.** Two more `getsockopt` calls for each group of a stock viewer on TCP. On eight lines of 1.2 to 1.9 times the bitrate, with eight seeds each, viewers of one track missed 2.6% of their groups (2.8% before), and viewers of two 10.3% (9.0%).
+The worst is a joiner with two tracks at 200 ms, which starts one or two groups later, since the losses of its slow start count. Counting only the losses during the group did not help that, and let 1 stale group through in 60 seeds. Nor did it help to let ends go before padding.
+
+**Open.** Until a connection has shown a loss, a late end does not wait for another track's packets, and the loss of one of those can make it stale. Waiting always would cost that group every time on a line that is merely tight.
+A library has the longer wait, so an overloaded relay can put a stale group on its wire, where the library drops it. The judge counts that, and did in 2 of those 10 seeds, by up to 1.3 s.
+
+**Tests.** `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup` has lost its mark. `TestNothingFollowsALateEndUntilItsLossCouldNoLongerBeRepaired` and `TestAStockViewersGraceEndsBeforeTCPResendsUnasked` are in `internal/transport/qmux`.

@@ -18,4 +18,4 @@ If a host takes half of the machine at once, [neighbours call most viewers away]
 | Stolen time counts for about half as much again | | 4, 36 |
 | Both of those | 8, 18 | 10, 16 |
 
-**Over its bound.** The case `68-in-12s` kept within its bound of 5 breaches of P4 at c7859fc5. It has since shown 9 and 6, and the cause is not traced. The bound stays, and that excess has a mark of its own.
+**P4.** Its breaches of P4 had [a cause of their own](relay-blames-the-line-for-its-own-drops.md).

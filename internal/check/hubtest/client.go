@@ -125,7 +125,10 @@ func (c *Client) Expire(at time.Time) {
 	c.Expiry = at.Sub(c.rig.Start)
 }
 
-// ExpireFirmly does the same.
+// SetFirm does nothing.
+func (*Client) SetFirm(bool) {}
+
+// ExpireFirmly is Expire.
 func (c *Client) ExpireFirmly(at time.Time) { c.Expire(at) }
 
 // OpenUni implements transport.Session.

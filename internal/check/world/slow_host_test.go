@@ -25,11 +25,7 @@ func TestARelayWhoseHostSlowsDownHarmsNobody(t *testing.T) {
 		"60-in-32s": {"60%, onset: 14s..46s", harm{breaches{p2: 10}, 10, 40}},
 	} {
 		scenario := regexp.MustCompile(`steal: [^}]*`).ReplaceAllString(string(text), "steal: "+c.steal)
-		mark := withinKnownHarm
-		if name == "68-in-12s" { // a second bug: it breaches P4 more often than its bound allows
-			mark += `|breaches \{p1:0 p2:[1-3]?\d p3:0 p4:[6-9] p5:0\}, [12]?\d viewers skipped, [1-8]?\d glitches`
-		}
-		sweep(t, name, world.Run{Scenario: saved(t, scenario)}, 1, mark, harmsNobody(c.known))
+		sweep(t, name, world.Run{Scenario: saved(t, scenario)}, 1, withinKnownHarm, harmsNobody(c.known))
 	}
 }
 

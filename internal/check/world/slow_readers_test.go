@@ -30,8 +30,9 @@ func TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup(t *testing.T) {
 	for _, rtt := range []string{"10ms", "80ms"} {
 		sweep(t, rtt, shortOfPackets("{rtt: "+rtt+"}").run(t), 3, "", fresh)
 	}
-	const mark = `P1 held(?s:.*)P3 BREACHED\s+\d after no fault.*\(stock, TLS.* at the age of 4(\.[01]\d*)?s`
-	twoTracks := shortOfPackets("{rtt: 80ms}")
-	twoTracks.edits = append(twoTracks.edits, "bitrate: 12kbit", "tracks: [v, w], bitrate: 8kbit", "count: 60", "count: 36")
-	sweep(t, "two tracks", twoTracks.run(t), 2, mark, fresh)
+	for _, rtt := range []string{"30ms", "80ms", "200ms"} {
+		twoTracks := shortOfPackets("{rtt: " + rtt + "}")
+		twoTracks.edits = append(twoTracks.edits, "bitrate: 12kbit", "tracks: [v, w], bitrate: 8kbit", "count: 60", "count: 36")
+		sweep(t, "two tracks/"+rtt, twoTracks.run(t), 2, "", fresh)
+	}
 }

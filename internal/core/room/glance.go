@@ -57,3 +57,6 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	left := share*pace - max(g.Forwarded/span-r.cores.forwarded, 0)
 	b.stretch = max(pace/max(left, needed)-1, 0)
 }
+
+// Overflowed reports whether the machine's own queue has kept dropping packets at any time since one.
+func (r *Room) Overflowed(since time.Time) bool { return r.brake.overflowedAt.After(since) }

@@ -98,6 +98,8 @@ type Host interface {
 	PausedSince(t time.Time) bool
 	// StormedSince is room.Room.Stormed.
 	StormedSince(t time.Time) bool
+	// OverflowedSince is room.Room.Overflowed.
+	OverflowedSince(t time.Time) bool
 	// ResumeTime is room.Room.ResumeTime.
 	ResumeTime() time.Duration
 	// Cleared reports whether the viewer has read all that was written before the last Mark.

@@ -115,7 +115,7 @@ func (c *Cursor) RelayToBlameSince(host Host, since time.Time) bool {
 // nothing of the viewer's line, and asking again would only cost both more time, so it waits as long as it may.
 func (t *Turn) longestWait() time.Duration {
 	const leftForSignal = 1500 * time.Millisecond // which has to wait for a turn
-	if t.RelayToBlame(t.host) {
+	if t.RelayToBlame(t.host) || t.host.OverflowedSince(t.served) {
 		return SignalLimit - leftForSignal
 	}
 	return starvation

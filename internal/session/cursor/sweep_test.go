@@ -48,12 +48,13 @@ type run struct {
 	faults           []string
 }
 
-func (*run) Starved() bool               { return false }
-func (*run) PausedSince(time.Time) bool  { return false }
-func (*run) StormedSince(time.Time) bool { return false }
-func (*run) ResumeTime() time.Duration   { return 0 }
-func (r *run) Cleared() bool             { return !r.now.Before(r.givenUp) }
-func (r *run) MinRTT() time.Duration     { return r.Line.RTT }
+func (*run) Starved() bool                  { return false }
+func (*run) PausedSince(time.Time) bool     { return false }
+func (*run) OverflowedSince(time.Time) bool { return false }
+func (*run) StormedSince(time.Time) bool    { return false }
+func (*run) ResumeTime() time.Duration      { return 0 }
+func (r *run) Cleared() bool                { return !r.now.Before(r.givenUp) }
+func (r *run) MinRTT() time.Duration        { return r.Line.RTT }
 
 func (r *run) fault(format string, args ...any) {
 	r.faults = append(r.faults, fmt.Sprintf("at %v ", r.now.Sub(start))+fmt.Sprintf(format, args...))

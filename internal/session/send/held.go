@@ -83,6 +83,7 @@ func (s *Subscription) expire(at time.Time) {
 	case s.peer.Notices.Taken():
 		tcp.Expire(at)
 	default:
-		tcp.ExpireFirmly(at)
+		risen := max(s.readRTT()-s.cursor.Line.RTT, 0) // the cursor's reading is seconds old
+		tcp.ExpireFirmly(at.Add(-risen / 2))
 	}
 }

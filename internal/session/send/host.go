@@ -13,6 +13,7 @@ type tcpSession interface {
 	SendWhole(head []byte, frames []media.Frame) bool
 	Expire(at time.Time)
 	ExpireFirmly(at time.Time)
+	SetFirm(firm bool)
 	Pad(size int, by time.Time) error
 	RestartBelow(rate float64) bool
 }
@@ -27,6 +28,11 @@ func (h *host) PausedSince(t time.Time) bool  { return h.peer.sender.pauses.sinc
 func (h *host) StormedSince(t time.Time) bool { return h.peer.sender.Gate.Meter.Stormed(t) }
 func (h *host) Cleared() bool                 { return h.cleared() }
 func (h *host) MinRTT() time.Duration         { return h.peer.Session.Progress().MinRTT }
+
+func (h *host) OverflowedSince(t time.Time) (overflowed bool) {
+	h.peer.sender.Gate.Meter.ForSend(func(r *room.Room, _ time.Time) { overflowed = r.Overflowed(t) })
+	return overflowed
+}
 
 func (h *host) ResumeTime() (needs time.Duration) {
 	const telling = 500 * time.Millisecond // a wait so long shows the speed of the sends

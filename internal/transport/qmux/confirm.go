@@ -1,6 +1,9 @@
 package qmux
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/gobwas/ws"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -12,6 +15,7 @@ import (
 func (s *Session) queuePing() {
 	s.queue(framePing, s.pings)
 	s.pings++
+	s.pingedTo = s.sock.Written()
 }
 
 // Mark implements mux.Session.
@@ -73,28 +77,46 @@ func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if st.writeErr = st.awaitPong(); st.writeErr != nil || !fin {
-		return st.writeErr
+	if fin {
+		s.ending = append(s.ending, st)
+		defer func() { s.ending = slices.DeleteFunc(s.ending, func(o *stream) bool { return o == st }) }()
 	}
-	if s.bulkAfter >= st.pings {
-		// The FIN would queue behind another stream's bytes. So ask again, and let no more in.
-		s.finsWaiting++
-		s.queuePing()
-		st.pings = s.pings
-		s.flush()
-		st.writeErr = st.awaitPong()
-		s.finsWaiting--
-		s.wakeWriters()
+	err := st.awaitPong()
+	if err == nil && fin && s.bulkAfter >= st.pings { // the FIN would queue behind another stream's bytes
+		err = st.awaitAll()
 	}
-	if st.writeErr == nil {
+	for err == nil && fin && s.mustEmptyFor(st.writeBy.at) {
+		err = st.awaitAll()
+	}
+	switch {
+	case fin && errors.Is(err, mux.ErrFinished): // along with another
+		err = nil
+	case fin && err == nil:
+		s.finishAlongWith(st)
 		st.emit(new(mux.Gather), 0, finish)
 	}
-	return st.writeErr
+	st.writeErr = err
+	return err
+}
+
+// awaitAll waits until the peer has read all that the session has written, and lets no large write in meanwhile.
+func (st *stream) awaitAll() error {
+	s := st.session
+	if s.sock.Written() > s.pingedTo {
+		s.queuePing()
+	}
+	st.pings = s.pings
+	s.flush()
+	s.finsWaiting++
+	err := st.awaitPong()
+	s.finsWaiting--
+	s.wakeWriters()
+	return err
 }
 
 func (st *stream) awaitPong() error {
 	for s := st.session; ; st.await() {
-		if err := st.cannotWriteNow(); err != nil || s.pongs >= st.pings {
+		if err := st.cannotWriteNow(); err != nil || s.pongs >= st.pings && !s.hushed {
 			return err
 		}
 	}

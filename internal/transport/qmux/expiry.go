@@ -2,6 +2,7 @@ package qmux
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/cores"
@@ -16,8 +17,10 @@ const ackDelay = 50 * time.Millisecond
 type expiry struct {
 	offset uint64
 	at     time.Time
-	sent   bool      // they were, and at is now when they must have been acknowledged
-	firm   time.Time // when they were written, for ExpireFirmly
+	sent   bool // they were, and at is now when they must have been acknowledged
+
+	// For ExpireFirmly: when they were written, the latest that ackedBy may be, and until when nothing may follow them.
+	firm, latest, aloneUntil time.Time
 }
 
 // expiries are those that the peer is not yet known to have met, by rising offset.
@@ -26,43 +29,69 @@ type expiries struct {
 	due     time.Time // of the timer, while any is pending
 	pending []expiry
 	lost    uint64 // packets, by the last check
+
+	firm      atomic.Bool // see SetFirm
+	hushTimer *time.Timer
 }
 
 // Expire aborts the connection unless all that has been written is sent by some time, and acknowledged a round trip later.
 // TCP has no other way to take back a group's end, and would deliver it however late. A peer that is not reading is left alone.
-func (s *Session) Expire(at time.Time) { s.expire(at, time.Time{}) }
+func (s *Session) Expire(at time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expire(expiry{at: at})
+}
 
 // ExpireFirmly is Expire for a peer that would play a stale group. TCP sends lost bytes again for as long as it is let, so the round
 // trip runs from now, and not from that time. While packets are being lost, it is only an empty line's.
-func (s *Session) ExpireFirmly(at time.Time) { s.expire(at, time.Now()) }
+func (s *Session) ExpireFirmly(at time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.release() // a small group may not have left yet
+	x, reach := expiry{at: at, firm: time.Now()}, s.sock.Reach()
+	if x.latest = x.ackedBy(reach, reach.Lost > s.expiries.lost); x.latest.After(at) {
+		x.aloneUntil = x.latest.Add(hushStep - reach.LeastTrip) // what is sent then is answered after the abort
+	}
+	s.expire(x)
+	s.reviewHush(reach.Acked)
+}
+
+// SetFirm says whether ExpireFirmly will follow the ends that are written from now on.
+func (s *Session) SetFirm(firm bool) { s.expiries.firm.Store(firm) }
 
 // ackedBy returns when bytes that were sent in time must have been acknowledged.
 func (x *expiry) ackedBy(reach socket.Reach, losing bool) time.Time {
+	trip := reach.Trip
 	switch {
 	case x.firm.IsZero():
-		return x.at.Add(reach.Trip + ackDelay)
-	case losing && x.at.Sub(x.firm) > mux.RepairTime(reach.LeastTrip): // it has had one repair, and the next would be late
+		return x.at.Add(trip + ackDelay)
+	case losing && x.at.Sub(x.firm) > mux.RepairTime(reach.LeastTrip): // it has time for one repair, and the next would be late
 		return x.at
 	case losing:
-		return x.firm.Add(min(reach.Trip, 2*reach.LeastTrip) + ackDelay)
+		trip = min(trip, 2*reach.LeastTrip)
 	}
-	return x.firm.Add(reach.Trip + ackDelay)
+	probe := reach.MeanTrip + max(reach.MeanTrip, ackDelay) // after which TCP sends its last packet again unasked
+	if by := x.firm.Add(min(trip+ackDelay, probe)); x.latest.IsZero() || by.Before(x.latest) {
+		return by
+	}
+	return x.latest
 }
 
-func (s *Session) expire(at, firm time.Time) {
+func (s *Session) expire(x expiry) {
 	// An end that has a long time left gives up an eighth of it at most, to share the last one's entry.
 	const shared = 8
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e, offset, left := &s.expiries, s.sock.Written(), time.Until(at)
+	e, at, left := &s.expiries, x.at, time.Until(x.at)
+	x.offset = s.sock.Written()
 	n := len(e.pending)
 	if n > 0 {
-		if last := &e.pending[n-1]; !last.sent && !at.Before(last.at) && at.Sub(last.at) < left/shared {
-			last.offset, last.firm = offset, firm
+		if last := &e.pending[n-1]; !last.sent && !at.Before(last.at) && at.Sub(last.at) < left/shared &&
+			last.aloneUntil.IsZero() && !x.latest.After(last.at) { // neither may have the other's grace
+			x.at = last.at
+			*last = x
 			return
 		}
 	}
-	switch e.pending = append(e.pending, expiry{offset: offset, at: at, firm: firm}); {
+	switch e.pending = append(e.pending, x); {
 	case e.timer == nil:
 		e.timer, e.due = s.timers.AfterFunc(left, s.checkExpiries), at
 	case n == 0 || at.Before(e.due):
@@ -75,9 +104,8 @@ func (s *Session) checkExpiries() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e, now, reach := &s.expiries, time.Now(), s.sock.Reach()
-	lost := s.sock.Progress().Lost
-	losing := lost > e.lost
-	e.lost = lost
+	losing := reach.Lost > e.lost
+	e.lost = reach.Lost
 	e.pending = slices.DeleteFunc(e.pending, func(x expiry) bool {
 		return x.offset <= reach.Acked || reach.Unread && !now.Before(x.at)
 	})

@@ -119,3 +119,40 @@ func TestARoundTripThatHasRisenAbortsNoConnectionThatHasStoppedLosing(t *testing
 		t.Errorf("aborted after %v", got)
 	}
 }
+
+// One slow answer swells the variance. No loss shows until TCP has sent the end again, after twice the mean.
+func TestAStockViewersGraceEndsBeforeTCPResendsUnasked(t *testing.T) {
+	got := abortedAfter(t, func(time.Duration) socket.Info {
+		return socket.Info{Bytes_acked: 1, Snd_wnd: 9000, Snd_mss: 1400, Min_rtt: 2000, Rtt: 150_000, Rttvar: 300_000}
+	}, func(s *Session) { s.ExpireFirmly(time.Now().Add(100 * time.Millisecond)) })
+	if got != 300*time.Millisecond {
+		t.Errorf("aborted after %v", got)
+	}
+}
+
+func TestNothingFollowsALateEndUntilItsLossCouldNoLongerBeRepaired(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct{ left, acked, want time.Duration }{
+		"late":                   {25 * ms, 100 * ms, 60 * ms},
+		"late, but acknowledged": {25 * ms, 20 * ms, 20 * ms},
+		"early":                  {500 * ms, 100 * ms, 0},
+	} {
+		abortedAfter(t, func(now time.Duration) socket.Info {
+			info := socket.Info{Bytes_acked: 1, Snd_wnd: 9000, Snd_mss: 1400, Min_rtt: 100_000, Rtt: 100_000}
+			if now >= c.acked {
+				info.Bytes_acked = 1000
+			}
+			return info
+		}, func(s *Session) {
+			synctest.Wait()
+			began := time.Now()
+			s.ExpireFirmly(began.Add(c.left))
+			for s.Ping(); s.sock.Queued() > 0; {
+				time.Sleep(ms)
+			}
+			if took := time.Since(began).Truncate(hushStep); took != c.want {
+				t.Errorf("%s: a ping followed after %v, want %v", name, took, c.want)
+			}
+		})
+	}
+}

@@ -23,7 +23,7 @@ func (s *Session) Pad(size int, by time.Time) error {
 			return err
 		}
 		switch {
-		case s.congested:
+		case s.congested, s.hushed:
 			st.await()
 		case s.sock.Unsent() > socket.MaxUnsent/2:
 			s.congest(socket.MaxUnsent / 2)

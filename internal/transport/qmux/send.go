@@ -48,6 +48,7 @@ func (s *Session) flush() {
 	s.holding = false
 	switch {
 	case s.congested: // drain will flush
+	case s.hushed: // and so will reviewHush
 	case !s.sock.Flush():
 		s.congest(socket.MaxUnsent / 2)
 	case s.err != nil:
@@ -194,7 +195,7 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			st.await()
 			continue
 		}
-		if !s.hasTurn(st) || s.congested {
+		if !s.hasTurn(st) || s.congested || s.hushed {
 			slow = slow || s.congested && !st.writeBy.at.IsZero() && left > 0
 			st.await()
 			continue
@@ -239,7 +240,7 @@ func (s *Session) SendWhole(head []byte, frames []media.Frame) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	room := min(s.send.room(), s.peer[paramUni], maxPayload)
-	if s.err != nil || s.congested || len(s.writers)+s.finsWaiting > 0 || s.opened[uni].room() == 0 || uint64(data.Len()) > room ||
+	if s.err != nil || s.congested || s.hushed || len(s.writers)+s.finsWaiting > 0 || s.opened[uni].room() == 0 || uint64(data.Len()) > room ||
 		s.sock.UnsentAtMost(socket.MaxUnsent/2) > socket.MaxUnsent/2 {
 		return false
 	}
@@ -288,8 +289,11 @@ func (st *stream) emit(data *mux.Gather, n int, then sequel) {
 		s.queuePing()
 		st.pings = s.pings
 	}
-	if !hold {
-		s.flush()
+	if hold {
+		return
+	}
+	if s.flush(); then == finish {
+		s.noteEnd(st.writeBy.at)
 	}
 }
 

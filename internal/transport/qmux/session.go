@@ -108,6 +108,9 @@ type Session struct {
 
 	expiries  expiries
 	holding   bool      // see Hold
+	ending    []*stream // whose FINs wait to be confirmed
+	pingedTo  uint64    // the offset in the connection of the last ping's end
+	hushed    bool      // see hush
 	congested bool      // a drain goroutine is waiting for the socket
 	writers   []*stream // those with credit, in the order of their turns
 	waiting   []*stream // those that wait for anything else
