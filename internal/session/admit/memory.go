@@ -86,3 +86,6 @@ func (m *memory) left(mover bool) float64 {
 	}
 	return 1 - m.used()/newcomerMemory
 }
+
+// UsesMoversMemory reports whether the relay holds some of the memory that it keeps for movers.
+func (g *Gate) UsesMoversMemory() bool { return g.memory.left(false) < 0 }

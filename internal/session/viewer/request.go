@@ -69,4 +69,8 @@ func (r *request) Waited() { r.viewer.pace.ReserveN(time.Now(), -2) }
 func (r *request) Done(code lite.Code) {
 	r.leave(r.viewer.remove(r.id, code))
 	r.viewer.end(r.stream, code)
+	// A library leaves when it is refused. A stock client stays and asks again, and a crowd of them would keep movers out.
+	if v := r.viewer; code == lite.CodeOverloaded && !v.peer.Admitted() && !v.notices.Taken() && v.hub.UsesMoversMemory() {
+		transport.AccountOf(v.Session).GiveWayIfUnused()
+	}
 }

@@ -263,6 +263,17 @@ func (a *Account) review() (before, now int64) {
 	return before, a.counted
 }
 
+// GiveWayIfUnused calls the Holder's GiveWay, unless it is in use. The connection is not aborted, so the client hears why.
+func (a *Account) GiveWayIfUnused() {
+	if a == nil {
+		return
+	}
+	h := a.holder.Load()
+	if inUse, _ := a.use(); !inUse && h != nil {
+		(*h).GiveWay()
+	}
+}
+
 func (a *Account) evict(from *pool) bool {
 	if !a.close(from) {
 		return false
