@@ -41,3 +41,18 @@ func TestAViewerWhomItsSuccessorRefusesLeavesADrainingRelayForAnother(t *testing
 		}
 	}
 }
+
+func TestAViewerWithOneAddressDialsItAgainWhenItsRelayDrains(t *testing.T) {
+	w := newWorld(t, "a", "a", inOrder)
+	w.watch()
+	w.until(5000)
+	w.relay("a").draining = true
+	w.relays[0] = &relay{name: "a", refuses: move.Gone} // until the balancer has noticed
+	w.until(8000)
+	w.relay("a").refuses = ""
+	w.until(15_000)
+	if w.expectPlaying("a", 100); len(w.conns) != 1 || w.conns[0].relay.draining || len(w.dials) > 7 {
+		t.Errorf("after %d dials it has %d connections, and the first is to %+v", len(w.dials), len(w.conns), w.conns[0].relay)
+	}
+	w.share("drain-behind-a-balancer")
+}

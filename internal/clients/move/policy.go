@@ -113,6 +113,11 @@ func (p *Policy) connTo(relay string) *conn {
 	return find(p.conns, func(c *conn) bool { return c.relay == relay })
 }
 
+// stayingAt is connTo, but for a connection that is still being served by a relay that drains.
+func (p *Policy) stayingAt(relay string) *conn {
+	return find(p.conns, func(c *conn) bool { return c.relay == relay && (!c.draining || c.expired) })
+}
+
 func (p *Policy) connected(relay string) bool { return p.connTo(relay) != nil }
 
 // dialAt returns when relay may be dialled, which is never while there is a connection to it.

@@ -93,6 +93,11 @@ export class Policy {
     return this.conns.find((conn) => conn.relay === relay);
   }
 
+  /** As `connTo`, but for a connection that is still being served by a relay that drains. */
+  stayingAt(relay: string): Conn | undefined {
+    return this.conns.find((conn) => conn.relay === relay && (!conn.draining || conn.expired));
+  }
+
   connected(relay: string): boolean {
     return !!this.connTo(relay);
   }
