@@ -251,7 +251,8 @@ for (const [mode, early] of modes) {
 
   test(`${mode} leave a rendition that dies beside its sound in time`, async () => {
     for (let phase = 100; phase < 2000; phase += 300) {
-      const theatre = withLadder().open(early);
+      // Sound that is sent ahead comes a group at a time.
+      const theatre = Object.assign(withLadder(), { soundBurst: early ? 0 : 2000 }).open(early);
       await theatre.run(20_000 + phase);
       theatre.silent.add("video");
       await theatre.run(8000);

@@ -9,8 +9,6 @@ const [firstWait, longestWait] = [8000, 64_000];
 const resumeWithin = 3000;
 /** A picture that brings nothing for this long, beside sound that flows, has stopped alone. A relay holds frames back for less. */
 const aloneAfter = 1000;
-/** A longer pause in the sound's arrival counts as only this much of that. */
-const longestBatch = 400;
 /** How long one rendition may be waited for, while none plays. */
 const longestSearch = 12_000;
 /** A rendition that was too much for the decoder is left alone for this long, and twice as long each time. Only playing it can tell. */
@@ -74,8 +72,8 @@ export class Ladder {
   #stirred = 0;
   /** Its last frame's timestamp, and the step to that. */
   #last = { at: 0, step: 0 };
-  /** The sound's last frame, and how long it has flowed since the picture's. That is -Infinity while it shows nothing. */
-  #sound = { came: 0, at: -Infinity, alone: -Infinity };
+  /** The sound's last timestamp, the timestamp at which it will have left the picture behind, and when it did. */
+  #sound = { at: -Infinity, goal: Infinity, passed: Infinity };
   /** How many renditions have been tried since it stirred. */
   #searches = 0;
   /** The lowest rung that is not known to be dead. */
@@ -104,15 +102,17 @@ export class Ladder {
     if (track === this.trial && this.#searches > 0) this.#trialEnds = now + this.#period + resumeWithin;
     if (track !== this.playing) return;
     this.#stir(now);
-    [this.#last, this.#sound.alone] = [{ at, step: Math.min(Math.abs(at - this.#last.at), this.#period) }, 0];
+    this.#last = { at, step: Math.min(Math.abs(at - this.#last.at), this.#period) };
+    this.#awaitSound(Math.max(at, this.#sound.at) + 2 * this.#last.step + (this.#pace.early ? aloneAfter / 2 : 0));
     const limit = Math.min(this.#pace.buffer / 2, 300);
     if (this.#trends.some((trend) => trend.frame(now, now - at, limit))) this.#ease(now);
   }
 
   /** Takes the arrival of a frame of sound. One that comes again shows a failover, in which the picture may take longer. */
   sound(now: number, at: number): void {
-    const before = this.#sound;
-    this.#sound = { came: now, at, alone: at <= before.at ? -Infinity : before.alone + Math.min(now - before.came, longestBatch) };
+    if (at <= this.#sound.at) this.#awaitSound(Infinity);
+    if (at > this.#sound.goal) this.#sound.passed = Math.min(this.#sound.passed, now);
+    this.#sound.at = at;
   }
 
   /** Takes the arrival of a whole group, with its length and its age. */
@@ -152,7 +152,7 @@ export class Ladder {
       this.trial = undefined;
     }
     const needed = this.#pace.early || now - this.#heard > this.#period + this.#pace.buffer / 2;
-    if (needed && this.#sound.alone > aloneAfter + this.#last.step) this.#ease(now);
+    if (needed && now - this.#stirred > aloneAfter && now - this.#sound.passed > aloneAfter / 2) this.#ease(now);
     if (now - this.#heard > this.#period + resumeWithin) this.#descend(now);
     const silent = now - this.#stirred > resumeWithin + (this.#joining ? 0 : this.#period);
     if (silent && this.trial === undefined && this.#rung(this.playing) === 0) this.#search(now);
@@ -175,6 +175,10 @@ export class Ladder {
     return this.#rungs.findIndex((name) => name === track);
   }
 
+  #awaitSound(goal: number): void {
+    Object.assign(this.#sound, { goal, passed: Infinity });
+  }
+
   #ease(now: number): void {
     if (this.trial === undefined) this.#descend(now);
     else this.#fail(now);
@@ -195,7 +199,7 @@ export class Ladder {
 
   #play(now: number, rung: number): void {
     [this.playing, this.trial, this.#heard, this.#joining, this.#trends] = [this.#rungs[rung], undefined, now, true, trends()];
-    this.#sound.alone = -Infinity;
+    this.#awaitSound(Infinity);
     this.#stir(now);
   }
 }
