@@ -22,8 +22,8 @@ type Reading struct {
 	Stolen float64
 	// Forwarded is the bits that went to other relays.
 	Forwarded float64
-	// ToPlayers is those that went to HLS players.
-	ToPlayers float64
+	// ToPlayers is those that went to HLS players, and Awaited those that would have but for an outage.
+	ToPlayers, Awaited float64
 }
 
 // cores learns what work costs. It compares the CPU time with the work that was really
@@ -54,7 +54,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	if span <= 0 {
 		return
 	}
-	r.readPlayers(m.ToPlayers, span)
+	r.readPlayers(m, span)
 	weight := min(span/(2*ReadEvery).Seconds(), 1)
 	const idle = 0.05 // cores that are less busy wait mostly to be woken, on any host
 	c.worstStolen = max(m.Stolen*min(max(m.CPU.Seconds(), 0)/span/c.count/idle, 1), c.worstStolen-stealRecovery*span)

@@ -1,6 +1,9 @@
 package room
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // HLS players hold no seats. What they have lately been sent counts as load, and new ones are expected until that shows them.
 
@@ -10,6 +13,7 @@ const playersSpan = 6
 type players struct {
 	sent     [playersSpan]float64     // bit/s, by the age of the reading
 	expected [playersSpan + 1]float64 // of those who were let in since each
+	shown    float64                  // of those, what is booked
 	booking  Booking
 }
 
@@ -21,30 +25,47 @@ func playersLoad(rate float64) Booking {
 	return Booking{Price{Period: cycle, Size: rate * cycle.Seconds(), Weight: 1}, 1}
 }
 
-// readPlayers takes the bits that went to players in a reading of some seconds.
-func (r *Room) readPlayers(bits, span float64) {
+// readPlayers takes a reading of some seconds.
+func (r *Room) readPlayers(m Reading, span float64) {
 	p := &r.players
-	r.cores.done, r.sent = r.cores.done+bits, r.sent+bits
+	r.cores.done, r.sent = r.cores.done+m.ToPlayers, r.sent+m.ToPlayers
 	copy(p.sent[1:], p.sent[:])
 	copy(p.expected[1:], p.expected[:])
-	p.sent[0], p.expected[0] = bits/span, 0
+	p.sent[0], p.expected[0] = (m.ToPlayers+m.Awaited)/span, 0
+	r.bookPlayers(0, 0)
+}
+
+// PlayersTook takes the bits that have gone to players since the last reading, which show new ones before the next does.
+func (r *Room) PlayersTook(bits float64, now time.Time) {
+	r.bookPlayers(bits, now.Sub(r.cores.readAt).Seconds())
+}
+
+// bookPlayers books the mean, and those who are expected as far as bytes beyond it show them. The others keep
+// only players out, since asking costs them nothing.
+func (r *Room) bookPlayers(bits, span float64) {
+	p := &r.players
 	var mean float64
 	for _, rate := range p.sent {
 		mean += rate / playersSpan
 	}
-	r.Rebook(&p.booking, playersLoad(mean))
+	p.shown = min(p.unseen(), slices.Max(p.sent[:])-mean+max(bits-mean*span, 0)/ReadEvery.Seconds())
+	r.Rebook(&p.booking, playersLoad(mean+p.shown))
+}
+
+// unseen is the bit/s of those who are expected, and not yet in the mean.
+func (p *players) unseen() (rate float64) {
+	for age, expected := range p.expected { // the reading in which they came may have none of their bits
+		rate += expected * min(float64(playersSpan+1-age)/playersSpan, 1)
+	}
+	return rate
 }
 
 // AdmitPlayer reports whether there is room for an HLS player of some bitrate, and if so expects it.
-// Those who are only expected keep no other viewers out, since asking costs them nothing.
 func (r *Room) AdmitPlayer(rate float64, now time.Time) bool {
-	p, unseen := &r.players, rate
-	for age, expected := range p.expected { // the reading in which they came may have none of their bits
-		unseen += expected * min(float64(playersSpan+1-age)/playersSpan, 1)
-	}
-	alone := r.mean.bits < 1 && unseen == rate // the bitrate may be a guess
+	p := &r.players
+	alone := r.mean.bits < 1 && p.unseen() == 0 // the bitrate may be a guess
 	var trial Booking
-	r.Rebook(&trial, playersLoad(unseen))
+	r.Rebook(&trial, playersLoad(rate+p.unseen()-p.shown))
 	fits := alone || r.Left(false, now) >= 0
 	if r.Rebook(&trial, Booking{}); fits {
 		p.expected[0] += rate

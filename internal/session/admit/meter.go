@@ -43,9 +43,11 @@ func extraHeaders(size int) int {
 
 // Meter runs a relay's room.Room: it has the lock, the clock and the measurements.
 type Meter struct {
-	arrivals    atomic.Int64 // the CPU time that they are taken to have cost
-	begun       atomic.Int64 // bytes of writes
-	toPlayers   atomic.Int64 // bytes of HLS, since the last reading
+	arrivals    atomic.Int64              // the CPU time that they are taken to have cost
+	begun       atomic.Int64              // bytes of writes
+	toPlayers   atomic.Int64              // bytes of HLS, since the last reading
+	awaited     atomic.Int64              // likewise; see room.Reading
+	newPlayer   atomic.Pointer[time.Time] // when one was last admitted
 	signSpacing atomic.Int64
 	signs       atomic.Int64 // that are not booked yet
 
@@ -99,6 +101,7 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 		}
 		reading := room.Reading{CPU: spent - spentBefore, Forwarded: 8 * float64(sent-min(sentBefore, sent))}
 		reading.ToPlayers = 8 * float64(m.toPlayers.Swap(0))
+		reading.Awaited = 8 * float64(m.awaited.Swap(0))
 		if cfg.Stolen != nil {
 			reading.Stolen = cfg.Stolen()
 		}

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 func TestHLSPlayersAndViewersWhoComeTogetherShareTheRoom(t *testing.T) {
-	knownbug.Always(t, `got in, where the port carries 20`)
 	opts := viewer.Options{Egress: hubtest.EgressFor(20 * hubtest.Bitrate), CPU: func() time.Duration { return 0 }}
 	hubtest.Run(t, opts, func(r *hubtest.Rig) {
 		sink := r.Sink("video")

@@ -10,6 +10,7 @@ import (
 type Gate interface {
 	AdmitPlayer(rate float64) bool
 	SentToPlayer(bytes int)
+	AwaitedByPlayer(bytes int)
 }
 
 var errOverloaded = refusal{http.StatusServiceUnavailable, "overloaded: this relay takes no new players; try another"}

@@ -75,7 +75,8 @@ type file struct {
 	lifetime    time.Duration // in caches
 	outageTag   string        // of a playlist that ends in a gap
 	rate        float64       // of an index: the bit/s of a player that takes the best of it
-	lasts       time.Duration // of a segment
+	lasts       time.Duration // of a segment, or of the one that is awaited
+	awaited     int           // of a playlist: the bytes that its player would fetch next, but for a gap
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
 
@@ -189,6 +190,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	if sent := send(w, r, f); sent > 0 && h.shareOf(p).take(f.lasts) {
 		h.gate.SentToPlayer(sent)
+		h.gate.AwaitedByPlayer(f.awaited)
 	}
 	return nil
 }

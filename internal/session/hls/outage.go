@@ -44,6 +44,16 @@ func (w *window) holdStart(left []*segment) {
 	}
 }
 
+// await returns the size and length of what the newest gap stands for, to as many players as fetched the last segment.
+func (w *window) await() (bytes int, lasts time.Duration) {
+	gap := w.newest()
+	if w.whole == nil || gap.fetches >= w.whole.fetches {
+		return 0, 0
+	}
+	gap.fetches++
+	return int(float64(w.whole.size) * gap.duration.Seconds() / max(w.whole.duration, gap.duration/2).Seconds()), gap.duration
+}
+
 // withLead returns all that a playlist lists.
 func (w *window) withLead() []*segment {
 	if len(w.lead) == 0 || w.lead[0].number+media.Seq(len(w.lead)) != w.first { // a leap or an eviction has come between

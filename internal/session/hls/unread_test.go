@@ -54,3 +54,21 @@ func TestATokenTakesTheRoomOfNoMorePlayersThanItHasSeats(t *testing.T) {
 		}
 	})
 }
+
+func TestThoseWhoPlayedAreAwaitedForAsLongAsTheyReload(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		const players = 3
+		size := 0
+		for range players {
+			size = r.get("video.102.m4s").Body.Len()
+		}
+		time.Sleep(3 * period)
+		for _, reloads := range []int{players, 100, 1, 0, players} {
+			time.Sleep(period)
+			for range reloads {
+				r.outline(t)
+			}
+			equal(t, r.awaited.Swap(0), int64(min(reloads, players)*size))
+		}
+	})
+}
