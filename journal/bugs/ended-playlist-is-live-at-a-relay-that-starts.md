@@ -9,4 +9,6 @@ A lone relay that has restarted has nobody to ask, and run 2's publisher never k
 
 A player that has seen the end does not ask again. One that missed it goes on into the next programme.
 
+**Tried.** Ending every playlist whose run the relay has not seen. That passes this test, and fails four others with a false end: after a publisher's restart, for one, and for a new player from a relay that missed the end.
+
 **Test.** `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` is marked as expected to fail.

@@ -22,3 +22,15 @@ A player on the last pathway is not told if the channel ended while no relay tha
 
 **Open.** A player with no steering still gets 503 if it sends no tag: it is no browser, is behind a cache, or had seen no gap. Its request is the same after a minute of watching as after a day, and it needs other numbers in each case.
 `TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage` is marked as expected to fail.
+
+**Tried for those.** A proxy gave other answers throughout an outage of 25 s, in one run each. ffmpeg resumed after all of them.
+
+| In place of 503 | hls.js | Shaka |
+|---|---|---|
+| A playlist with no segment | A fatal error | Resumed |
+| One gap, at the URL's number | Went back 12 s twice, and then stopped | Resumed |
+| That, after 6 s | Went back 12 s, and resumed | Resumed |
+| That, dated now | Went back 12 s twice, and resumed. It stopped if every other answer was the true one. | Resumed |
+| One gap after 6 s, and [a long part](steered-hls-js-loops-in-an-outage.md) | Never resumed | Never resumed |
+
+Each repeats pictures or stops in silence, where a 503 tells the page. None was kept.
