@@ -14,7 +14,7 @@ The first guess was that the relay's timer ran late. It was under 10 ms late.
 **The last moment.** An end that is written just before its expiry still gets two least round trips and 50 ms for its answer. Behind a card that dropped packets, on lines of 80 ms, repairs in that time were up to 79 ms late, in eight seeds of eight.
 The relay brought those repairs on itself: it sent pings behind a late end, so that TCP would find a loss within a round trip. It now does so only if the repair would be in time (`cursor/deadline.go`). An end that goes alone is sent again only after a timeout, and the abort comes first. 30 runs of 30 then held.
 At first the pings stopped two round trips before the expiry. That gave up repairs which were in time, and a viewer on a line of 200 ms was disconnected. Now they stop at a round trip and a quarter, with a margin, and an end that has had time for one repair gets no grace.
-The margin is not measured. Without it, the seed that CI runs of `lines/early-fault` took another course, in which loss alone cost one viewer a group, as it does in about one seed in ten.
+The margin was not measured, and [is gone](one-lost-packet-costs-a-stock-viewer-a-group.md). Without it, the seed that CI runs of `lines/early-fault` took another course, in which loss alone cost one viewer a group, as it does in about one seed in ten.
 Writing no end so late cured it, but failed four tests of slow lines. Doing so only after a loss passed those, and was undone too: an independent test showed that it left viewers on modest lines dark for good.
 
 **Two tracks.** Another track's packets could reveal the loss as the pings did: with two tracks, 1 or 2 of about 200 groups were stale, in four runs of four at 80 and 200 ms, and none at 30 ms.

@@ -25,7 +25,10 @@ The builds ran side by side on a busy machine. The first row has only the first 
 
 **Cost.** A line that slows a little can have a second group reset part-way.
 
-**Open.** At 3 Mbit/s, slow start makes the first paddings seem too slow, which costs a joiner up to two groups, and BBR's pause still costs one.
-In virtual time such viewers get nothing at all. That is probably the model's doing: its BBR stays at three quarters of the rate while it is sent only short bursts.
+**At 3 Mbit/s** slow start still made the first paddings seem too slow, and each cost a group. In virtual time such viewers got nothing at all.
+The line is now padded as soon as it is idle, up to twice before each group, so that the group has all of its budget. [A loss in the padding](one-lost-packet-costs-a-stock-viewer-a-group.md) no longer counts against it.
+Of 14 seeds, none then missed a group, against all. At 1 Mbit/s none of 28 did, against 4.
 
-**Tests.** `TestAStockViewerOnATightLineLosesOneGroupToAHiccup` and `TestViewersOnPoorLinesAreUnharmed/stock-joiners`. `stock-joiners-at-3M` is expected to fail.
+**Open.** BBR's pause, which the virtual network leaves out, can still cost such a line a group.
+
+**Tests.** `TestAStockViewerOnATightLineLosesOneGroupToAHiccup`, and `TestViewersOnPoorLinesAreUnharmed/stock-joiners` and `stock-joiners-at-3M`.

@@ -16,6 +16,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/mux"
 )
 
 // Client is a fake session. Its line has a rate, and buffers that take anything at once.
@@ -111,8 +112,8 @@ func (c *Client) Mark() func() bool {
 func (c *Client) Ping() func() bool { return func() bool { return !c.Stopped.Load() } }
 
 // Pad takes the line as a stream does, but is no record.
-func (c *Client) Pad(size int, by time.Time) error {
-	return (&Stream{Client: c, deadline: by}).WriteConfirmed(nil, []media.Frame{make(media.Frame, size)})
+func (c *Client) Pad(size int, by time.Time) (mux.Padding, error) {
+	return mux.Padding{}, (&Stream{Client: c, deadline: by}).WriteConfirmed(nil, []media.Frame{make(media.Frame, size)})
 }
 
 // SendWhole declines, as a TCP session may, so that every group has a Stream.

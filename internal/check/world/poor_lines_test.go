@@ -23,10 +23,9 @@ faults: [%s]
 		fourTracks   = "tracks: [v, w, x, y], bitrate: 400kbit"
 	)
 	joiners := fmt.Sprintf(scenario, "bitrate: 1Mbit", "stock: 100%, line: {rate: 1300kbit, rtt: 80ms}", "")
-	sweep(t, "stock-joiners", world.Run{Scenario: saved(t, joiners)}, 1, "", unharmed)
+	sweep(t, "stock-joiners", world.Run{Scenario: saved(t, joiners)}, 3, "", unharmed)
 	joiners = fmt.Sprintf(scenario, "bitrate: 3Mbit", "stock: 100%, line: {rate: 3900kbit, rtt: 80ms}", "")
-	const onlySkips = `P1 held(?s:.*)was skipped with no failover to explain it(?s:.*)P3 held(?s:.*)P5 held`
-	sweep(t, "stock-joiners-at-3M", world.Run{Scenario: saved(t, joiners)}, 1, onlySkips, unharmed)
+	sweep(t, "stock-joiners-at-3M", world.Run{Scenario: saved(t, joiners)}, 3, "", unharmed)
 	for _, c := range []struct {
 		name, channel, viewers, fault string
 		known                         harm

@@ -28,7 +28,7 @@ const (
 	Pass
 	// Expire follows an end that must not arrive after At, and that a reset cannot take back.
 	Expire
-	// Chase sends pings behind an end that has no time to be lost.
+	// Chase sends pings behind an end that has no time to be lost, and more until At if none is answered.
 	Chase
 	// Cut resets the group under way, whose source has failed.
 	Cut

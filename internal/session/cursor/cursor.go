@@ -74,6 +74,8 @@ type Cursor struct {
 	pacedBy      string        // the source of the first group whose end was held,
 	paceLag      time.Duration // and its media.Group.Lag
 	narrowness   narrowness
+	preparedFor  time.Time // when the group is due for which the line has had so many preparations
+	preparations int8
 
 	wanted    time.Time // it first asked for the track, perhaps in an earlier request
 	asked     time.Time // it subscribed

@@ -35,10 +35,12 @@ func (c *Cursor) Expiry(born time.Time) time.Time {
 	return born.Add(c.Terms.MaxLatency - c.Line.RTT/2 - lastMile/2)
 }
 
-// repairsInTime reports whether an end that is written now, and lost, would be sent again by its Expiry if it were chased.
-// If not it must go alone. TCP then waits for a timeout, and the connection is aborted before that.
-func (t *Turn) repairsInTime(born time.Time) bool {
-	return t.Expiry(born).Sub(t.now) > mux.RepairTime(t.host.MinRTT())+lastMile
+// chase follows an end for as long as that would have it sent again by its Expiry, if it were lost.
+// A later one must go alone. TCP then waits for a timeout, and the connection is aborted before that.
+func (t *Turn) chase(born time.Time) {
+	if until := t.Expiry(born).Add(-mux.RepairTime(t.host.MinRTT())); until.After(t.now) {
+		t.do(Action{Kind: Chase, At: until})
+	}
 }
 
 func (t *Turn) deadline(born time.Time) time.Time { return t.Deadline(born, t.now) }

@@ -2,6 +2,7 @@ package cursor
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -24,6 +25,8 @@ type trial struct {
 	scale float64       // of the time that the rest needs, to err one way or the other
 	echo  time.Duration // what an answer takes
 	busy  time.Duration // what the last part took, with its answer
+	// mostEcho is what the padding left for its answer, going by its second half. One that takes longer was lost.
+	mostEcho time.Duration
 }
 
 // framesFor returns how many frames it takes to pass size bytes, or 0 if they all do not.
@@ -122,15 +125,22 @@ func (t *Turn) onlyJustMissed() bool {
 	return t.failures == 1 && !l.padded && l.best > 0 && needs <= left && needs+l.needs(p.size/firstTrial) > left
 }
 
-// tried takes how long a step of the trial took.
-func (t *Turn) tried(took time.Duration, paused bool) {
-	p, l, tr := &t.Parcel, &t.Line, &t.trial
-	if tr.steps--; t.awaits == echoing {
-		tr.echo = took
-	} else {
-		tr.busy = took
+// withoutRepairs takes the wait for lost packets out of the time that padding took. Slow start overflows
+// a short queue at the end of every padding, so that another try would fare no better.
+func (t *Turn) withoutRepairs(took time.Duration) time.Duration {
+	if !t.Padding.Resent {
+		return took
 	}
-	l.measure(tr.busy - max(tr.echo, l.RTT))
+	return min(took, 2*t.Padding.Halfway-t.host.MinRTT())
+}
+
+func (t *Turn) measureTrial(paused bool) {
+	l, tr := &t.Line, &t.trial
+	trip := l.RTT
+	if tr.end == 0 { // the padding's own queue swells that, and the error counts eight times over
+		trip = cmp.Or(t.host.MinRTT(), trip)
+	}
+	l.measure(tr.busy - max(tr.echo, trip))
 	if l.padded = tr.end == 0 && !paused; paused {
 		l.latest = 0
 	}
@@ -138,9 +148,55 @@ func (t *Turn) tried(took time.Duration, paused bool) {
 		l.latest = min(l.latest, cmp.Or(l.quickestPad, l.latest))
 		l.quickestPad = l.latest
 	}
+}
+
+// prepare pads an idle line that the next group would have to try, since a tight one has no time for both once that is whole.
+func (t *Turn) prepare() {
+	const mostTries = 2 // for each group
+	v, l, size := &t.View, &t.Line, groupSize(&t.View)
+	if t.takesFramesBack() || t.State || l.Revocable || l.clogged || t.took > 0 || size <= fanout.SmallGroup || !t.now.Before(v.Due) {
+		return
+	}
+	if !t.preparedFor.Equal(v.Due) {
+		t.preparedFor, t.preparations = v.Due, 0
+	}
+	born := v.Due.Add(-v.Period)
+	needs := l.latest.of(size)
+	if t.preparations == mostTries || l.padded && needs <= t.deadline(born).Sub(v.Due) || needs > 0 && l.RTT+needs/firstTrial > v.Due.Sub(t.now) || t.RelayToBlame(t.host) {
+		return
+	}
+	t.preparations++
+	t.Parcel.Born, t.trial = born, trial{}
+	t.pad(size/firstTrial, preparing)
+}
+
+func (t *Turn) prepared(outcome Outcome, took time.Duration, paused bool) {
+	if t.Result.More = true; outcome != Done {
+		t.markClogged()
+		return
+	}
+	t.trial.busy = t.withoutRepairs(took)
+	t.measureTrial(paused)
+}
+
+// tried takes how long a step of the trial took.
+func (t *Turn) tried(took time.Duration, paused bool) {
+	p, l, tr := &t.Parcel, &t.Line, &t.trial
+	if tr.steps--; t.awaits == echoing {
+		tr.echo = min(took, tr.mostEcho)
+	} else {
+		tr.busy, tr.mostEcho = t.withoutRepairs(took), math.MaxInt64
+		if half := t.Padding.Halfway; half > 0 && tr.end == 0 {
+			tr.mostEcho = max(2*half-tr.busy, 0)
+		}
+	}
+	t.measureTrial(paused)
 	rest, spare := l.latest.of(p.size), t.left(p.Born)
 	if tr.end == 0 { // a stock viewer's group needs time for its answer too
 		spare -= l.RTT
+		if !t.placed { // it can start with the next, and an end with no time for a repair can cost it the connection
+			spare -= l.RTT + l.RTT/2
+		}
 	}
 	late := float64(rest)*tr.scale > float64(spare)
 	tooSlow := rest > spare && t.OwedSignal() && rest > t.untilSignal()

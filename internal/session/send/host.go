@@ -5,6 +5,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/qmux"
 )
 
@@ -14,7 +15,7 @@ type tcpSession interface {
 	Expire(at time.Time)
 	ExpireFirmly(at time.Time)
 	SetFirm(firm bool)
-	Pad(size int, by time.Time) error
+	Pad(size int, by time.Time) (mux.Padding, error)
 	RestartBelow(rate float64) bool
 }
 

@@ -73,6 +73,12 @@ type Progress struct {
 	InFlight int // about how many bytes are yet to be acknowledged
 }
 
+// Padding is how padding crossed a line.
+type Padding struct {
+	Halfway time.Duration // until its first half was known to have been read, or 0
+	Resent  bool          // a packet was lost meanwhile
+}
+
 // RepairTime is how soon TCP resends a lost packet that others follow closely, on a path of some round trip.
 func RepairTime(rtt time.Duration) time.Duration {
 	const following = 35 * time.Millisecond

@@ -81,7 +81,7 @@ func (st *stream) confirm(head []byte, frames []media.Frame, fin bool) error {
 		s.ending = append(s.ending, st)
 		defer func() { s.ending = slices.DeleteFunc(s.ending, func(o *stream) bool { return o == st }) }()
 	}
-	err := st.awaitPong()
+	err := st.awaitPongs(st.pings)
 	if err == nil && fin && s.bulkAfter >= st.pings { // the FIN would queue behind another stream's bytes
 		err = st.awaitAll()
 	}
@@ -108,15 +108,15 @@ func (st *stream) awaitAll() error {
 	st.pings = s.pings
 	s.flush()
 	s.finsWaiting++
-	err := st.awaitPong()
+	err := st.awaitPongs(st.pings)
 	s.finsWaiting--
 	s.wakeWriters()
 	return err
 }
 
-func (st *stream) awaitPong() error {
-	for s := st.session; ; st.await() {
-		if err := st.cannotWriteNow(); err != nil || s.pongs >= st.pings && !s.hushed {
+func (st *stream) awaitPongs(pings uint64) error {
+	for s := st.session; ; st.awaitPeer() {
+		if err := st.cannotWriteNow(); err != nil || s.pongs >= pings && !s.hushed && !st.prodsMayDelayEnd() {
 			return err
 		}
 	}

@@ -66,6 +66,9 @@ func (x *expiry) ackedBy(reach socket.Reach, losing bool) time.Time {
 	case x.firm.IsZero():
 		return x.at.Add(trip + ackDelay)
 	case losing && x.at.Sub(x.firm) > mux.RepairTime(reach.LeastTrip): // it has time for one repair, and the next would be late
+		if reach.Repairing { // that one has yet to be answered
+			return x.firm.Add(mux.RepairTime(reach.LeastTrip) + reach.LeastTrip)
+		}
 		return x.at
 	case losing:
 		trip = min(trip, 2*reach.LeastTrip)

@@ -5,19 +5,39 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // Pad sends size bytes that the peer's application never sees, and waits until the peer has read
 // them. That times a line without spending a stream. Draft 00 has no padding, and returns at once.
-func (s *Session) Pad(size int, by time.Time) error {
+func (s *Session) Pad(size int, by time.Time) (mux.Padding, error) {
 	if s.limits.Idle == 0 {
-		return nil
+		return mux.Padding{}, nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	st := &stream{session: s} // only for its deadline
-	st.writeBy.at, st.writable.L = by, &s.mu
+	began, lost := time.Now(), s.sock.Progress().Lost
+	st := &stream{session: s, send: window{used: uint64(size)}} // only for its deadline and its prods
+	st.writeBy.at, st.prods.next.at, st.writable.L = by, began, &s.mu
+	if err := st.pad(size / 2); err != nil {
+		return mux.Padding{}, err
+	}
+	half := st.pings
+	if err := st.pad(size - size/2); err != nil {
+		return mux.Padding{}, err
+	}
+	if err := st.awaitPongs(half); err != nil {
+		return mux.Padding{}, err
+	}
+	halfway := time.Since(began)
+	err := st.awaitPongs(st.pings)
+	return mux.Padding{Halfway: halfway, Resent: s.sock.Progress().Lost > lost}, err
+}
+
+// pad sends padding, and a ping behind it.
+func (st *stream) pad(size int) error {
+	s := st.session
 	for size > 0 {
 		if err := st.cannotWriteNow(); err != nil {
 			return err
@@ -39,5 +59,5 @@ func (s *Session) Pad(size int, by time.Time) error {
 	s.queuePing()
 	st.pings = s.pings
 	s.flush()
-	return st.awaitPong()
+	return nil
 }

@@ -119,12 +119,14 @@ func (s *Session) leaveQueue(st *stream) {
 
 // await waits until st's writer may be able to go on, or for its deadline. One in the queue is woken
 // only for its own turn: with a thousand there, waking them all for each would take longer than the writes.
-func (st *stream) await() {
+func (st *stream) await() { st.awaitUntil(&st.writeBy) }
+
+func (st *stream) awaitUntil(d *deadline) {
 	s := st.session
 	if !st.queued {
 		s.waiting = append(s.waiting, st)
 	}
-	st.writeBy.wait(&st.writable)
+	d.wait(&st.writable)
 	if i := slices.Index(s.waiting, st); i >= 0 {
 		s.waiting = slices.Delete(s.waiting, i, i+1)
 	}
@@ -192,7 +194,7 @@ func (st *stream) write(data *mux.Gather, then sequel) error {
 			if s.release(); s.send.room() == 0 {
 				s.outOfRoom()
 			}
-			st.await()
+			st.awaitPeer()
 			continue
 		}
 		if !s.hasTurn(st) || s.congested || s.hushed {
@@ -318,7 +320,7 @@ func (st *stream) cannotWriteNow() error {
 func (st *stream) SetWriteDeadline(t time.Time) error {
 	st.session.mu.Lock()
 	defer st.session.mu.Unlock()
-	st.writeBy.at = t
+	st.writeBy.at, st.prods.next.at = t, prodFrom(t)
 	st.writable.Broadcast()
 	return nil
 }

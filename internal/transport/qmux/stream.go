@@ -37,6 +37,7 @@ type stream struct {
 	pings    uint64 // how many must be answered to confirm the last write
 	writable sync.Cond
 	writeBy  deadline
+	prods    prodding
 
 	recv       intake
 	chunks     []chunk

@@ -136,6 +136,7 @@ func (c *Conn) RTT() time.Duration { return time.Duration(c.stack.Info().Rtt) * 
 
 // Reach asks TCP how far the bytes have got.
 func (c *Conn) Reach() Reach {
+	const recovery = 3 // TCP_CA_Recovery
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	info := c.stack.Info()
@@ -147,7 +148,7 @@ func (c *Conn) Reach() Reach {
 	return Reach{
 		Sent: c.written - min(waiting, c.written), Acked: info.Bytes_acked,
 		Trip: time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond, LeastTrip: time.Duration(info.Min_rtt) * time.Microsecond,
-		MeanTrip: time.Duration(info.Rtt) * time.Microsecond, Lost: lost(&info), Unread: info.Snd_wnd < info.Snd_mss,
+		MeanTrip: time.Duration(info.Rtt) * time.Microsecond, Lost: lost(&info), Repairing: info.Ca_state == recovery, Unread: info.Snd_wnd < info.Snd_mss,
 	}
 }
 
