@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"context"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -9,6 +10,7 @@ import (
 // Gate has the relay's room; see admit.Gate.
 type Gate interface {
 	AdmitPlayer(rate float64) bool
+	PacePlayer(ctx context.Context, bytes int, lasts time.Duration)
 	SentToPlayer(bytes int)
 	AwaitedByPlayer(bytes int)
 }
