@@ -133,6 +133,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
 | [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md), [seen-once](seen-once.md), [cost-of-the-fixes](cost-of-the-fixes.md), [figures-between-releases](figures-between-releases.md), [release-figures](release-figures.md) | The builds that later ones are measured against |
 | [eased-checks](eased-checks.md) | Which changed tests are as strict as before |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | Viewers a core and joins, beside dcde4000 |
 | [slots-for-a-peak](slots-for-a-peak.md) | Pacing for a bitrate that may rise |
 | [unavoidable-breaches](unavoidable-breaches.md) | Which breaches no mesh could avoid |
 

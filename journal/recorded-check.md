@@ -92,7 +92,7 @@ It also judged 27 statements of the manual that this recorder had left out, once
 |---|---|
 | If only the path fails, the group goes on from the next frame | [A transit's crash cuts it](bugs/transits-crash-cuts-a-group-that-could-go-on.md). |
 | A channel has at most eight sources | Nine were accepted at two relays, since the limit is each relay's. |
-| A flapping source shows as `unstable` | The edge that watched it showed `standby`. Not traced. |
+| A flapping source shows as `unstable` | The edge that watched it showed `standby`. That did not repeat: after three kills 5 s apart, the edge and the ingress both showed `unstable`. |
 | The edge hedges at the first sign of trouble | A stall of 300 ms raised no count of hedges, and cost nothing. Not traced. |
 
 Reading the changes to admission led to two bugs, which then showed on real processes. The room of HLS players is given away [in an outage](bugs/outage-gives-away-the-room-of-hls-players.md), and [as they arrive](bugs/hls-players-and-viewers-who-come-together-overfill-a-relay.md).
