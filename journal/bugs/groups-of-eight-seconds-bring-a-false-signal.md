@@ -15,3 +15,5 @@
 **Fixed since,** up to 9.2 s. While its relay is in touch and the period, or the first group's age, is over 6.8 s, a library takes the overtime that a sweep has. The test has lost its mark.
 
 **And up to 9.9 s.** With groups of 9 to 9.9 s, a library waits 9.9 s (`TestPunctualGroupsOfNearlyTenSecondsBringNoSignal`, and a test in `web/test/driver.test.ts`). For those alone, a late timer has only 100 ms.
+
+**What is left.** A failover that delays a group of 8.8 s by 0.7 s still brings the signal (`TestALongGroupThatAFailoverDelaysBringsNoSignal`, marked). Waiting 9.9 s for all long groups would trade that for a signal after 10 s whenever a timer is 100 ms late.

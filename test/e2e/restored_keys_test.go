@@ -5,8 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheRunbooksRestoreGivesNoRelayAnothersOwnKey(t *testing.T) {
@@ -36,5 +38,23 @@ func TestTheRunbooksRestoreGivesNoRelayAnothersOwnKey(t *testing.T) {
 	o.check(err)
 	if _, err := fra.Authorize("/", token); err == nil {
 		t.Error("fra takes a token that only lon took")
+	}
+}
+
+// To fra, the retired key is one of the other relay's own.
+func TestARelayWithOldTokenKeysGivesTheRestNoSourceOfARetiredKey(t *testing.T) {
+	knownbug.Always(t, "fra plays the retired key's source")
+	o := operate(t, "", "old,fra")
+	retired, today := o.run("token", "--publish", "news"), auth.Mesh(t.TempDir())
+	o.check(today.Init())
+	keys, err := os.ReadFile(today.Path(auth.TokenKeysFile))
+	o.check(err)
+	o.check(auth.WriteFile(filepath.Join(o.dir.RelayDir("fra"), auth.TokenKeysFile), keys, 0o600))
+	o.hangUp("fra")
+	viewer, err := auth.Sign(today.Path(auth.SigningKeyFile), auth.Claims{Scope: auth.Scope{Watch: []string{"news"}}})
+	o.check(err)
+	o.publish("news", "main", 0, o.reach(retired, "old"))
+	if plays, _ := o.firstEvent("news", o.reach(viewer, "fra"), 10*time.Second); plays {
+		t.Error("fra plays the retired key's source")
 	}
 }

@@ -16,3 +16,14 @@ func TestARemovedRelaysTakeIsLearntWhicheverFileChangesFirst(t *testing.T) {
 	m.admit("ab", "abe")
 	m.expectTaken("abe", "backup")
 }
+
+func TestAnAddedRelaysTakeIsLearntThroughOneWithAnOldFile(t *testing.T) {
+	m := start(t, "e-o-a-n", "main@a", "backup@a")
+	m.admit("ean", "aeno")
+	m.admit("o", "aeo")
+	m.Host("e").Crash()
+	m.takeAt("n", "backup", 1)
+	m.Host("e").Start()
+	m.admit("e", "aeno")
+	m.expectTaken("ae", "backup")
+}

@@ -115,9 +115,16 @@ func (t *Table) hearTake(from *peer, it takeItem) {
 	t.shunnedTakes[it.Channel] = shunnedTake{it.Take, t.ready || it.awaited}
 	t.takeBytes += takeSize(it.Take) - takeSize(last)
 	for _, p := range t.peers {
-		if p != from && p.offered && p.hasWords {
-			t.putTake(p, takeItem{Take: it.Take})
+		if p != from && p.offered {
+			t.passShunned(p, it.Channel)
 		}
+	}
+}
+
+// passShunned spares a peer of protocol version 5, which would obey the take whatever its file says.
+func (t *Table) passShunned(p *peer, channel string) {
+	if p.hasWords {
+		t.putTake(p, takeItem{Take: t.shunnedTakes[channel].Take})
 	}
 }
 
