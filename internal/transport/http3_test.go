@@ -21,7 +21,7 @@ func TestHTTP3IsServedByTheSameHandler(t *testing.T) {
 		transport.Allow(r)
 		switch w.Header().Set("Seen", r.URL.RawQuery+r.Header.Get("Cookie")); r.URL.Path {
 		case "/shared":
-			transport.WriteBody(w, r, [][]byte{segment[:10], nil, segment[10:]})
+			_ = transport.WriteBody(w, r, [][]byte{segment[:10], nil, segment[10:]})
 		case "/copied":
 			_, _ = w.Write(segment[:10])
 			_, _ = w.Write(segment[10:])

@@ -38,7 +38,6 @@ A long group from a source with no stated period is listed whole. Such a source 
 An unwatched channel's first player gets six. It gets three in two cases:
 
 - **The channel has just begun.** The rule would keep its players waiting for 12 s. Gaps in front made up the six, and hls.js never started if it began in one.
-- **Its relay already has moq-lite viewers of the track.** This is no conflict, only unbuilt. A track's numbers only rise, so the past would have to come through a second splicer, as a preview does.
-  That is not enough: a preview at such a relay listed one segment, since it shares the viewers' feed, which does not ask again when it is to keep more.
+- **The track's first moq-lite viewer at its relay came under 12 s ago.** After that the relay [has kept the past](hls-player-gets-404-at-a-relay-with-other-viewers.md).
 
 **Tests.** `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity` and `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` in `internal/session/hls` are marked as expected to fail.

@@ -50,6 +50,9 @@ func findBox(data []byte, path ...string) []byte {
 	return data
 }
 
+// IsFragment reports whether a frame is CMAF.
+func IsFragment(frame []byte) bool { return findBox(frame, "moof") != nil }
+
 // makeBox encodes a box whose body is the given parts.
 func makeBox(kind string, parts ...[]byte) []byte {
 	body := slices.Concat(parts...)

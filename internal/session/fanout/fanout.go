@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/cores"
 )
 
 // Key names a track.
@@ -34,6 +35,7 @@ type Config struct {
 type Hub struct {
 	cfg     Config
 	skipped atomic.Uint64
+	pasts   pastMemory
 
 	mu       sync.Mutex
 	tracks   map[Key]*Track  // that new viewers get
@@ -44,7 +46,10 @@ type Hub struct {
 
 // NewHub returns a Hub with no tracks.
 func NewHub(cfg Config) *Hub {
-	return &Hub{cfg: cfg, tracks: map[Key]*Track{}, running: map[*Track]bool{}, unproven: unproven{byChannel: map[string][]*Track{}, known: map[string]struct{}{}}}
+	return &Hub{
+		cfg: cfg, pasts: pastMemory{limit: cores.Memory() / 32}, tracks: map[Key]*Track{}, running: map[*Track]bool{},
+		unproven: unproven{byChannel: map[string][]*Track{}, known: map[string]struct{}{}},
+	}
 }
 
 // Len returns the number of tracks.

@@ -134,6 +134,7 @@ func (h *Hub) drop(t *Track) {
 		delete(h.running, t)
 		h.removeUnproven(t)
 		t.demand.Close()
+		t.dropPast()
 		close(t.dropped)
 	}
 }

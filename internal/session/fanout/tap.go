@@ -10,15 +10,16 @@ import (
 
 // Tap gives code in this process a track's recent whole groups. It counts as one viewer.
 type Tap struct {
-	hold Hold
-	once sync.Once
+	hold   Hold
+	budget time.Duration
+	once   sync.Once
 }
 
 // Snapshot is a track at one moment. Nothing in it may be changed.
 type Snapshot struct {
 	Info media.Info // Timescale is 0 until it is known
 	// Groups rise. They are those that were within the largest budget when the
-	// latest came, and for a state track only the latest.
+	// latest came, after any past within the tap's, and for a state track only the latest.
 	Groups    []*media.Group
 	Condition port.Condition
 	Detail    string
@@ -35,12 +36,12 @@ func (h *Hub) Tap(channel, track string, budget time.Duration) (*Tap, error) {
 		return nil, err
 	}
 	held.taps.Add(1)
-	return &Tap{hold: held}, nil
+	return &Tap{hold: held, budget: budget}, nil
 }
 
 // Snapshot returns the track as it is now.
 func (t *Tap) Snapshot() Snapshot {
-	v := t.hold.Look()
+	v := t.hold.lookBack(time.Now().Add(-t.budget))
 	return Snapshot{Info: v.Info, Groups: v.Groups, Condition: v.Condition, Detail: v.Detail, Epoch: v.Epoch, Changed: v.Changed}
 }
 

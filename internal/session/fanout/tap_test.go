@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
@@ -29,4 +31,28 @@ func TestJunkTakesNoTrackFromATap(t *testing.T) {
 			r.Errorf("the tap has %d groups", got)
 		}
 	})
+}
+
+func TestATapGetsThePastOfATrackThatHadOnlyOtherViewers(t *testing.T) {
+	for payload, want := range map[string]int{"\x00\x00\x00\x09moof.": 8, "no CMAF": 2} {
+		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+			sink := r.Sink("video")
+			for seq := range media.Seq(20) {
+				born := time.Now()
+				hubtest.Sleep(2 * time.Second)
+				sink.Deliver(&media.Group{Seq: seq, Born: born, Frames: []media.Frame{media.AppendFrame(nil, 0, []byte(payload))}})
+			}
+			tap, err := r.Hub.Tracks.Tap("news", "video", fanout.TapReach)
+			if err != nil {
+				r.Fatal(err)
+			}
+			defer tap.Close()
+			if got := tap.Snapshot().Groups; len(got) != want || got[0].Seq != media.Seq(20-want) {
+				r.Errorf("of %q it has %d groups, from %d", payload, len(got), got[0].Seq)
+			}
+			if sink.Signal(port.Renumbered, ""); len(tap.Snapshot().Groups) > 0 {
+				r.Error("it has groups from before a new count")
+			}
+		})
+	}
 }

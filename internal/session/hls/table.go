@@ -14,12 +14,13 @@ import (
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
 )
 
 const (
 	// budget reaches back over a whole playlist of 2 s groups, with room for a
 	// player that comes from another relay with an old one.
-	budget = 16 * time.Second
+	budget = fanout.TapReach
 	// idleAfter is several playlist reloads, even for the longest groups.
 	idleAfter = 40 * time.Second
 
