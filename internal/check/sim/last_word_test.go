@@ -74,7 +74,7 @@ func failbacks(t *testing.T, draft *scenario.Scenario, entry lineup.Entry) (n in
 	for _, sub := range settle(t, draft.String(), entry).Simulation.Subscriptions {
 		var sources []int
 		for _, e := range sub.Events {
-			if e.Kind != record.Delivered || int(sub.Track) == catalog {
+			if e.Kind != record.Delivered || sub.Track == catalog {
 				continue
 			}
 			if e.At < draft.Faults[0].At {

@@ -79,8 +79,8 @@ const maxUnheeded = 16
 func (t *Table) noteUnheeded(r *record, unfinished bool) {
 	u := unheededSource{r.source, r.ingress.id}
 	if t.dropUnheeded(r.channel, func(o unheededSource) bool { return o == u }); unfinished && len(t.unheeded) < MaxMeshSources {
-		all := append(t.unheeded[r.channel], u)
-		t.unheeded[r.channel] = all[max(len(all)-maxUnheeded, 0):]
+		others := t.unheeded[r.channel]
+		t.unheeded[r.channel] = append(others[max(len(others)+1-maxUnheeded, 0):], u)
 		t.noteChange(r.channel)
 	}
 }
