@@ -7,6 +7,7 @@
 **Cause.** A value that comes within the skew of the lead's last may be older, so it waited until its source was seen to run on. This source had gone by then.
 
 **Fix.** An ingress reports the last time at which its source's state stood (`Report.AsOf`), and the beats give the skew. Of sources that are lost, the edge serves the one that got furthest (`outlasted` in `core/state`). A standby that trailed is still not served.
+At first it was, if the lead had just reconnected in mid-group, which dated its beat late. A beat now says whether a whole group bears it out (`TestATrailingStandbysLastStateIsNotServedAfterTheLeadHasReconnected`).
 
 **Test.** `TestAStandbysLastStateComesThoughItLeavesJustAfterTheLeadDies` and `TestAStandbysLastStateComesThoughBothSourcesDieWithinTheirSkew` in `internal/check/sim`.
 

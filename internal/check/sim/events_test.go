@@ -326,6 +326,25 @@ func TestCuesOfANewCountComeWithItsFirstPictures(t *testing.T) {
 events: true
 mesh:
   links:
+    - {between: [r4, r2], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4], skew: 162ms, url: true}
+      - {name: spare, at: [r2], guessed: true}
+viewers:
+  - {at: [r4], join: 12.26s}
+faults:
+  - {do: renumber, sources: {name: spare}, at: 10.11s, for: 13.062s, offset: 5000000}
+  - {do: stall, sources: {name: main}, at: 12.1s, for: 174ms, then: jump}`)
+	pass(t, `
+events: true
+mesh:
+  links:
     - {between: [r2, r1], rtt: 4ms}
 channels:
   - path: news/one
@@ -341,4 +360,28 @@ viewers:
 faults:
   - {do: renumber, sources: {name: main}, at: 13.242s, for: 9.913s, offset: 15000000}
   - {do: stall, sources: {name: spare}, at: 13.242s, for: 3.856s, then: jump}`)
+}
+
+func TestATrailingStandbysLastStateIsNotServedAfterTheLeadHasReconnected(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], free: true, rtt: 8ms}
+    - {between: [r3, r0], rtt: 20ms}
+    - {between: [r4, r0], rtt: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], url: true}
+      - {name: spare, at: [r3], skew: 414ms, guessed: true}
+viewers:
+  - {at: [r4], join: 716ms}
+faults:
+  - {do: drain, relays: [r1], at: 10.265s, for: 608ms}
+  - {do: drain, relays: [r0], at: 10.994s}`)
 }

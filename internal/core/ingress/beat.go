@@ -22,7 +22,7 @@ const (
 
 // keepBeat brings the source's beat up to date, and reports whether it has changed. It goes by video, if there is any.
 func (s *Source) keepBeat(now time.Time) bool {
-	if now.Sub(s.beatAt) < beatEvery {
+	if now.Sub(s.beatAt) < beatEvery && !s.beat.Rough {
 		return false
 	}
 	var by *track
@@ -36,10 +36,10 @@ func (s *Source) keepBeat(now time.Time) bool {
 	}
 	r := &by.report
 	beat := wire.Beat{
-		Track: crc32.ChecksumIEEE([]byte(by.name)), Seq: r.Head, Born: r.Born,
+		Track: crc32.ChecksumIEEE([]byte(by.name)), Seq: r.Head, Born: r.Born, Rough: r.Ended == wire.Length{},
 		Step: max(r.Period/time.Duration(r.Stride.Step()), 1), Shift: r.Feed.Shift, Stated: r.Feed.Stated,
 	}
-	if lead, known := beat.Leads(s.beat); known && lead.Abs() <= beatSlack && beat.Shift == s.beat.Shift && now.Sub(s.beatAt) < beatLasts {
+	if lead, known := beat.Leads(s.beat); known && lead.Abs() <= beatSlack && beat.Shift == s.beat.Shift && beat.Rough == s.beat.Rough && now.Sub(s.beatAt) < beatLasts {
 		return false
 	}
 	s.beat, s.beatAt = beat, now

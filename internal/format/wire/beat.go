@@ -16,6 +16,8 @@ type Beat struct {
 	// Shift is what the source adds to its feed's times, if Stated.
 	Shift  time.Duration
 	Stated bool
+	// Rough says that the connection has yet to finish a group. One that began in mid-group is then dated too late.
+	Rough bool
 }
 
 // Leads returns how much sooner than another's b's source begins a group, if they can be compared.
@@ -37,5 +39,5 @@ func (b *Beat) code(c *coder) {
 	c.instant(&b.Born)
 	c.duration(&b.Step, time.Nanosecond)
 	c.duration(&b.Shift, time.Millisecond)
-	c.flags(&b.Stated)
+	c.flags(&b.Stated, &b.Rough)
 }
