@@ -385,3 +385,28 @@ faults:
   - {do: drain, relays: [r1], at: 10.265s, for: 608ms}
   - {do: drain, relays: [r0], at: 10.994s}`)
 }
+
+func TestALateStandbysLastStateIsNotServed(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r2, r1], rtt: 4ms}
+    - {between: [r4, r2], rtt: 8ms}
+    - {between: [r5, r0], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r5]}
+      - {name: spare, at: [r5]}
+viewers:
+  - {at: [r4], join: 1.613s}
+faults:
+  - {do: power-off, relays: [r1], at: 20.115s}
+  - {do: lag, sources: {name: spare}, at: 16.792s, for: 8.307s, by: 2.255s}`)
+}

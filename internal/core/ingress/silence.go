@@ -80,9 +80,20 @@ func (k *track) asOf(now time.Time) time.Time {
 	case s == nil:
 		return k.report.AsOf
 	case s.silent || s.gone:
-		return s.heard
+		return s.heard.Add(-s.lateness())
 	}
-	return k.readUpTo(now)
+	return k.readUpTo(now).Add(-k.source.lateness())
+}
+
+// lateness is that of the source's most punctual media. Its changes of state may be as late.
+func (s *Source) lateness() (least time.Duration) {
+	found := false
+	for _, k := range s.table.tracks[s.key] {
+		if d := &k.delay; k.dater != (events{k}) && !d.heard.IsZero() && s.heard.Sub(d.heard) <= k.report.Gap+eventSpan && (!found || d.worst < least) {
+			least, found = d.worst, true
+		}
+	}
+	return least
 }
 
 // owesReport reports whether what the track last said of its source is out of date.
