@@ -16,10 +16,11 @@ Three forms were played in Chromium, with a tone in each channel:
 | Standard 5.1 | Unchanged | ffmpeg cannot decode it |
 | Standard 5.1 | Each begins with the encoder's layout | It plays, and each tone is in its channel |
 
-**Fix.** The third form, for ADTS and RTMP. Silence that fills a hole has the same layout, in the publisher and in HLS.
+**Fix.** The third form, for ADTS, RTMP and LATM. The library that reads LATM stops at a layout, so that is taken out first. Silence that fills a hole has the same layout, in the publisher and in HLS.
 
-**Test.** `TestAACWithALayoutOfItsOwnIsCarried` in `internal/clients/transmux`.
+**Test.** `TestAACWithALayoutOfItsOwnIsCarried` and `TestAACWithALayoutOfItsOwnIsCarriedFromLATM` in `internal/clients/transmux`.
 
 **Cost.** Nine bytes a block. A decoder that goes by the header alone fails on such sound, and may stop the picture with it. Only Chromium's and ffmpeg's were tried.
 
-**Left out still**, with the warning: such sound in LATM, seven channels, and a feed that a receiver joins after its only statement of the layout, as ffmpeg's on UDP.
+**Left out still**, with the warning: seven channels, which no standard header has, and a feed that a receiver joins after its only statement of the layout, as ffmpeg's on UDP.
+`TestAACWithSevenChannelsIsCarried` and `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` are marked as expected to fail. The later blocks list their channels but not where those stand, so a receiver that missed the layout could only guess it.

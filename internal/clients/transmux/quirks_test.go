@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/elementary"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -76,18 +77,8 @@ func TestSoundThatCannotBeReadIsReportedAndSparesThePicture(t *testing.T) {
 }
 
 func TestAACWithALayoutOfItsOwnIsCarried(t *testing.T) {
-	const surround = "-c:a aac -aac_pns 0 -af aformat=channel_layouts=5.1(side)"
-	feed := encode(t, picture+tone+x264+surround+asTS)
-	r := receive(t, feed)
-	sound := r.tracks["audio"]
-	if sound == nil {
-		t.Fatalf("the feed gave only %s", r.names())
-	}
-	// Only the feed's first block states the layout. A decoder's first depends on the one before.
-	delete(sound.groups, sound.seqs()[0])
-	if _, got, _ := strings.Cut(decoded(t, sound.movie(t), "a"), " "); got == "" || !strings.Contains(decoded(t, feed, "a"), got) {
-		t.Error("it decodes to other sound than the feed's")
-	}
+	feed := encode(t, ownLayout+"5.1(side)"+asTS)
+	sound := wantSound(t, feed, feed)
 	blocks := sound.groups[sound.seqs()[0]]
 	blocks[1].Data, _ = sound.mp4.SilentFrame(fmp4.LayoutOf(blocks[0].Data))
 	ffmpegtest.Decode(t, sound.movie(t))
@@ -105,6 +96,44 @@ func TestAACWithALayoutOfItsOwnIsCarried(t *testing.T) {
 	if got := bare.groups[bare.seqs()[0]][0].Data; !slices.Equal(got, blocks[0].Data) {
 		t.Errorf("a bare block became %.12x, want %.12x", got, blocks[0].Data)
 	}
+}
+
+// wantSound fails unless what a receiver makes of some input has part of a feed's sound.
+func wantSound(t *testing.T, input, feed []byte) *recorded {
+	t.Helper()
+	r := receive(t, input)
+	sound := r.tracks["audio"]
+	if sound == nil {
+		t.Fatalf("the feed gave only %s", r.names())
+	}
+	// Only the feed's first block states the layout. A decoder's first depends on the one before.
+	delete(sound.groups, sound.seqs()[0])
+	if _, got, _ := strings.Cut(decoded(t, sound.movie(t), "a"), " "); got == "" || !strings.Contains(decoded(t, feed, "a"), got) {
+		t.Error("it decodes to other sound than the feed's")
+	}
+	return sound
+}
+
+const ownLayout = picture + tone + x264 + "-c:a aac -aac_pns 0 -af aformat=channel_layouts="
+
+func TestAACWithALayoutOfItsOwnIsCarriedFromLATM(t *testing.T) {
+	for _, layout := range []string{"5.1(side)", "quad", "2.1"} {
+		feed := encode(t, ownLayout+layout+" -mpegts_flags latm"+asTS)
+		wantSound(t, feed, feed)
+	}
+}
+
+func TestAACWithSevenChannelsIsCarried(t *testing.T) {
+	knownbug.Always(t, `the feed gave only`)
+	feed := encode(t, ownLayout+"6.1"+asTS)
+	wantSound(t, feed, feed)
+}
+
+func TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried(t *testing.T) {
+	knownbug.Always(t, `the feed gave only`)
+	feed := encode(t, ownLayout+"5.1(side)"+asTS)
+	all := unpack(t, feed)
+	wantSound(t, pack(tables(usualMap), interleave(only(all, videoPID, videoPID), only(all, audioPID, audioPID)[1:])), feed)
 }
 
 func TestASequenceParameterSetThatEndsEarlyIsMended(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // frameHead is as many bytes as any header needs to show its frame's size, but for Opus's.
@@ -24,6 +26,7 @@ type framer interface {
 
 // frame is what one frame holds.
 type frame struct {
+	layout  *fmp4.Layout // if its header states one
 	codec   codecs.Codec // nil if the frame doesn't say
 	blocks  [][]byte
 	samples int // in each block; 0 if the codec and the block tell
@@ -74,14 +77,15 @@ func (l *latm) read(b []byte) (frame, error) {
 	if repeats := b[loasHeader]&0x80 != 0; repeats && l.config == nil {
 		return frame{}, nil
 	}
+	element, layout := withoutLayout(b[loasHeader:])
 	e := mpeg4audio.AudioMuxElement{MuxConfigPresent: true, StreamMuxConfig: l.config}
 	// Padding after the last block is an error to the library, and does no harm.
-	if err := e.Unmarshal(b[loasHeader:]); len(e.Payloads) == 0 || e.Payloads[len(e.Payloads)-1] == nil {
+	if err := e.Unmarshal(element); len(e.Payloads) == 0 || e.Payloads[len(e.Payloads)-1] == nil {
 		l.config = nil
 		return frame{}, fmt.Errorf("reading its LATM: %w", err)
 	}
 	l.config = e.StreamMuxConfig
-	f := frame{codec: &codecs.MPEG4Audio{Config: *l.config.Programs[0].Layers[0].AudioSpecificConfig}}
+	f := frame{codec: &codecs.MPEG4Audio{Config: *l.config.Programs[0].Layers[0].AudioSpecificConfig}, layout: layout}
 	for _, programmes := range e.Payloads {
 		f.blocks = append(f.blocks, programmes[0][0])
 	}

@@ -2,6 +2,7 @@ package elementary
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
@@ -27,4 +28,18 @@ func (a *Audio) standardise(codec codecs.Codec, blocks [][]byte) codecs.Codec {
 		standard.Config.ChannelConfig = uint8(1 + slices.Index([]int{1, 2, 3, 4, 5, 6, 8}, a.layout.Channels))
 	}
 	return &standard
+}
+
+// withoutLayout takes the layout out of an element of LATM whose configuration has one, since the library can't read past it.
+func withoutLayout(element []byte) ([]byte, *fmp4.Layout) {
+	// A configuration of version 0 with one stream, of AAC-LC with no standard layout. A layout follows those four bytes.
+	const head, mask, own = 4, 0xc07f_f87b, 0x0000_1000
+	if len(element) < head || binary.BigEndian.Uint32(element)&mask != own {
+		return element, nil
+	}
+	layout := fmp4.LayoutAt(element, 8*head)
+	if layout == nil {
+		return element, nil
+	}
+	return slices.Concat(element[:head], element[layout.End:]), layout
 }

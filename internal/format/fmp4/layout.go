@@ -9,7 +9,9 @@ type Layout struct {
 	// Element is the element as it begins a block, without its comment.
 	Element  []byte
 	Channels int
-	parts    []aacPart
+	// End is the offset of the byte after it and its comment, in what it was read from.
+	End   int
+	parts []aacPart
 }
 
 // aacPart is one of the elements that hold a block's channels.
@@ -56,6 +58,9 @@ func LayoutAt(b []byte, at int) *Layout {
 	}
 	if l.Element = l.Element[:(written+7)/8+1]; short { // the last byte is the comment's length
 		return nil
+	}
+	if l.End = (at + 7) / 8; l.End < len(b) {
+		l.End = min(l.End+1+int(b[l.End]), len(b))
 	}
 	return l
 }
