@@ -17,19 +17,6 @@ func TestAFailoverBetweenEncodersThatShareNoClockSkipsNothing(t *testing.T) {
 	})
 }
 
-// The group of sound that is open when the boundaries move runs on to the next new one, and outlasts the budget.
-func TestAKeyframeForcedLateInAGroupCostsNoMoreSoundThanPictures(t *testing.T) {
-	t.Parallel()
-	knownbug.Always(t, `audio lacks 11\.9\d*s to 15\.\d+s`)
-	onAir(t, pal, usualStart, func(st *station) {
-		st.backup.kill()
-		st.main.skew = 400 * ms
-		st.play(1800 * ms)
-		st.viewer.excuse(st.now(), st.now()+2*s)
-		st.encoder.sinceKey = 0
-	})
-}
-
 // The loss is as long as the step back, so the senior receiver sees neither, and its healthy partner gives way.
 func TestALossThatHidesAStepExactlyCostsNoSound(t *testing.T) {
 	t.Parallel()

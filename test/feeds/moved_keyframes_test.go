@@ -1,0 +1,81 @@
+package feeds
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+// restartInterval forces a keyframe from which the encoder counts anew. The pictures from the next old boundary to the first new one are lost.
+func (st *station) restartInterval() {
+	st.viewer.excuseTrack("video", st.encoder.groupBegan()+2*s, st.now()+2*s)
+	st.encoder.sinceKey = 0
+}
+
+var lateInAGroup = []time.Duration{1100 * ms, 1500 * ms, 1800 * ms}
+
+func TestAKeyframeForcedLateInAGroupCostsNoSound(t *testing.T) {
+	each(t, lateInAGroup, func(st *station, at time.Duration) {
+		st.backup.kill()
+		st.main.skew = 400 * ms
+		for range 3 {
+			st.play(at)
+			st.restartInterval()
+			st.play(10 * s)
+		}
+	})
+}
+
+func TestReceiversThatRestartAfterSuchKeyframesStayAPair(t *testing.T) {
+	each(t, lateInAGroup, func(st *station, at time.Duration) {
+		for range 3 {
+			st.play(at)
+			st.restartInterval()
+			st.failOver()
+			st.play(14 * s)
+		}
+	})
+}
+
+func (st *station) startAfterAForcedKeyframe(after time.Duration) {
+	st.backup.kill()
+	st.play(1800 * ms)
+	st.restartInterval()
+	st.play(after)
+	st.backup.start()
+	st.failOver()
+}
+
+func TestAReceiverThatStartsJustAfterSuchAKeyframeJoinsItsPartner(t *testing.T) {
+	each(t, []time.Duration{200 * ms, s, 2500 * ms, 5 * s}, (*station).startAfterAForcedKeyframe)
+}
+
+func TestAReceiverThatStartsAtAForcedKeyframeShowsNoPictureTwice(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `video has 11\.8s to 11\.96s twice`)
+	onAir(t, pal, usualStart, func(st *station) { st.startAfterAForcedKeyframe(0) })
+}
+
+func TestAReceiverThatStartsBeyondACutAfterSuchAKeyframeJoinsItsPartner(t *testing.T) {
+	each(t, lateInAGroup, func(st *station, at time.Duration) {
+		st.play(at)
+		st.restartInterval()
+		st.play(6 * s)
+		heal := st.rebootCutOff(st.backup)
+		st.play(10 * s)
+		heal()
+		st.failOver()
+	})
+}
+
+func TestALoneReceiverThatRestartsAfterSuchAKeyframeKeepsItsNumbers(t *testing.T) {
+	each(t, lateInAGroup, func(st *station, at time.Duration) {
+		st.backup.kill()
+		st.play(at)
+		st.restartInterval()
+		st.play(15 * s)
+		st.viewer.excuse(st.encoder.groupBegan(), st.now()+3*s)
+		st.main.start()
+	})
+}
