@@ -15,3 +15,6 @@ That happens with a lone source, at the same ingress or another, and with a stan
 An edge that doesn't watch the video compares the beats that the two connections report with their events (`TestCaptionsOfASourceThatReturnsLateElsewhereKeepTheirAgeThoughNobodyWatchesItsVideo`).
 
 **Since each track has [one clock](../one-clock.md).** Captions beside media with a clock are as late as that media. The marked test passes in `TestWithMediaTime`, and see `TestEventsAreAsLateAsTheirSourcesMedia`. It stays open where the media has no clock.
+
+**Tried for media with no clock.** The ingress took a track that a catalog leaves out for events beside guessed video too. That passed this test, and all 36 draws of [captions after a reconnect](captions-are-lost-after-a-reconnect.md).
+But the guess shows a young video's lateness only from its third group, and a source's new ingress has seen neither. `TestTheFirstCaptionsOfASourceThatReturnsLateKeepTheirAge` got 12 captions that were 6 s old, where it gets none. It was undone.

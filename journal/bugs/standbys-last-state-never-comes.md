@@ -9,6 +9,7 @@
 **Fix.** An ingress reports the last time at which its source's state stood (`Report.AsOf`), and the beats give the skew. Of sources that are lost, the edge serves the one that got furthest (`outlasted` in `core/state`). A standby that trailed is still not served.
 At first it was, if the lead had just reconnected in mid-group, which dated its beat late. A beat now says whether a whole group bears it out (`TestATrailingStandbysLastStateIsNotServedAfterTheLeadHasReconnected`).
 It also was if the standby had a backlog, which beats leave out. The reported time now allows for that (`TestALateStandbysLastStateIsNotServed`).
+And an earlier value must have stood 0.15 s longer, since jitter once decided it (`TestAStateThatStoodAMomentLongerIsNotNewer`).
 
 **Test.** `TestAStandbysLastStateComesThoughItLeavesJustAfterTheLeadDies` and `TestAStandbysLastStateComesThoughBothSourcesDieWithinTheirSkew` in `internal/check/sim`.
 

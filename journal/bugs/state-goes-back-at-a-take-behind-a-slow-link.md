@@ -9,6 +9,7 @@
 **Tried.** Waiting also if the value was slow to come, or if its source's media came by a path that the state lacked. State still went back in 5 of 24,000 fresh runs, where the link slowed just after the value had crossed, or for over 30 s.
 
 **Fix.** The ingress says twice a second that the state still stands (`Report.AsOf`). Another source's value waits until that word is from after the last change. The three guesses at a queue are gone, and so is the limit of 30 s.
+That word allows for a source's backlog, so a failover to a late standby no longer takes the state back either (`TestStateWaitsForALateStandbyToCatchUp`).
 
 **Test.** `TestStateDoesNotGoBackAtATakeOfASourceBehindASlowLink` and `TestStateDoesNotGoBackWhenALinkSlowsJustAfterAChangeOfSource` in `internal/check/sim`.
 

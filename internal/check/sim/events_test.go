@@ -410,3 +410,54 @@ faults:
   - {do: power-off, relays: [r1], at: 20.115s}
   - {do: lag, sources: {name: spare}, at: 16.792s, for: 8.307s, by: 2.255s}`)
 }
+
+func TestAStateThatStoodAMomentLongerIsNotNewer(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r2, r0], rtt: 6ms}
+    - {between: [r3, r1], rtt: 2ms}
+    - {between: [r4, r3], rtt: 2ms}
+    - {between: [r5, r0], rtt: 6ms}
+    - {between: [r6, r1], rtt: 4ms}
+    - {between: [r7, r5], rtt: 6ms}
+    - {between: [r5, r1], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 4.096kbit
+    group: 500ms
+    frames: 1
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3]}
+      - {name: spare, at: [r3], cost: 2, jitter: 10ms}
+viewers:
+  - {at: [r5], join: 350ms}
+  - {at: [r4], join: 10.728s, leave: 11.675s}
+faults:
+  - {do: cut-one-way, links: [[r4, r3]], at: 10.948s}`)
+}
+
+func TestStateWaitsForALateStandbyToCatchUp(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r2, r0]}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2]}
+      - {name: spare, at: [r0]}
+viewers:
+  - {at: [r2], join: 28.649s, leave: 36.233s}
+faults:
+  - {do: lag, sources: {name: main}, at: 14.333s, by: 8.53s}
+  - {do: drop, sources: {name: spare}, at: 32.702s, for: 4.981s}`)
+}

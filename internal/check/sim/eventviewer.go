@@ -116,12 +116,12 @@ func (v *eventViewer) sleptThrough(e *event) bool {
 // recovery is the time that P2 allows a source that has just come within reach.
 const recovery = 3 * time.Second
 
-// surveyReach notes the relays that no working links join to the source's.
+// surveyReach notes the relays that no sound links join to the source's.
 func (s *source) surveyReach() {
 	reached := []*simnet.Host{s.host.Host}
 	for i := 0; i < len(reached); i++ {
 		for _, l := range s.Links {
-			if slices.Contains(l.Hosts[:], reached[i]) && l.Working() && l.Up() && !slices.Contains(reached, l.Other(reached[i])) {
+			if slices.Contains(l.Hosts[:], reached[i]) && l.Working() && l.Up() && !l.Slow() && !slices.Contains(reached, l.Other(reached[i])) {
 				reached = append(reached, l.Other(reached[i]))
 			}
 		}
