@@ -810,6 +810,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
 - [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
 - [A restore drops a token key that was copied as `hitless certs` says](bugs/restore-drops-a-key-that-was-copied-alone.md)
+- [A restore brings a retired signing key back](bugs/restore-revives-a-retired-key.md)
 - [The runbook's restore gives every relay one relay's own token keys](bugs/restore-spreads-one-relays-keys.md)
 - [The runbook's restore puts back old certificates](bugs/restore-puts-back-old-certificates.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)

@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"testing"
+
+	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+func TestTheRunbooksRestoreRevivesNoKeyThatOnlyTheBackupHas(t *testing.T) {
+	knownbug.Always(t, "lon accepts the retired key again")
+	o := operate(t, "", "lon,fra")
+	token := o.run("token", "--watch", "news")
+	o.shell(o.recipes("Backup and restore")[0])
+	o.shell("mkdir -p ../current/relays && cp mesh.yaml ../current && cp -R relays/lon ../current/relays") // fra will be down
+
+	o.run("certs", "--new-token-key")
+	var set map[string][]json.RawMessage
+	text, err := os.ReadFile(o.dir.Path("token-keys.json"))
+	o.check(err)
+	o.check(json.Unmarshal(text, &set))
+	set["keys"] = set["keys"][1:]
+	text, err = json.Marshal(set)
+	o.check(err)
+	o.check(os.WriteFile(o.dir.Path("token-keys.json"), text, 0o600))
+	o.run("certs")
+	o.shell("cp relays/lon/token-keys.json ../current/relays/lon")
+
+	o.check(os.Rename(string(o.dir), o.dir.Path("../lost")))
+	o.check(os.Mkdir(string(o.dir), 0o700))
+	o.shell(o.recipes("Restoring the mesh's directory")[0])
+	lon, err := auth.Load(auth.Options{Name: "lon", Dir: o.dir.RelayDir("lon")})
+	o.check(err)
+	if _, err := lon.Authorize("/", token); err == nil {
+		t.Error("lon accepts the retired key again")
+	}
+}
