@@ -823,6 +823,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Two cuts in a row skip several short groups](bugs/two-cuts-in-a-row-skip-short-groups.md)
 - [Two encoders that restart within 30 s of each other leave the standby useless](bugs/encoders-that-restart-in-turn-pass-for-one-feed.md)
 - [Two encoders that start seconds apart pass for one feed](bugs/encoders-that-start-apart-pass-for-one-feed.md)
+- [Two GStreamer encoders that start seconds apart pass for one feed](bugs/gstreamer-encoders-pass-for-one-feed.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two keyframes off the grid within a minute make both publishers exit](bugs/advert-break-stops-both-sources.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
