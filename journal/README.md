@@ -639,6 +639,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Groups of 8 s or more bring a false `unavailable`](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
 - [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
+- [A line-up that lists `he-aac` refuses HE-AAC in ADTS](bugs/he-aac-in-adts-is-refused-by-the-line-up.md)
 - [HLS ends the wrong break](bugs/hls-ends-the-wrong-break.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
