@@ -400,6 +400,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A second track got no room at a failover on a narrow link](bugs/second-track-gets-no-room-at-a-failover.md)
 - [A second upgrade undoes a later take](bugs/second-upgrade-undoes-a-later-take.md)
 - [A second upgrade undoes a manual failover](bugs/saved-take-undoes-a-manual-failover.md)
+- [An upgrade of all relays at once undoes a take that followed a rollback](bugs/upgrade-all-at-once-undoes-a-take.md)
 - [A sender that restarts within a minute darkens the channel for up to a minute](bugs/sender-that-restarts-soon-darkens-the-channel.md)
 - [A sender that returns replays a cue whose picture has passed](bugs/returning-sender-replays-a-cue-that-has-passed.md)
 - [A short budget skips a group when a kept source's picture stops](bugs/short-budget-skips-when-a-kept-sources-picture-stops.md)
