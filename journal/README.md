@@ -696,6 +696,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay that starts during another's removal ignores that one's takes](bugs/take-of-a-removed-relay-is-lost.md)
 - [A relay with an old mesh file hides a take from one that starts behind it](bugs/old-file-in-transit-hides-a-take.md)
 - [One relay's old line-up clears `off_air` at every relay](bugs/one-relays-file-clears-every-alarm.md)
+- [Widening one relay's line-up entry clears `off_air` at every relay](bugs/widened-entry-clears-every-alarm.md)
 - [One relay with an old mesh file undoes a revocation for the rest](bugs/old-mesh-file-undoes-a-revocation.md)
 - [One relay with old keys stops a source, or a viewer, whose own relay restarts](bugs/one-relay-with-old-keys-stops-a-client.md)
 - [One relay's wrong wall clock makes HLS players replay](bugs/wrong-wall-clock-makes-hls-players-replay.md)
