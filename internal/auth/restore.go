@@ -68,6 +68,10 @@ func (c copies) shared(before copied) (shared []entry, err error) {
 			shared = append(shared, e)
 		}
 	}
+	gone := slices.IndexFunc(shared, func(e entry) bool { return !slices.ContainsFunc(c.chosen, e.sameID) })
+	if gone >= 0 && slices.ContainsFunc(c.chosen, func(e entry) bool { return e.native && before[e.id] == "" }) {
+		return nil, fmt.Errorf("that relay's copy has something else in place of %s; if the mesh's did too, copy it here and leave out --restore-from, or else choose another relay", shared[gone].name)
+	}
 	for _, e := range current {
 		if before[e.id] == "" || slices.ContainsFunc(shared, e.sameID) {
 			continue

@@ -68,7 +68,7 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 			if err := dir.AddTokenKey(); err != nil {
 				return err
 			}
-			fmt.Fprintf(out, "New token key. Copy %s to every relay before you hand out a token.\n", auth.TokenKeysFile)
+			fmt.Fprintf(out, "New token key. Copy each relay's whole directory, with its %s, before you hand out a token.\n", auth.TokenKeysFile)
 		}
 		// One relay's trouble must not keep a retired key in the others' files.
 		var failures error

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/pattern"
 )
 
 func TestOneRelaysWidenedEntryClearsNoOtherRelaysAlarm(t *testing.T) {
-	knownbug.Always(t, "the edge no longer misses the channel")
 	m := pair(t)
 	m.listNews(lineup.Entry{}, "edge", "in1")
 	m.at("in2").SetLineup(lineup.New(lineup.Unstated, lineup.Rule{Match: pattern.MustParse("news")}))

@@ -9,3 +9,5 @@
 **Cause.** dcde4000 keeps a failover as a take with no holder. `after` ranks any operator's take above that, whatever its version, so the file's wins, and no `Failure` takes the other's place.
 
 **Test.** `TestASavedTakeUndoesNoManualFailoverOfTheOlderRelease`, in `internal/core`, is expected to fail.
+
+**Why it is open.** An older relay makes the very same take when the upgrade's own restart of an ingress causes a failover. Letting it win would undo a confirmed take in a plain upgrade. No fix was built.

@@ -9,3 +9,5 @@
 **Cause.** Only a running older relay's take [beats a file of another series](saved-take-still-beats-one-after-a-rollback.md). The publishers' copy comes through `Recall`, which `weighNumbered` does not lift, so its version of 1 loses to the file's stamp.
 
 **Test.** `TestAPublishersTakeThatFollowedARollbackOutranksTheFile`, in `internal/core/route`, is expected to fail.
+
+**Why it is open.** A publisher that was away since before the first upgrade brings the very same take, and must then lose to the file. No fix was built.

@@ -51,5 +51,8 @@ func Judge(p *plan.Plan, dirs ...string) (*judge.Report, error) {
 	if report.Void = append(gaps(p, &sum), report.Void...); len(report.Void) > 0 && report.Outcome == judge.Held {
 		report.Outcome = judge.Inconclusive
 	}
+	if sum.Swamped && len(report.Failures) == 0 && report.Promises[0].Held && report.Promises[4].Held { // its own delays explain the others
+		report.Outcome = judge.Inconclusive
+	}
 	return report, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/hitless/hitless/internal/format/catalog"
 )
@@ -120,6 +121,15 @@ func (e Entry) suppliers(offers map[string]Offer) map[string]string {
 }
 
 func (t Track) formatMisfit(o Offer) string {
+	// An ADTS header describes only the core of HE-AAC, which has half the rate, and in version 2 one channel.
+	if core := t; strings.HasPrefix(t.Codec, "he-aac") && o.SampleRate <= 24000 {
+		if core.Codec, core.SampleRate = "aac", t.SampleRate/2; t.Codec == "he-aacv2" {
+			core.Channels = 1
+		}
+		if core.formatMisfit(o) == "" {
+			return ""
+		}
+	}
 	switch {
 	case o.Kind != t.Kind:
 		return fmt.Sprintf("is %s, but the line-up lists %s", o.Kind, t.Kind)

@@ -46,16 +46,22 @@ func (t *Table) LostSources() (n int) {
 // missed is LostSources for one channel.
 func (t *Table) missed(channel string) (n int) {
 	for _, w := range t.words.byChannel[channel] {
-		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && (w.dismissed == 0 || t.cfg.Match != nil && w.dismissed == hash(t.cfg.Match(channel))) {
+		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && !t.isDismissed(channel, w) {
 			n++
 		}
 	}
 	return n
 }
 
+// isDismissed goes by this relay's own line-up if that can tell. One that started after the loss can't know what an earlier line-up had.
+func (t *Table) isDismissed(channel string, w *Word) bool {
+	return w.dismissed != 0 && (t.cfg.Match == nil || w.dismissed != hash(t.cfg.Match(channel))) && (w.At.Before(t.born) || !t.retired[channel].Before(w.At))
+}
+
 // Dismiss takes a channel out of LostChannels, and its sources out of LostSources, until another goes.
-// That holds at every relay whose line-up no longer has a pattern for it. Its viewers are told nothing new.
+// That also holds at relays that start later without the pattern that it had. Its viewers are told nothing new.
 func (t *Table) Dismiss(channel, match string) {
+	t.retired.add(channel, t.now)
 	for _, w := range t.words.byChannel[channel] {
 		if !w.Present && w.dismissed == 0 {
 			w.dismissed = hash(match)
