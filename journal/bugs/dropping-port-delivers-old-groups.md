@@ -54,3 +54,8 @@ It also sent them further groups while the last was unread, and the signal waite
 By that entry's figures, stock viewers of a relay that runs 3% of the time may get a tenth fewer groups; that was not measured again. At a fifth of the time, `faults/starved-failover.yaml` skipped none in three real runs and eight seeds.
 
 **Tests.** `TestAStarvedRelayKeepsItsPromisesToSlowReaders`, in `internal/check/world`. `TestAStarvedRelayStillConfirmsAStockViewersGroups`, in `internal/session/send`, replaces one that asserted the risk.
+
+## Why a queue behind the frames can't be foreseen
+
+Take two lines that are alike until a FIN has left the relay. One then queues it for longer than the budget has left, and the other does not. The relay has seen the same on both, and a reset would wait behind the FIN.
+Sending it breaks P3 on the first, and holding it back skips a group with no fault on the second. A wider margin only makes the queue that shows this longer.

@@ -43,5 +43,4 @@ Only resuming in the middle of a group would cure it. The case `stream-at-the-en
 
 **Test.** `TestViewersOfThreeMegabitsOnALossyLineMoveUnharmed`, in `internal/check/world`.
 
-**Also open.** A source's stall 75% into a group makes about 10 of 32 viewers with stream delivery skip, on a line of 12.5 Mbit/s with 80 ms and 1% loss.
-A later try to reproduce that, with eight viewers and four seeds, skipped nothing and froze two.
+The skips at a source's stall had [another cause](stream-skips-a-second-copy-that-would-fit.md), and are fixed.

@@ -27,7 +27,8 @@ The line is also [padded while it is idle](stock-joiner-on-a-tight-line-skips.md
 | That line, 8 viewers | 15 of 40 | 3 of 100 |
 | `lines/early-fault`, 40 viewers | 3 of 28 | 1 of 42 |
 
-**Left.** Each miss that was traced afterwards took two losses, one after the other, at a group's end. That line has 340 ms to spare, and each repair takes 200.
+**Left.** Padding that ran into a group's time could still let that group begin with no time for its answer, and no longer does. The other misses that were traced on that line took two losses, one after the other, at a group's end. That line has 340 ms to spare, and each repair takes 200.
+In `lines/early-fault` they were aborts for an end that went unacknowledged, several of them at a joiner's first group.
 
 **Tried.** With no bound on the pings, a port that was short of packets delivered 15 groups instead of over 100. Each is now earned by 16 KiB of the stream, so small groups have none.
 

@@ -34,3 +34,16 @@ func TestViewersOfThreeMegabitsOnALossyLineMoveUnharmed(t *testing.T) {
 		unharmed(t, r)
 	})
 }
+
+func TestAStreamOnALossyLineSkipsNothingAtAStallLateInAGroup(t *testing.T) {
+	t.Parallel()
+	sweep(t, "stall", world.Run{Scenario: saved(t, `
+duration: 32s
+mesh:
+  relays: [in-a, in-b, a]
+  links: [{between: [a, in-a]}, {between: [a, in-b]}]
+channels: [{name: tv, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100}]}]
+viewers: [{name: v, count: 8, at: [a], join: 5s..9s, delivery: stream, quic: 50%, line: {rate: 12500kbit, rtt: 80ms, loss: 1%}}]
+faults: [{do: stall, sources: {}, at: 24s, position: 75%}]
+`)}, 4, "", whole)
+}

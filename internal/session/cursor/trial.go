@@ -109,7 +109,7 @@ func (t *Turn) try() {
 	case t.trial.end > 0:
 		t.write(t.trial.end, Confirm, trying)
 		p.size -= l.wrote
-	case l.padded && l.latest.of(p.size) <= t.left(p.Born), t.onlyJustMissed():
+	case l.padded && l.latest.of(p.size)+l.RTT <= t.left(p.Born), t.onlyJustMissed():
 		// A tight line has no time for both, so what cost it the last group stands for this one's trial.
 		t.trial.steps = 0
 		t.proceed()

@@ -22,6 +22,8 @@ type path struct {
 	marking     float64 // the share that it marks at random
 	polices     bool    // buffer is a token bucket, and nothing waits
 	rival       float64 // the rate of another flow, which heeds no loss
+	greed       float64 // if set, that flow takes what the sender leaves of so many times the line, and at least half
+	share       float64 // the rate at which the sender has lately sent
 	owed        float64 // bytes that it has yet to send
 
 	sender     *Sender
@@ -70,6 +72,9 @@ func (p *path) send(size int, period time.Duration) time.Duration {
 }
 
 func (p *path) compete(during time.Duration) {
+	if p.share -= p.share * during.Seconds(); p.greed > 0 {
+		p.rival = max(p.greed*p.rate-p.share, p.rate/2) * p.dice.ExpFloat64() // an even flow would lock the sender out
+	}
 	for p.owed += p.rival * during.Seconds(); p.owed >= packet; p.owed -= packet {
 		if p.free-p.now <= p.buffer {
 			p.free = max(p.free, p.now) + time.Duration(packet/p.rate*float64(time.Second))
@@ -80,6 +85,7 @@ func (p *path) compete(during time.Duration) {
 func (p *path) transmit() {
 	p.number++
 	p.sent++
+	p.share += packet
 	p.sender.OnSent(p.now, p.number, packet)
 	wait := max(p.free-p.now, 0)
 	p.queued += wait

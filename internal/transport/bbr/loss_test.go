@@ -129,3 +129,26 @@ func TestGroupsKeepTimeBesideADownloadThatHeedsNoLoss(t *testing.T) {
 		}
 	}
 }
+
+// The kernel's BBR keeps a short queue or a policer so overloaded, whatever the viewer gives up.
+func TestMostGroupsKeepTimeBesideADownloadThatTakesWhatIsLeft(t *testing.T) {
+	late, groups := 0, 0
+	for _, polices := range []bool{false, true} {
+		for _, buffer := range []time.Duration{12 * ms, 40 * ms} {
+			for _, greed := range []float64{1.05, 1.1} {
+				p := path{rate: 10 * mbit, rtt: 40 * ms, buffer: buffer, polices: polices, greed: greed}
+				for range 40 {
+					if groups++; p.send(group, 2*time.Second) > 2*time.Second {
+						late++
+					}
+				}
+				if p.lost*3 > p.sent {
+					t.Errorf("%v, policer %v, overloaded %v times: %d of %d packets were lost", buffer, polices, greed, p.lost, p.sent)
+				}
+			}
+		}
+	}
+	if late*4 > groups {
+		t.Errorf("%d of %d groups were late", late, groups)
+	}
+}
