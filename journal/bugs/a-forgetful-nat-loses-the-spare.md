@@ -13,3 +13,5 @@
 **Cost.** At relays of under 2,000 viewers, three times as many questions: at most about 250 a second.
 
 **Open** for a NAT that forgets sooner than that, as one of 10 s does at a relay of over 2,500 viewers.
+
+**Tried.** With a least interval of 2.5 s, the marked case of 3 s passed. That only moves the limit, and only at relays of under 2,000 viewers, whose spares then ask up to three times as often. It was not kept.
