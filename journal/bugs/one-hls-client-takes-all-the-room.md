@@ -9,10 +9,12 @@ With 100 Mbit/s, 30 requests a second are enough. So is one connection that fetc
 
 **Cause.** `Handler.send` counts a whole segment unless the request was cancelled when the write returned, so on HTTP/1.1 it counts bytes that never left. `Room.readPlayers` books them against movers too, and nothing limits one token's or connection's share. Requests that are cancelled on HTTP/3 are not counted.
 
-**Fix.** An answer counts only if all of it was written. The holders of a token with `seats` take the room of at most one player for each. They are still served, since the manual says that HLS uses no seats.
+**Fix.** An answer counts only if all of it was written. That alone failed, since the kernel took a whole segment, so an HTTP socket now holds at most 128 KiB unsent.
+The holders of a token with `seats` take the room of at most one player for each. They are still served, since the manual says that HLS uses no seats.
 
 **Tests.** `TestASegmentThatCouldNotBeWrittenTakesNoRoom` and `TestATokenTakesTheRoomOfNoMorePlayersThanItHasSeats`, in `internal/session/hls`.
 
 **Cost.** More players than seats on one token load the port unseen, as all players did with dcde4000.
+The limit on unsent bytes raised the CPU for a video segment on HTTP/1.1 from 746, 617 and 879 µs to 858, 764 and 906, in alternate runs of `bench/hls` on a busy host.
 
 **Open.** Without `seats`, a connection that fetches a segment 300 times is also what a balancer sends for 300 players who share a token. Their load must count, or [it starves other viewers](hls-players-count-against-no-limit.md).
