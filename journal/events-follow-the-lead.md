@@ -33,3 +33,5 @@ One of those, `retired-route-is-asked-over-a-slow-link`, also fails on 4 of 30 o
 | State waits while a newer one is reported | 6 of 800: events charged twice with a backlog, a false `renumbered`, and state again |
 | Stated births are believed, and connections that count alike are remembered | 7 of 1,500: state went back after a relay's pause |
 | Any other source's state waits for its route's news | 0 of 700 plain, 0 of 700 crowded, and [4 of 700](bugs/tracks-pass-for-state-while-a-take-waits.md) with takes |
+| The same, on more seeds | 15 of 18,000 plain, crowded and with takes, for events or state |
+| [Ingresses confirm state](bugs/state-goes-back-at-a-take-behind-a-slow-link.md), events [follow the pictures' path](bugs/cues-stay-behind-a-slow-link.md), and the judge excuses [overtaken captions](bugs/caption-beyond-a-cut-is-overtaken.md), which were 5 of those 15 | 0 of 7,500 such, and [2 of 2,500](bugs/two-rare-seeds-lose-a-caption.md) with mixed sources |

@@ -1,6 +1,6 @@
 # A caption beyond a cut is overtaken by a later one (open)
 
-**Found by** the sweep with events, in 8 of 36,000 runs, as at seed 8101102.
+**Found by** the sweep with events, in 5 of 18,000 runs, and at seed 8101102.
 
 **How it shows.** One source is out of reach, and the other stalls or restarts, and so never sends caption 27. Viewers get its caption 29. The first source returns 0.9 s later, and supplies the pictures that 27 belongs to. Viewers never get 27.
 
