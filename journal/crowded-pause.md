@@ -93,3 +93,12 @@ viewers. Pacing a drain by the site's cores is the obvious next step, and was no
 |---|---|
 | In virtual time, with `machine: {cores: 1}` | Every promise held through all seven faults. Nobody skipped, and one viewer of 18,750 froze, just after a drain. Most hits missed their targets. |
 | As processes, on 18 cores that other work was using | Void. The load ran 23 s late, and most viewers were dark for most of it. It has yet to run on an idle machine. |
+
+That run also showed 194 breaches of P3, and they were not traced. So half of the scenario was run twice more as processes, with three relays, 9,375 viewers and its first three faults, and the load again short of cores.
+
+| The load ran late by up to | Groups that seemed stale | Of those, not explained by the load's lateness |
+|---|---|---|
+| 52 s | 1,382 | 0 |
+| 19 s | 21,389 | 0 |
+
+The load notes a group when its own goroutine reads it, so a late load ages every group. That makes the load the likely cause of the 194. It is no proof: both runs were void, and that much lateness would hide a real breach too.

@@ -13,3 +13,5 @@
 **Cost.** A few refused movers ask twice as often. The ration on refusals is unchanged.
 
 **Open.** Once refusals would take over a tenth of a relay, the wait still grows to 7 s. That is [what ends an overload](../recovery.md).
+
+**Tried:** no wait above 2.7 s, on three seeds of `tunnel-half-pause.yaml`. The site still recovered, but nobody gained: breaches of P2 were 37, 35 and 38 (37, 35 and 39 before), and skipped groups rose from 5,103, 5,387 and 5,241 to 5,321, 5,456 and 5,585. It was not kept.

@@ -41,7 +41,9 @@ func (s *subscription) lineFreeAt() Time {
 	at := longAgo
 	for _, l := range s.legs {
 		if l.bytes > 0 && !l.failing() && (!s.between && !l.behind || !l.leaving()) {
-			at = max(at, l.fed+lineGap)
+			if at = max(at, l.fed+lineGap); s.early && l.leaving() { // a pause between its frames is no time to cut them
+				at = max(at, l.fed+s.period)
+			}
 		}
 		if l.asking && !l.leaving() {
 			at = max(at, s.p.jam.freeAt(s.asked), l.awaited())

@@ -101,6 +101,22 @@ func (p *Policy) Sidelined(sub, conn int) bool {
 	return l == nil || l.failing()
 }
 
+// Succeeded reports whether a request is being left by plan, and the next group is about to come from another relay.
+func (p *Policy) Succeeded(sub, conn int, now Time) bool {
+	const lag = 500 // of that relay's source, at most
+	s := p.subscription(sub)
+	if s == nil || len(s.legs) < 2 {
+		return false
+	}
+	left := s.legAt(p.conn(conn))
+	return left != nil && left.leaving() && s.anyLeg(func(l *leg) bool {
+		if l.asking {
+			return l.standing() == 2 && now < max(l.awaited(), l.sent+l.conn.roundTrip+lag)
+		}
+		return l.standing() == 2 && s.between && l.conn.answers > 0
+	})
+}
+
 func (p *Policy) act(a Action) { p.actions = append(p.actions, a) }
 
 func (p *Policy) subscription(id int) *subscription {

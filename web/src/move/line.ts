@@ -26,7 +26,9 @@ export class Jam {
 export function lineFreeAt(sub: Subscription): Time {
   const sending = sub.legs.filter((leg) => leg.request.bytes > 0 && !leg.failing && ((!sub.between && !leg.behind) || !leg.leaving));
   const asking = sub.legs.filter((leg) => leg.request.asking && !leg.leaving);
-  return Math.max(asking.length > 0 ? sub.p.jam.freeAt(sub.asked) : longAgo, ...asking.map(awaited), ...sending.map(({ request }) => request.fed + lineGap));
+  // A pause between early frames is no time to cut them.
+  const quietAt = (leg: Leg): Time => leg.request.fed + Math.max(lineGap, sub.early && leg.leaving ? sub.period : 0);
+  return Math.max(asking.length > 0 ? sub.p.jam.freeAt(sub.asked) : longAgo, ...asking.map(awaited), ...sending.map(quietAt));
 }
 
 /** Until when the first copy from a leg's relay may be on its way, though none of it has come. */
