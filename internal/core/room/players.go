@@ -3,8 +3,6 @@ package room
 import (
 	"slices"
 	"time"
-
-	"github.com/hitless/hitless/internal/core/egress"
 )
 
 // HLS players hold no seats. What they have lately been sent counts as load, and new ones are expected until that shows them.
@@ -17,7 +15,6 @@ type players struct {
 	expected [playersSpan + 1]float64 // of those who were let in since each
 	shown    float64                  // of those, what is booked
 	booking  Booking
-	free     time.Time // when the port will have carried all that it was given, for anybody
 }
 
 // playersLoad is the load of so many bit/s of segments. Players ask at their own times, and so make no burst.
@@ -74,24 +71,4 @@ func (r *Room) AdmitPlayer(rate float64, now time.Time) bool {
 		p.expected[0] += rate
 	}
 	return fits
-}
-
-// PlayersPatience is the longest that a segment waits for the port.
-const PlayersPatience = time.Second
-
-// PacePlayer returns how long a segment of so many bits should wait before it asks again, or books it and returns 0.
-// Players have seconds of buffer, so they get the time that other viewers leave, and no other send waits for them.
-func (r *Room) PacePlayer(bits float64, now time.Time) (wait time.Duration) {
-	if wait = r.players.free.Sub(now); wait > egress.TimerGrain {
-		return wait - egress.TimerGrain/2
-	}
-	r.delayPlayers(bits, now)
-	return 0
-}
-
-func (r *Room) delayPlayers(bits float64, now time.Time) {
-	if pace := r.port().Pace(); pace > 0 {
-		busy := max(r.players.free.Sub(now), 0) + time.Duration(bits/pace*float64(time.Second))
-		r.players.free = now.Add(min(busy, PlayersPatience))
-	}
 }

@@ -17,10 +17,7 @@ type Write struct {
 func (r *Room) Wait(now time.Time) time.Duration { return r.egress.Wait(now) }
 
 // Book is egress.Port.Book.
-func (r *Room) Book(bits float64, now time.Time) {
-	r.port().Book(bits*(1+r.brake.stretch), now)
-	r.delayPlayers(bits, now)
-}
+func (r *Room) Book(bits float64, now time.Time) { r.port().Book(bits*(1+r.brake.stretch), now) }
 
 // Send is egress.Port.Send, for the cores too.
 func (r *Room) Send(w Write, offered bool) (egress.Probe, bool) {

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"context"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -10,7 +9,6 @@ import (
 // Gate has the relay's room; see admit.Gate.
 type Gate interface {
 	AdmitPlayer(rate float64) bool
-	PacePlayer(ctx context.Context, bytes int, lasts time.Duration)
 	SentToPlayer(bytes int)
 	AwaitedByPlayer(bytes int)
 }

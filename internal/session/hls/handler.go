@@ -188,7 +188,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if f.substitute {
 		w.Header().Set("X-Accel-Expires", "0") // for nginx, whose recipe ignores Cache-Control
 	}
-	if sent := h.send(w, r, f); sent > 0 && h.shareOf(p).take(f.lasts) {
+	if sent := send(w, r, f); sent > 0 && h.shareOf(p).take(f.lasts) {
 		h.gate.SentToPlayer(sent)
 		h.gate.AwaitedByPlayer(f.awaited)
 	}
@@ -209,7 +209,7 @@ var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (M
 
 // send returns the size of the body if all of it went. It ignores Range: a download resumed at another relay could join the
 // halves of two sources' segments.
-func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int) {
+func send(w http.ResponseWriter, r *http.Request, f file) (size int) {
 	if f.etag != "" {
 		w.Header().Set("Accept-Ranges", "none") // not for playlists, for which a ninth field would take a larger map
 		w.Header().Set("ETag", f.etag)
@@ -232,9 +232,6 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int
 	w.Header().Set("Content-Length", strconv.Itoa(size))
 	if r.Method == http.MethodHead {
 		return 0
-	}
-	if f.lasts > 0 {
-		h.gate.PacePlayer(r.Context(), size, f.lasts)
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))

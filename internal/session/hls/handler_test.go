@@ -131,9 +131,6 @@ func TestTheGateLearnsWhatPlayersWillTakeAndHaveTaken(t *testing.T) {
 		if sent := r.sent.Load() - before; r.expected.Load() == 0 || sent != int64(size) {
 			t.Errorf("it expects %d bit/s, and counted %d bytes for %d", r.expected.Load(), sent, size)
 		}
-		if paced := r.paced.Load(); paced != int64(size) {
-			t.Errorf("it paced %d bytes of %d", paced, size)
-		}
 	})
 }
 
