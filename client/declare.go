@@ -35,6 +35,14 @@ func (t *Track) Delay(by time.Duration) {
 	t.p.lateness.forgive()
 }
 
+// Advance says that the application has moved its timestamps, so that the next groups may seem up to so much sooner.
+// That is not taken for catching up, so lateness that has been forgiven stays so.
+func (t *Track) Advance(most time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timetable.Excuse(most)
+}
+
 // madeFrame is a frame's timestamp, and a time by which it existed.
 type madeFrame struct {
 	stamp time.Duration

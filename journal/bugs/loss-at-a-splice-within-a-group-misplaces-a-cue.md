@@ -7,4 +7,10 @@ A cue for 2 s after the splice was put on a picture 1 s too early, in HLS too. N
 
 **Cause.** By the log and the code, the healthy receiver moves the splice's keyframe to the next boundary (`skipToBoundary`). The other missed that keyframe, and `realign` takes the next one, which is on the old beat, to confirm its shift. The two are 1 s apart until it hears of its partner's, and meanwhile the edge takes tracks from both.
 
-**Test.** None yet. It showed on real processes in five runs of five.
+**Fix.** A splice's keyframe stays where it is if the feed's own interval made one due then. Both receivers go on at the old boundary.
+
+**Test.** `TestALossAtASpliceOfShortGOPsKeepsTheSoundInStep`.
+
+**Cost.** Such a splice loses all the pictures of the group that it cut: 2 s, where it lost 1 s.
+
+**Still open.** Where the splice moves the keyframes, the receiver that missed it can't tell how far its partner has skipped. `TestALossAtASpliceThatMovesTheKeyframesKeepsTheSoundInStep` is marked in four cases of eight. Holding its input until the partner's word comes has not been tried.

@@ -7,4 +7,8 @@ So they did after 2.1 and 3.65 s away, but not after 0.6 or 2.4 s. Without the e
 
 **Cause.** By the code, a step's shift is rounded up to 0.5 s, so the feed seems to gain up to that much. `pace.frame` takes a gain of over 0.3 s for a backlog, and withdraws the whole pardon. Both sources are then late until they have kept pace for 20 s.
 
-**Test.** `TestARestartKeepsThePardonOfAFeedThatBecameLate` is marked as expected to fail.
+**Fix.** A publisher that moves its times tells its tracks, by `Track.Advance`. For two groups, so much gain shrinks the pardon and does not withdraw it. That alone left a splice dark where the ingress shared the pardon, so an ingress now accepts a smaller one at a break in the groups.
+
+**Test.** `TestARestartKeepsThePardonOfAFeedThatBecameLate` and `TestAPardonOutlastsEachKindOfStep`.
+
+**Cost.** A backlog that drains just after a step is noticed only once it has gained 1.5 s more, plus the size of any move.

@@ -90,13 +90,18 @@ func mishap(t *testing.T, d dice) {
 		st.play(before)
 		st.encoder.step(by)
 		st.play(after)
-		first := true
-		r.deaf, r.loses = false, func(sample *fmp4.Sample) bool {
-			if sample.Track.Codec.IsVideo() {
-				sample.Lost, first = first, false
-			}
-			return false
-		}
+		r.hearAgain()
 		st.failOver()
 	})
+}
+
+// hearAgain ends a loss, which the next picture shows.
+func (r *receiver) hearAgain() {
+	first := true
+	r.deaf, r.loses = false, func(sample *fmp4.Sample) bool {
+		if sample.Track.Codec.IsVideo() {
+			sample.Lost, first = first, false
+		}
+		return false
+	}
 }

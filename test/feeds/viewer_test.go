@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // span is a part of the programme.
@@ -18,6 +19,7 @@ type group struct {
 	span   // from its first sample to its last
 	source string
 	made   []time.Duration // each sample
+	shift  time.Duration   // from the last one's place to its timestamp
 }
 
 // frame is a little more than a sample lasts.
@@ -66,15 +68,16 @@ func (v *viewer) note(track string, event client.Event) {
 		v.st.log("viewer").Info("signal", "track", track, "kind", e.Kind, "detail", e.Detail)
 	case *client.Group:
 		var made []time.Duration
+		var shift time.Duration
 		for _, f := range e.Frames {
 			var at time.Duration
 			if i := bytes.Index(f.Payload, []byte("made=")); i >= 0 { // silence has no label
 				_, _ = fmt.Sscanf(string(f.Payload[i:]), label, &at)
-				made = append(made, at)
+				made, shift = append(made, at), media.TimeOf(f.Timestamp, e.Timescale)-at
 			}
 		}
 		if len(made) > 0 {
-			v.got[track] = append(v.got[track], group{span{made[0], made[len(made)-1]}, e.Source, made})
+			v.got[track] = append(v.got[track], group{span{made[0], made[len(made)-1]}, e.Source, made, shift})
 			v.st.log("viewer").Info("group", "track", track, "seq", e.Seq, "source", e.Source, "from", made[0], "to", made[len(made)-1], "age", e.Age)
 		}
 	}
@@ -131,6 +134,20 @@ func (v *viewer) wantNoHoles() {
 					v.st.t.Errorf("%s has a hole from %v to %v", track, last.Round(ms), at.Round(ms))
 				}
 				last = at
+			}
+		}
+	}
+}
+
+// wantInStep fails the test unless each group of sound after a place in the programme ends in step with its picture.
+func (v *viewer) wantInStep(from time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, sound := range v.got["audio"] {
+		for _, picture := range v.got["video"] {
+			if out := sound.shift - picture.shift; sound.to >= max(from, picture.from) && sound.to <= picture.to+frame && out.Abs() > frame {
+				v.st.t.Errorf("the sound is %v from its picture at %v", out.Round(ms), sound.to.Round(ms))
+				return
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 		return offset{same.base + own, same.wraps}, false
 	}
 	onTheClock := (l.steps.reached() - partner.Reached).Abs() <= estimateError
-	restarted := l.afresh && l.countsFromStart() || l.rank.Opening.Differs(partner.Rank.Opening)
+	restarted := l.afresh && l.countsFromStart() || l.openedOtherwise(partner, same)
 	if own := partner.Own; own != nil && (!l.released || own.Rank.OlderCount(l.rank)) {
 		restarted = restarted || !l.continues(*own) || (own.Shift-partner.Shift).Abs() > rounding
 	}
@@ -53,9 +53,31 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 // recentKeys is enough to hold one that begins a group, whatever the scene cuts.
 const recentKeys = 16
 
-// beganApart reports whether the input counts from another start than a partner's: that one's offset would put none of its keyframes on a boundary.
+// beganApart reports whether the input counts from another start than a partner's.
 func (l *timeline) beganApart(partner client.Timeline, same offset) bool {
-	return l.afresh && l.countsFromStart() && partner.At != 0 && l.key != nil && !slices.ContainsFunc(l.keys, func(key time.Duration) bool {
+	return l.afresh && l.countsFromStart() && l.offBeat(partner, same)
+}
+
+// openedOtherwise reports whether the input and a partner's count from the starts of different encoders. Two receivers
+// of one open with the same picture, or else with two of its keyframes, and have the same boundaries.
+func (l *timeline) openedOtherwise(partner client.Timeline, same offset) bool {
+	ours, theirs := l.rank.Opening, partner.Rank.Opening
+	if ours == theirs || ours == (media.Opening{}) || theirs == (media.Opening{}) {
+		return false
+	}
+	apart, interval := ours.Apart(theirs), l.group
+	if len(l.keys) > 1 {
+		interval = l.keys[1] - l.keys[0]
+	}
+	if missed := apart.Round(interval); missed > 0 && (apart-missed).Abs() <= slack {
+		return false
+	}
+	return apart <= maxReorder || l.offBeat(partner, same) // B-frames move an encoder's first timestamp
+}
+
+// offBeat reports whether a partner's offset would put none of the input's keyframes on a boundary.
+func (l *timeline) offBeat(partner client.Timeline, same offset) bool {
+	return partner.At != 0 && l.key != nil && !slices.ContainsFunc(l.keys, func(key time.Duration) bool {
 		return l.onBeat(partner.At - key - same.total())
 	})
 }

@@ -22,23 +22,12 @@ func (l *timeline) realign(key time.Duration) time.Duration {
 	if l.lossyStep == nil {
 		return 0
 	}
-	p, apart := &l.steps, key-*l.key
+	apart := key - *l.key
 	by := (max(apart.Round(l.group), l.group) - apart).Round(time.Microsecond)
 	if by.Abs() > mostError {
 		return 0
 	}
-	for _, samples := range l.held.fragments {
-		for i, s := range samples {
-			if t := p.tracks[s.Track.ID]; t.shift == p.after && s.Track.Time(s.DTS) >= t.from {
-				samples[i] = later(s, by)
-			}
-		}
-	}
-	for _, t := range p.tracks {
-		if t.shift == p.after {
-			t.shift, t.dts, t.end, t.shown, t.pace = t.shift+by, t.dts+by, t.end+by, t.shown+by, pace{}
-		}
-	}
-	p.after, l.lossyStep = p.after+by, nil
+	l.steps.correct(by, l.held.fragments)
+	l.lossyStep = nil
 	return by
 }

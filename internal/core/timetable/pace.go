@@ -29,6 +29,9 @@ type pace struct {
 
 	grants  [maxGrants]time.Duration // the lateness that each pardon counts on, the latest last
 	granted int
+
+	excused    time.Duration // a gain that is no backlog,
+	excusedFor int           // until so many more groups have ended
 }
 
 // owed is the lateness of the latest frame that has not been forgiven.
@@ -37,7 +40,13 @@ func (p *pace) owed() time.Duration { return p.late - p.forgiven }
 // frame takes the lateness of a frame that came after some wait.
 func (p *pace) frame(late, waited time.Duration) {
 	p.late, p.least = late, min(p.least, late)
+	var moved time.Duration
+	if p.excusedFor > 0 && p.granted > 0 {
+		moved = min(max(p.grants[p.granted-1]-late, 0), p.excused)
+		p.excused -= moved
+	}
 	for i, grant := range p.grants[:p.granted] {
+		grant = max(grant-moved, 0)
 		p.grants[i] = min(grant, max(grant-waited/(LateForGood/paceSlack), late))
 	}
 	for p.granted > 0 && late < p.grants[p.granted-1]-lateAt {
@@ -75,6 +84,10 @@ func (p *pace) forgive(now time.Time) bool {
 
 // Pardon forgives, without that wait, some more lateness.
 func (p *pace) Pardon(more time.Duration) { p.grant(p.forgiven+more, p.forgiven+more) }
+
+// Excuse says that the source's timestamps have been moved, and may have gained up to so much on the clock.
+// That shows in the group that is open, or in the next.
+func (p *pace) Excuse(most time.Duration) { p.excused, p.excusedFor = most, 2 }
 
 // grant forgives some lateness, for as long as frames are about as late as least.
 func (p *pace) grant(late, least time.Duration) {

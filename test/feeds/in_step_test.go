@@ -1,0 +1,75 @@
+package feeds
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+func TestAPictureThatReturnsAfterItsSoundIsInStep(t *testing.T) {
+	t.Parallel()
+	for _, late := range []time.Duration{4 * s, 6 * s} {
+		for _, by := range []time.Duration{-time.Hour - 200*ms, -2 * s, 2200 * ms, time.Hour} {
+			t.Run(fmt.Sprint(late, by), func(t *testing.T) {
+				t.Parallel()
+				onAir(t, pal, usualStart, func(st *station) {
+					first := st.encoder.next() + by
+					st.restartEncoder(s, first)
+					st.main.loses = func(sample *fmp4.Sample) bool { return sample.Track.Codec.IsVideo() && sample.PTS() < first+late }
+					st.backup.loses = st.main.loses
+					st.viewer.excuse(st.now(), st.now()+late+2*s)
+					st.play(late + 14*s)
+					st.viewer.wantInStep(0)
+				})
+			})
+		}
+	}
+}
+
+// spliceBehindALoss has a rough splice some time into a group. The main receiver alone loses the 0.3 s around it.
+func (st *station) spliceBehindALoss(into time.Duration) {
+	st.play(4*s + into - 120*ms)
+	st.viewer.excuse(14*s, 16*s)
+	st.main.deaf = true
+	st.play(120 * ms)
+	st.encoder.splice(-time.Hour)
+	st.play(180 * ms)
+	st.main.hearAgain()
+	st.play(12 * s)
+	st.viewer.wantInStep(0)
+}
+
+func TestALossAtASpliceOfShortGOPsKeepsTheSoundInStep(t *testing.T) {
+	t.Parallel()
+	for interval, splices := range map[int][]time.Duration{25: {0, s}, 10: {400 * ms, 1200 * ms}} {
+		for _, into := range splices {
+			t.Run(fmt.Sprint(interval, " ", into), func(t *testing.T) {
+				t.Parallel()
+				onAir(t, format{pal.frame, interval, pal.group}, usualStart, func(st *station) { st.spliceBehindALoss(into) })
+			})
+		}
+	}
+}
+
+func TestALossAtASpliceThatMovesTheKeyframesKeepsTheSoundInStep(t *testing.T) {
+	t.Parallel()
+	for _, interval := range []int{25, 50} {
+		for _, into := range []time.Duration{280 * ms, 600 * ms, 1320 * ms, 1720 * ms} {
+			t.Run(fmt.Sprint(interval, " ", into), func(t *testing.T) {
+				t.Parallel()
+				if how := map[string]string{
+					"50 280ms": `sound is -2s from|audio has 14\.\d+s to 16\.\d+s twice`,
+					"50 600ms": `sound is -2s from|audio has 14\.\d+s to 16\.\d+s twice`,
+					"25 1.32s": `lacks 13\.9\d+s to 16\.32s`,
+					"25 1.72s": `sound is -1\.6s from|lacks 13\.9\d+s to 16\.|audio lacks 18\.3\d+s to 18\.7`,
+				}[fmt.Sprint(interval, " ", into)]; how != "" {
+					knownbug.Sometimes(t, how)
+				}
+				onAir(t, format{pal.frame, interval, pal.group}, usualStart, func(st *station) { st.spliceBehindALoss(into) })
+			})
+		}
+	}
+}
