@@ -649,6 +649,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [HLS lists the break of a standby that has another feed](bugs/hls-lists-the-break-of-another-feed.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
 - [One HLS client keeps every newcomer and mover out](bugs/one-hls-client-takes-all-the-room.md)
+- [A client with one seat keeps newcomers out by reloading a playlist](bugs/playlist-loop-keeps-newcomers-out.md)
 - [HLS players who share a token with `seats` overfill a relay](bugs/seats-let-hls-players-overfill-a-relay.md)
 - [A client that keeps reconnecting for the index keeps HLS players out](bugs/index-requests-keep-players-out.md)
 - [HLS players count against no limit of the network](bugs/hls-players-count-against-no-limit.md)
