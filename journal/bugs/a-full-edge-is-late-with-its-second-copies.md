@@ -39,7 +39,7 @@ So its slot is now that much before its deadline, and it is admitted only while 
 
 **Fix, for a stall just after the standby has ended a group.** The promise to resume then rests on the next group, so the port must send two, and 24 of 74 skipped the first. Any lead opens that window.
 So a lead of over 25 ms now counts both against the time to resume, and 59 are admitted. With 63, up to 6 still skipped. Nobody was harmed in 40 runs, with leads of 30 to 200 ms and faults from 86% to 96% of a group.
-Giving those copies half of that time as a deadline did the same, but refused a few viewers of a region where only some standbys lead. Counting it in the room for a neighbour refused 166 of 3,750 in such a site, for the sake of two faults at once. Neither was kept.
+Giving those copies half of that time as a deadline did the same, but refused a few viewers of a region where only some standbys lead.
 
 **Fix, for skew that the edge has never seen.** If a source was down while an edge took up its channel and filled, a later failover made 13 of 74 skip, or 10 of 42 viewers of whole groups resume late (P2).
 For a track's first 15 minutes, a partner that is missing now counts as the worst skew. The edge admits 50, or 18 of whole groups, and the rest once it has seen the pair in step. A lone source pays that too, if its cost ranks it as a standby, or routing still misses it under another name.

@@ -87,16 +87,21 @@ func (p Price) owed() float64 {
 	return p.Size
 }
 
-// outlastsLead reports whether the port could send everybody's in time, with one more viewer.
+// portForLead is the slowest port that sends everybody's in time, and so many bits more.
+func (r *Room) portForLead(more float64) float64 {
+	return (r.owed + more) / (ResumeWithin - slack).Seconds()
+}
+
+// outlastsLead reports whether the port is that fast, with one more viewer.
 func (r *Room) outlastsLead(p Price) bool {
 	rate := r.port().Trusted()
-	return rate == 0 || r.owed+p.owed() <= rate*(ResumeWithin-slack).Seconds()
+	return rate == 0 || r.portForLead(p.owed()) <= rate
 }
 
 // portForSkew is the slowest port that meets the limits which skew sets. A short budget counts as no more than the worst skew.
 func (r *Room) portForSkew() float64 {
 	const worst = lastSlot - media.MaxSkew - 2*slotStep
-	rate, before := r.lagging.needs(newcomerLimits.burst).bits, 0.0
+	rate, before := max(r.lagging.needs(newcomerLimits.burst).bits, r.portForLead(0)), 0.0
 	for i, copies := range r.deadlines {
 		before += copies.bits
 		rate = max(rate, before/max(time.Duration(i)*slotStep, worst).Seconds())
