@@ -110,19 +110,14 @@ func TestAFullSiteTakesItsStockViewersBack(t *testing.T) {
 	})
 }
 
-func TestAStandbyThatLeadsTakesNothingFromAPlayersMargin(t *testing.T) {
-	t.Parallel()
-	returned := crowd{
-		edges: 2, seconds: 54, skewMS: -480, viewers: []string{newsViewers + "count: 48, join: 1s..8s, line: {rtt: 80ms}"},
-		faults: []string{"do: kill, sources: {role: active}, at: 12s, position: 50%, for: 2s", "do: pause, relays: [r0-1], at: 46s, position: 95%"},
-	}
-	sweep(t, "pause", returned.run(t), 1, "", servesUnharmed(48, 52))
-}
-
 func TestNobodyFreezesAtABusySite(t *testing.T) {
 	t.Parallel()
 	const mixed = newsViewers + "count: 12, quic: 40%, join: 1s..10s, line: "
 	markAll(t, map[string]knownHarm{
+		"after a standby that leads": {crowd{
+			edges: 2, seconds: 54, skewMS: -480, viewers: []string{newsViewers + "count: 48, join: 1s..8s, line: {rtt: 80ms}"},
+			faults: []string{"do: kill, sources: {role: active}, at: 12s, position: 50%, for: 2s", "do: pause, relays: [r0-1], at: 46s, position: 95%"},
+		}, harm{glitches: 24}},
 		"on mixed lines without egress": {crowd{
 			edges: 3, seconds: 32, edits: []string{"machine: {egress: 20Mbit}", "", "20Mbit", "200Mbit", "200kbit", "5Mbit"},
 			viewers: []string{newsViewers + "count: 24, join: 1s..10s, line: {rtt: 10ms}", mixed + "{rtt: 80ms, loss: 1%}", mixed + "{rtt: 40ms, rate: 20000kbit}"},

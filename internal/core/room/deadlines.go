@@ -12,7 +12,7 @@ import (
 
 // Within returns how soon after a group is whole its second copy must start, if so much of the budget is left by then.
 // It is 0 if the limits allow for that already, or if groups are too long for the promise to resume.
-func Within(left, lag, period time.Duration) time.Duration {
+func Within(left, lead, lag, period time.Duration) time.Duration {
 	const (
 		lost  = 450 * time.Millisecond // to noticing a stall, and to the last mile
 		least = 300 * time.Millisecond // a budget that no stall leaves any time can still outlast a crash
@@ -22,6 +22,10 @@ func Within(left, lag, period time.Duration) time.Duration {
 	within := max(ResumeWithin-period, 0) + playersMargin - lag - 2*slotStep // or the longest hold would not keep a player from freezing
 	if left -= max(lag-stall, 0); left+path-lost < lastSlot {
 		within = min(within, max(left-lost, least))
+	}
+	// After a fault between the two sources' ends, the promise to resume rests on the next group, so the port must send both.
+	if lead > slotStep {
+		within = min(within, (ResumeWithin-stall)/2-slotStep)
 	}
 	if within >= lastSlot || period > cycle*21/20 {
 		return 0
@@ -75,33 +79,10 @@ func (r *Room) outlastsLag(p Price) bool {
 	return r.lagging.needs(newcomerLimits.burst).bits <= rate
 }
 
-// owed is the bits that a viewer can need within the time to resume. After a fault between the ends of a standby
-// that leads and of the active source, that promise rests on the next group, so the port must send both.
-func (p Price) owed() float64 {
-	switch {
-	case p.Period > cycle*21/20:
-		return 0
-	case p.Lead > slotStep:
-		return 2 * p.Size
-	}
-	return p.Size
-}
-
-// portForLead is the slowest port that sends everybody's in time, and so many bits more.
-func (r *Room) portForLead(more float64) float64 {
-	return (r.owed + more) / (ResumeWithin - slack).Seconds()
-}
-
-// outlastsLead reports whether the port is that fast, with one more viewer.
-func (r *Room) outlastsLead(p Price) bool {
-	rate := r.port().Trusted()
-	return rate == 0 || r.portForLead(p.owed()) <= rate
-}
-
 // portForSkew is the slowest port that meets the limits which skew sets. A short budget counts as no more than the worst skew.
 func (r *Room) portForSkew() float64 {
 	const worst = lastSlot - media.MaxSkew - 2*slotStep
-	rate, before := max(r.lagging.needs(newcomerLimits.burst).bits, r.portForLead(0)), 0.0
+	rate, before := r.lagging.needs(newcomerLimits.burst).bits, 0.0
 	for i, copies := range r.deadlines {
 		before += copies.bits
 		rate = max(rate, before/max(time.Duration(i)*slotStep, worst).Seconds())

@@ -54,7 +54,7 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
 	if by.budget > 0 {
-		p.Within, p.Lag, p.Lead = room.Within(by.budget-t.age, t.lag, v.Period), t.skew, t.lead
+		p.Within, p.Lag = room.Within(by.budget-t.age, t.lead, t.lag, v.Period), t.skew
 	}
 	if g := v.Latest(); g != nil && by.gathering > 0 {
 		return earlyPrice(p, len(g.Frames), by.gathering)
