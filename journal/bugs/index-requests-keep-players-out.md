@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the relay's guards and the operator's tools.
 
-This is fixed for a token with `seats`, and open for others.
+The cap by `seats` that is described here was [undone](seats-let-hls-players-overfill-a-relay.md) with its test, so that part is open.
 
 **How it shows.** One client, whose token has one seat, asks for the index of a 3 Mbit/s channel on 100 new connections a second, and fetches nothing else. An edge of 1 Gbit/s then answers 503 to about 60% of new players, while `hitless_headroom_ratio` shows over 0.9. With 100 Mbit/s, 20 connections a second refuse 85%. Library viewers are unharmed.
 

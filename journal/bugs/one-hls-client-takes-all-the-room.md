@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the relay's guards and the operator's tools.
 
-This is fixed for a client that hangs up, and for any token with `seats`.
+The cap by `seats` that is described here was [undone](seats-let-hls-players-overfill-a-relay.md) with its test, so that part is open.
 
 **How it shows.** An edge has `egress: 1Gbit/s` and a channel of 3 Mbit/s. One client, whose token has one seat, asks for a segment 200 times a second, reads nothing and hangs up. The edge's headroom falls to 0, and it refuses every new viewer and player. When its neighbour crashes, that one's viewers stay dark (P2). Its own viewers play on.
 With 100 Mbit/s, 30 requests a second are enough. So is one connection that fetches a segment in a loop, on a fast line. dcde4000 admits everybody beside the client that hangs up.

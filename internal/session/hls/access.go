@@ -17,8 +17,6 @@ type permit struct {
 	links        // has the token, if that was in the URL
 	bearer  bool // the token was in a header
 	expires time.Time
-	tokenID string
-	seats   int
 }
 
 func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, error) {
@@ -55,7 +53,6 @@ func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, err
 		return p, refusal{http.StatusForbidden, "the token does not allow watching this channel"}
 	}
 	p.expires = grant.Expires
-	p.tokenID, p.seats = grant.Seats()
 	return p, nil
 }
 

@@ -54,7 +54,6 @@ type Handler struct {
 	authorize Authorize
 	gate      Gate
 	newcomers sync.Map // the connections on which a player has lately been admitted
-	shares    sync.Map // by the id of their token
 	table     table
 	asked     atomic.Pointer[time.Time] // when a player last did
 }
@@ -181,14 +180,14 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	case f.outageTag != "":
 		w.Header().Set("ETag", f.outageTag)
 	}
-	if newcomer && r.Method == http.MethodGet && !h.admit(r.RemoteAddr, h.shareOf(p), f.rate) {
+	if newcomer && r.Method == http.MethodGet && !h.admit(r.RemoteAddr, f.rate) {
 		return errOverloaded
 	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
 	if f.substitute {
 		w.Header().Set("X-Accel-Expires", "0") // for nginx, whose recipe ignores Cache-Control
 	}
-	if sent := send(w, r, f); sent > 0 && h.shareOf(p).take(f.lasts) {
+	if sent := send(w, r, f); sent > 0 {
 		h.gate.SentToPlayer(sent)
 		h.gate.AwaitedByPlayer(f.awaited)
 	}
