@@ -12,7 +12,7 @@ import (
 
 // Within returns how soon after a group is whole its second copy must start, if so much of the budget is left by then.
 // It is 0 if the limits allow for that already, or if groups are too long for the promise to resume.
-func Within(left, lead, lag, period time.Duration) time.Duration {
+func Within(left, lag, period time.Duration) time.Duration {
 	const (
 		lost  = 450 * time.Millisecond // to noticing a stall, and to the last mile
 		least = 300 * time.Millisecond // a budget that no stall leaves any time can still outlast a crash
@@ -22,10 +22,6 @@ func Within(left, lead, lag, period time.Duration) time.Duration {
 	within := max(ResumeWithin-period, 0) + playersMargin - lag - 2*slotStep // or the longest hold would not keep a player from freezing
 	if left -= max(lag-stall, 0); left+path-lost < lastSlot {
 		within = min(within, max(left-lost, least))
-	}
-	// After a fault between the two sources' ends, the promise to resume rests on the next group, so the port must send both.
-	if lead > slotStep {
-		within = min(within, (ResumeWithin-stall)/2-slotStep)
 	}
 	if within >= lastSlot || period > cycle*21/20 {
 		return 0
