@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ type rig struct {
 	pullers chan port.Puller
 	sinks   chan port.Sink
 
-	undescribed bool // tracks have no info until the test gives it
+	undescribed atomic.Bool // tracks have no info until the test gives it
 }
 
 // newRig starts a server, after setUp has had it to itself.
@@ -120,7 +121,7 @@ func (*rig) IsState(track string) bool               { return track == "catalog.
 
 func (r *rig) Watch(channel, _ string, _ time.Duration, sink port.Sink) (port.Demand, error) {
 	r.note("watch", channel)
-	if !r.undescribed {
+	if !r.undescribed.Load() {
 		sink.Info(media.Info{Timescale: 1000})
 	}
 	r.sinks <- sink

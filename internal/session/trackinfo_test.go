@@ -37,7 +37,7 @@ func TestASubscriptionThatCameBeforeItsQuestionHasTheTimescaleTold(t *testing.T)
 func firstEventHasTheTimescaleTold(t *testing.T, track string, subscribesFirst bool) {
 	t.Helper()
 	r := newRig(t, nil)
-	r.undescribed = true
+	r.undescribed.Store(true)
 	p := r.dial("ws", "/", lite.V05, lite.RoleSubscriber)
 	if subscribesFirst {
 		p.subscribe(0, "news", track)
