@@ -6,5 +6,6 @@
 
 **Why no fix is possible.** Numbers only rise, so 27 can't follow 29. Until the cut heals, the edge has had the same messages as in a run in which it never does. There, holding 29 for the budget would make it miss its own pictures.
 
-**Test.** None. The simulator's judge demanded such a caption. It now excuses one only if a later one came from a source that never sent it, while its own source was cut off or behind a slow link, or had been within 3 s.
+**Tests.** `TestACaptionFromBeyondACutComesWithItsPictures` and `TestACaptionComesWithItsPicturesThoughItsEdgeThenPauses` allow no excuse, and are marked as expected to fail.
+The simulator's judge demanded such a caption. It now excuses one only if a later one came from a source that never sent it, while its own source was cut off or behind a slow link, or had been within 3 s.
 It also excuses an event whose edge was paused from within 0.65 s of its sending, when it may wait for a standby, until it was stale (seed 8301284).

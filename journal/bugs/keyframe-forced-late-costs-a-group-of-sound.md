@@ -14,6 +14,7 @@ That [once split a pair](moved-keyframes-darken-a-channel.md). Receivers have si
 **Test.** `TestAKeyframeForcedLateInAGroupCostsNoSound` in `test/feeds`. The stories beside it restart a receiver afterwards: with a partner, alone, and beyond a cut.
 Three tests of the cutter demanded that a receiver which starts after such a splice agree with no word from its partner. They now give it that word. Two demanded that the lost pictures leave no number out, and now demand just that one.
 
-**Cost.** A receiver that starts after such a keyframe, and hears of no partner or earlier count, is one number lower until it does.
+**Cost.** A receiver that starts after such a keyframe, and hears of no partner or earlier count, is one number lower until it does. The same goes for a splice that moves the keyframes 0.12 to 0.8 s earlier.
+`TestReceiversAgreeAfterASpliceWithNoWordOfEachOther` keeps those three tests' old demand. All 21 of its cases passed before the fix, and 14 are now marked as expected to fail.
 
 **Open.** The pictures between the two boundaries are still lost, since they don't begin with a keyframe. A receiver whose first keyframe is the forced one sends them, with the 0.2 s before that viewers have had. It did so before this fix too. `TestAReceiverThatStartsAtAForcedKeyframeShowsNoPictureTwice` is marked as expected to fail.

@@ -19,4 +19,4 @@
 
 **Considered.** Naming the token and key in each source's record would cover a retired signing key too. But a relay may have keys that no other has, and its sources would then go dark. Cutting unlisted relays out of the graph is simpler than shunning, but a restored relay in transit would stop following a new ingress for those behind it. Neither was built.
 
-**Still open.** An old `token-keys.json` brings back a retired key at that relay, and cannot be told from a key of its own. A restored relay that is cut off knows only its own revocations. One that has obeyed a removed relay's take keeps it, and vouches for it once it has today's file, until the next take. Records still follow the cheapest tree, so if a removed relay is on it and has a source of the same name, a listed source's last word can be missed. That holds back `ended`, and never brings it.
+**Still open.** An old `token-keys.json` brings back a retired key at that relay, and cannot be told from a key of its own. A restored relay that is cut off knows only its own revocations. One that has obeyed a removed relay's take keeps it, and vouches for it once it has today's file, until the next take. Records still follow the cheapest tree, so if a removed relay is on it and has a source of the same name, a listed source's last word can be missed. That holds back `ended`, and never brings it. `TestARemovedRelayHidesNoLastWordOfAListedSource` is marked as expected to fail.

@@ -34,4 +34,4 @@ In `lines/early-fault` they were aborts for an end that went unacknowledged, sev
 
 **Cost.** Two or three pings and answers for each group, on lines of 20 ms or more that take over a quarter of the time left. A joiner on a long line starts more often with the next group.
 
-**Tests.** `TestALostPacketCostsAStockViewerNoLaterGroup` runs 16 seeds, and `TestLossAloneCostsNoGroupOnTheWorstLineOfTheTargets` eight. Both are marked for what is left, up to one seed in eight.
+**Tests.** `TestALostPacketCostsAStockViewerNoLaterGroup` runs 16 seeds, and `TestLossAloneCostsNoGroupOnTheWorstLineOfTheTargets` eight. Both are marked for what is left, up to one seed in eight. The first also runs its original seed with no mark.

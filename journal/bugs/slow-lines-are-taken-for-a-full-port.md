@@ -25,3 +25,4 @@ Every send, answer and loss is the same as behind a port of that rate, where tho
 
 That rate outlasted its audience, and refused the next crowd. A relay that is empty now forgets it when a viewer comes from another network, if the whole audience was on a few (`admit/sharers.go`).
 Forgetting it always would break `TestASmallPortIsNotOverfilledAfterAQuietSpell`, whose sends and answers are the same until the crowd is in. The tests are `TestARateThatOneNetworkShowedIsKeptOnlyForThatNetwork` and `TestALineThatAnAudienceSharedKeepsNoLaterCrowdOut`.
+A later crowd from the same network is still refused, 27 of 30. `TestALineThatAnAudienceSharedKeepsNoLaterCrowdOfItsNetworkOut` is marked as expected to fail.

@@ -151,7 +151,9 @@ func (v *eventViewer) check() {
 		for _, e := range from.events.made {
 			switch {
 			case e.track != v.track || e.group != int(shown.Group) || !e.sent || e.due < p.seen.From:
-			case v.track != scoreTrack && !v.had[e.what] && !v.passed[e] && !v.sleptThrough(e):
+			case v.track != scoreTrack && !v.had[e.what] && (v.passed[e] || v.sleptThrough(e)):
+				p.result.ExcusedEvents++
+			case v.track != scoreTrack && !v.had[e.what]:
 				p.breach("event lost", "%s: %s, which %s sent at %v", p.relay.Name, e.what, from.Name, e.due)
 			case v.track == scoreTrack && (v.last == nil || v.last.moment < e.moment) && !slices.ContainsFunc(p.Links, (*simnet.Link).Slow):
 				p.breach("state stuck", "%s lacks the score %d, which %s sent at %v", p.relay.Name, e.moment, from.Name, e.due)

@@ -17,7 +17,13 @@ mesh:
 channels: [{name: tv, bitrate: 1Mbit, sources: [{at: [a]}]}]
 viewers: [{name: v, count: 8, at: [a], join: 5s..9s, stock: 100%, line: {rate: 1600kbit, rtt: 200ms, loss: 0.1%}}]
 `
-	missesNothing(t, saved(t, scenario), 16)
+	file := saved(t, scenario)
+	t.Run("seed 1", func(t *testing.T) {
+		if r := run(t, world.Run{Scenario: file, Seed: 1}); r.Missed+harmOf(r).p3 > 0 || r.Groups == 0 {
+			t.Fatalf("%d groups were missed, and %d were stale:\n%v", r.Missed, harmOf(r).p3, r)
+		}
+	})
+	t.Run("16 seeds", func(t *testing.T) { missesNothing(t, file, 16) })
 }
 
 func TestLossAloneCostsNoGroupOnTheWorstLineOfTheTargets(t *testing.T) {

@@ -128,8 +128,17 @@ func TestASmallPortThatIsOverratedByHalfIsNotOverfilled(t *testing.T) {
 
 func TestALineThatAnAudienceSharedKeepsNoLaterCrowdOut(t *testing.T) {
 	w := filledOnce(22e6, 0)
-	w.port = 1e9
 	w.room.ForgetPort(w.time()) // as a Gate does for a viewer from another network
+	wantRoomOnAFastPort(t, w)
+}
+
+func TestALineThatAnAudienceSharedKeepsNoLaterCrowdOfItsNetworkOut(t *testing.T) {
+	knownbug.Always(t, `\d+ of 30 were refused`)
+	wantRoomOnAFastPort(t, filledOnce(22e6, 0))
+}
+
+func wantRoomOnAFastPort(t *testing.T, w *world) {
+	w.port = 1e9
 	w.offer(30, viewer{}, 5*time.Second)
 	if w.run(20 * time.Second); w.refused > 0 {
 		t.Errorf("%d of 30 were refused", w.refused)

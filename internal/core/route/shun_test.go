@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/route"
 )
 
@@ -37,7 +38,9 @@ func (m mesh) expectTaken(at, source string) {
 	}
 }
 
-func TestARemovedRelayIsNeitherASourceNorAPath(t *testing.T) {
+// outliveAListedSource has a removed relay carry on under the name of a listed source that is lost, and finish.
+// It returns the last word of that name.
+func outliveAListedSource(t *testing.T) route.Word {
 	m := start(t, "a-o-x-p-b o-b:9", "main@b", "stray@x")
 	m.expect(m.at("a").Routes("c"), "stray a-o-x", "main a-o-x-p-b")
 	m.admit("ab", "abop")
@@ -49,8 +52,19 @@ func TestARemovedRelayIsNeitherASourceNorAPath(t *testing.T) {
 	m.at("x").Finish(m.Now(), "c", "main")
 	m.Run(time.Second)
 	m.expect(m.at("a").Routes("c"))
-	if w := m.at("a").Words("c")[0]; w.Ingress != "b" || w.Fate == route.Finished {
+	return m.at("a").Words("c")[0]
+}
+
+func TestARemovedRelayIsNeitherASourceNorAPath(t *testing.T) {
+	if w := outliveAListedSource(t); w.Ingress != "b" || w.Fate == route.Finished {
 		t.Errorf("the removed relay has had the last word: %+v", w)
+	}
+}
+
+func TestARemovedRelayHidesNoLastWordOfAListedSource(t *testing.T) {
+	knownbug.Always(t, `its last word was missed: .*Ingress:b Fate:2 `)
+	if w := outliveAListedSource(t); w.Ingress != "b" || w.Fate != route.Lost {
+		t.Errorf("its last word was missed: %+v", w)
 	}
 }
 
