@@ -23,6 +23,7 @@ type Group struct {
 
 	kind      Kind
 	born      time.Time
+	soonest   time.Time     // when it began, going by the frame that came soonest
 	line      int           // see Track.line
 	at        time.Duration // where it begins on that line,
 	shift     time.Duration // and how much of Reach was a break in that
@@ -44,6 +45,9 @@ func (g *Group) Add(now time.Time, stamp time.Duration) {
 	}
 	reach := max(g.Reach, stamp-g.First)
 	g.Reach, g.Step = reach, max(g.Step, reach-g.Reach)
+	if at := now.Add(-g.played()); g.Frames == 1 || at.Before(g.soonest) {
+		g.soonest = at
+	}
 }
 
 // leastReach is more than a backlog's group takes to be stamped as it comes.
