@@ -12,6 +12,7 @@ import (
 
 const (
 	// Frames must wait behindWait, and come slower than they play for behindAfter. A hedge or a detour would have taken over by then.
+	// A source is told in half that time: it has a whole group to send again, and its second copy harms nobody.
 	behindWait, behindAfter = 400 * time.Millisecond, time.Second
 	// behindLasts outlasts the times for which a link that sheds groups is idle.
 	behindLasts = 4 * time.Second
@@ -41,20 +42,23 @@ func (s *Splicer) noteBehind(now time.Time) {
 		b.seen = now
 	}
 	waits := b.seen.Equal(now) || !b.since.IsZero() && (a.longSilent(now) || now.Sub(b.seen) < behindWait && s.failover.troubleAt.Equal(now))
+	sure := false
 	switch p := s.contest.primary; {
 	case !waits || !p.crosses(a.link(backlog.Link)) && !p.queuesWith(a): // or else there is a way round
 		b.since = time.Time{}
 	case b.since.IsZero():
 		b.since, b.frames = now, a.frames
-	case s.passed(now, b.since.Add(max(behindAfter, 2*a.Report.Gap))) && (backlog.Blind || backlog.Wait >= behindWait):
+	case s.passed(now, b.since.Add(max(behindAfter/2, 2*a.Report.Gap))) && (backlog.Blind || backlog.Wait >= behindWait):
 		frames, each := a.frames-b.frames, cmp.Or(s.frameTime(), a.Report.Gap)
 		if flows := frames > 0 && a.heard.Sub(b.since) > answerWithin; flows && each > 0 && time.Duration(frames+1)*each < now.Sub(b.since) {
 			l := a.link(backlog.Link)
 			b.link, b.at = l[1]+">"+l[0], now
 		}
-		b.since, b.frames = now, a.frames
+		if sure = s.passed(now, b.since.Add(behindAfter)); sure {
+			b.since, b.frames = now, a.frames
+		}
 	}
-	if sink, ok := s.sink.(port.Warnable); ok && b.at.Equal(now) && now.Sub(b.told) >= s.edge.Period {
+	if sink, ok := s.sink.(port.Warnable); ok && sure && b.at.Equal(now) && now.Sub(b.told) >= s.edge.Period {
 		b.told = now
 		sink.Behind(b.link)
 	}
