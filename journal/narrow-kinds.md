@@ -109,3 +109,18 @@ From seed 9100000000, 19 of 3,000 seeds of `-narrow` failed, and 4 of 9,000 of `
 That last one is [mended on wider links](bugs/second-track-gets-no-room-at-a-failover.md).
 
 `-narrow` now fails 18 of those seeds, and skips 44 groups in place of 50. `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` marks one of each open kind.
+
+## The floor, again
+
+From seed 1160000000, nine of 12,000 seeds of `-floor` fail. One is beyond any mesh. The other eight were shrunk, and the first three below were traced.
+
+| Seed ends in | Kind |
+|---|---|
+| 06999 | [Two edges take a source each](bugs/two-edges-fill-a-link-with-two-sources.md). That is a bug. |
+| 11236 | Whole groups of two tracks need 0.97 s to cross, and the only path is cut 0.81 s after they are sent. |
+| 09746 | A joiner with 3.5 s, and two frames a group. Their cover and the doubt about a lone standby take 1.54 s of that. |
+| 02090, 11927 | Whole groups on 2.2 to 2.5 copies, with one fault |
+| 08131 | Two tracks leave a source that slows, on 1.8 copies |
+| 06770, 06866 | Three or four faults |
+
+62320af6 passes 06866 and 11236. Of 100 scenarios near each it fails 2 and 3, where a later build failed 2 and 1.

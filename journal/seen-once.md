@@ -21,3 +21,5 @@ Every channel once stopped at an ingress in the transit benchmark. That has not 
 
 **Wall clocks** were checked on one machine, with a preloaded library that gave each relay its own offset of up to 50 minutes, and changed it every 7 s.
 The outside check's `source-faults` and `relay-faults` held, with 19,377 groups.
+
+**Later, on an overloaded machine.** The stray count [came back](bugs/cold-edge-starts-on-a-stray-count.md). `source-flaps` skipped no sound with seeds 74 to 76, and 77 was void.

@@ -34,3 +34,13 @@ So a track that had shed some groups waited a turn for each, measured a lower ra
 With links of 80 to 98% and three times of joining, 12 runs of 24 had an `unavailable`, and one does now. In 100 runs nearby, 13% more groups arrive. No cost was seen.
 
 **Still open.** In that one run, at 83%, a joiner's sound is `unavailable`, and starts only after 19 s. It was not traced. `TestAJoinersSecondTrackStartsOnAnOverfullLink` is marked.
+
+It has since been traced. A feed that has brought no whole group reckons the link's rate over its waits for the other track's turns too. So it gives up each group after four frames, and waits again.
+Of 80 runs, on links of 59 to 95%, seven have an `unavailable`. Which seven depends on a few bytes of requests, so the test now has several.
+
+| Tried, once the feed has shed a group | Runs of 80 |
+|---|---|
+| Reckoning by its own turn, as a feed that plays does | 11 |
+| Giving up no group that has half its budget left | 5 |
+
+Neither is a cure, and neither was kept.

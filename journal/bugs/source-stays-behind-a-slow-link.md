@@ -26,3 +26,7 @@ The ingress first told its sources on each whole second, and on one seed viewers
 **With no room for two copies,** the missing fact was whether a move could harm anybody. The ingress now says if the media leaves it only by its own slow links, and the source then moves.
 On 1.5 times the bitrate, viewers had been `unavailable` at both positions tried. Now five positions of ten keep every promise, two resume after 3.2 s, and three after 4.2 s with a group skipped (`TestANarrowUplinkBehindASlowLink`, marked).
 The edge takes about 1.6 s to be sure of the link, the word and a connection 0.3 s, and a group 1.37 s, which is over 3 s.
+
+**Both tests now pass, and have lost their marks.** The edge watched the link for 1 s before it told anybody. That suits viewers, whom a hedge may yet serve. A source has a whole group to send again, and is now told after 0.5 s (`splice/behind.go`).
+On real processes, five positions of ten broke P2 just before the change, and none of twenty after it. `sources-ingress-link-slows` held with twelve seeds of twelve.
+The cost is that a dip of 0.5 to 1 s can now make a source dial its next relay. One with no room for two copies still stays if its relay serves anybody well, since a move would harm those viewers.

@@ -48,3 +48,7 @@ The short group: a sender that is held up for 0.5 s after it makes it look like 
 These have the symptoms that were seen, but the original runs kept too little to prove that they had the same causes. The mute was not brought back: moq's browser publisher, muted for 12 s, returns within 2 s with `renumbered`.
 
 In 1,000 fresh draws each with a period, media time and the library, held up for up to 0.6 or 1.5 s, no group was lost after the crash. So what was brought back needs a source that declares too little.
+
+**Looked for again, at load averages of over 100.** Four runs of `one-of-six-edges-heals`, from seed 92417, were all void, with 27 to 55 hiccups each. They had late groups and signals, so they neither show the late join nor rule it out.
+In two of 24 runs of `short-group-of-a-lone-source`, a viewer with a budget of 3 s lost groups of a lone lite-04 source before any fault. In one of 15 of `odd-late-for-good-alone`, seed 208, a lite-04 source that rests was not pardoned
+within 26 s, after seven hiccups of up to 0.2 s in its first 9 s. Those tracks have no clock, and the runs were not traced.

@@ -159,7 +159,7 @@ var sequences = []struct {
 		w.at(18.5).start("main")
 		w.at(28).heal("e1-t1")
 	}},
-	{"sources-ingress-link-slows", layout{"e1-i1 e1-i2", "i1", "", []string{"e1"}}, cast{channels: heavyChannel, spare: "i2", knownBug: staysBehindASlowLink}, func(w *world) {
+	{"sources-ingress-link-slows", layout{"e1-i1 e1-i2", "i1", "", []string{"e1"}}, cast{channels: heavyChannel, spare: "i2"}, func(w *world) {
 		w.at(10).narrow("e1-i1", 0.33)
 		w.at(20)
 	}},
@@ -181,9 +181,6 @@ func handOverBeyondACut(w *world) {
 
 // soundIsLateBeyondACut matches a run in which single frames of sound come late as viewers move to the standby's side, and no other promise breaks.
 const soundIsLateBeyondACut = `P2 at 2[89]\..*/audio .* came at 29\.(?s:.*)findings map\[P2:\d\d?( (target|void):\d+)*\]`
-
-// staysBehindASlowLink matches a run whose only breach is that the viewer with 3 s skips the group that was on the slow link.
-const staysBehindASlowLink = `lib-3s on \w+ heavy/video .*: skipped from slot 3 to 5\n(?s:.*)findings map\[P2:1( (target|void):\d+)*\]`
 
 func (w *world) all(do func(string), relays ...string) {
 	for _, relay := range relays {

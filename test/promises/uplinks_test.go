@@ -200,15 +200,10 @@ func TestANarrowUplinkBehindASlowLink(t *testing.T) {
 	}
 	for i, ch := range narrowChannels(1.5, nil) {
 		play(t, fmt.Sprint("uplink-slow-link-", i), layout{"e1-i1 e1-i2", "i1", "", []string{"e1"}},
-			cast{channels: []channel{ch}, viewers: []viewer{{name: "lib"}, {name: "stock", stock: true}}, spare: "i2", knownBug: resumesLateOnce}, 0, func(w *world) {
+			cast{channels: []channel{ch}, viewers: []viewer{{name: "lib"}, {name: "stock", stock: true}}, spare: "i2"}, 0, func(w *world) {
 				w.at(14).narrow("e1-i1", 0.33*broadcastFrame/heavyFrame)
 			})
 	}
 }
-
-// resumesWithinFive matches a test's output so far if all that it says of P2 is that viewers resumed within 5 s of a fault at 14 s.
-const resumesWithinFive = `\A(?:[^P]|P[^2]|P2 at 17\.0.* came at 1[78]\.)*`
-
-const resumesLateOnce = resumesWithinFive + `findings map\[P2:[12]( (target|void):\d+)*\]`
 
 const onlyHealth = `is stalled, though(?s:.*)findings map\[health:\d+( (target|void):\d+)*\]`

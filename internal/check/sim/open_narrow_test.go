@@ -140,3 +140,30 @@ faults:
   - {do: slow, links: [[r1, r0]], at: 1.419s, rate: 125.185kbit}
 `)
 }
+
+// The nearer edge has failed over when a viewer joins the one behind it.
+func TestTwoEdgesBehindANarrowLinkDoNotFillItWithTwoSources(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `P2 at .*from r3.*skipped with no failover`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 18ms}
+    - {between: [r3, r1], rtt: 10ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: spare, at: [r0], skew: 362ms}
+      - {name: third, at: [r0]}
+viewers:
+  - {at: [r1], join: 424ms}
+  - {at: [r3], join: 24.627s}
+faults:
+  - {do: truncate, sources: {name: spare}, at: 11.741s, finish: true}
+  - {do: slow, links: [[r1, r0]], at: 4.791s, rate: 98.043kbit}
+`)
+}

@@ -28,7 +28,9 @@ func TestTwoTracksShareAnOverfullLink(t *testing.T) {
 func TestAJoinersSecondTrackStartsOnAnOverfullLink(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, `a track stopped, with 1 signals`)
-	wantNoTrackStopped(t, strings.NewReplacer("36.864kbit", "34kbit", "28.307s", "28.1s").Replace(twoTracksOnAnOverfullLink))
+	for rate, join := range map[string]string{"34kbit": "28.1s", "32kbit": "28s", "27kbit": "27.9s"} {
+		wantNoTrackStopped(t, strings.NewReplacer("36.864kbit", rate, "28.307s", join).Replace(twoTracksOnAnOverfullLink))
+	}
 }
 
 func wantNoTrackStopped(t *testing.T, text string) {
