@@ -17,4 +17,4 @@ A viewer of early frames now moves only between groups, in both libraries.
 
 **Cost.** If the new relay takes the request and sends nothing, early frames pause for that long.
 
-**Test.** `TestADrainCutsNoEarlyFrames`, in `client`.
+**Test.** `TestADrainCutsNoEarlyFrames`, in `client`. The browser's "a drain withdraws no early frames" is marked as expected to fail.

@@ -62,3 +62,6 @@ The worst is a joiner with two tracks at 200 ms, which starts one or two groups 
 A library has the longer wait, so an overloaded relay can put a stale group on its wire, where the library drops it. The judge counts that, and did in 2 of those 10 seeds, by up to 1.3 s.
 
 **Tests.** `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup` has lost its mark. `TestNothingFollowsALateEndUntilItsLossCouldNoLongerBeRepaired` and `TestAStockViewersGraceEndsBeforeTCPResendsUnasked` are in `internal/transport/qmux`.
+
+What is open has two marked tests in `internal/check/world`. In `TestALossAtTheEndOfItsBudgetGivesAStockViewerNoStaleGroup`, 2 seeds of 12 gave stock viewers of two tracks a group 15 ms over a budget of 2.6 s, at 200 ms and 0.5% loss.
+`TestARelayThatDropsPacketsPutsNoStaleGroupOnALibrarysWire` shows the library's case, as 21 runs of 24 did.

@@ -9,4 +9,4 @@ It showed in three runs of three, and with lone sources and pairs, library and s
 
 **Cause.** From reading the code: routing withdraws the path before the witness has brought a frame. The splicer cuts its output whenever it drops the route that is `output.from`, so it never comes to its wait for another path to the same source.
 
-**Test.** None yet.
+**Test.** `TestAGroupGoesOnOverAnotherPathWhenItsTransitFails`, in `internal/check/sim`. Its pause passes, and its crash is marked as expected to fail.

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // The same holds for two encoders on RTMP.
@@ -33,5 +34,21 @@ func TestAShortJumpInAFeedThatHasBecomeLateCostsNothing(t *testing.T) {
 		st.drift(-480 * ms)
 		st.play(3 * s)
 		st.encoder.step(500 * ms)
+	})
+}
+
+// Sound trails its picture in a feed, so the encoder stops with one group whole and the other 0.1 s short.
+func TestARestartAtAGroupsEndCostsNoMoreSoundThanPictures(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `audio lacks 11\.9\d*s to 1[56]\.`)
+	onAir(t, pal, usualStart, func(st *station) {
+		const ends, trails = 14 * s, 100 * ms
+		st.play(ends - trails - st.now())
+		st.main.loses = func(sample *fmp4.Sample) bool { return !sample.Track.Codec.IsVideo() }
+		st.backup.loses = st.main.loses
+		st.play(trails + 20*ms)
+		st.main.loses, st.backup.loses = nil, nil
+		st.viewer.excuse(ends-trails, ends)
+		st.restartEncoder(2*s, fromStart)
 	})
 }

@@ -9,6 +9,7 @@ import type { Event } from "../src/event.ts";
 import { Code, Kind, parseNotice } from "../src/notice.ts";
 import { referral } from "../src/referral.ts";
 import type { WatchOptions } from "../src/watch.ts";
+import { knownBug } from "./known-bug.ts";
 import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 import { box } from "./theatre.ts";
 
@@ -434,6 +435,23 @@ for (const fault of ["its relay dies", "its count is wrong", "it is stale"]) {
     assert.deepEqual([...new Set(told)], ["7", "8", "8 withdrawn"]);
   });
 }
+
+test("a drain withdraws no early frames", knownBug(/\b8 withdrawn/, "always", async (t) => {
+  const told: string[] = [];
+  const { state, relay, send, say, begin, wait, welcome, story } = await scene(t, "x y", { onEarly: ({ sequence, withdrawn }) => told.push(`${sequence}${withdrawn ? " withdrawn" : ""}`) });
+  await send("x", 6);
+  await say({ kind: Kind.move, path: "" });
+  for (const end = state.now + 2000; state.dialled.length < 2 && state.now < end; ) await wait(10);
+  await welcome("y");
+  await send("x", 7);
+  await wait(20);
+  assert.equal(relay("y").subscribes.length, 1);
+  begin(8, 1);
+  await settle();
+  await send("y", 8);
+  assert.equal(story(), "6@x 7@x 8@y");
+  assert.ok(!told.some((copy) => copy.endsWith("withdrawn")), told.join(", "));
+}));
 
 test("no early frame is given of a group that another relay has delivered", async (t) => {
   const told: number[] = [];
