@@ -76,7 +76,9 @@ func (e *Edge) Measured(now time.Time, c *Feed) bool {
 	}
 	slipped := slices.ContainsFunc(e.clocks, func(k *Clock) bool { return k.slip >= LagStep && len(k.outlived) == 0 }) ||
 		max(e.position.slip, e.behind(c.Clock)) >= max(c.Report.Lag, c.Report.Slip)+LagStep // by more than its ingress knows of
-	return e.paired && e.Steady && c.Clock.sighted && !slipped && e.hasAtMostTwoSources() && (lasts || !e.lacksASource(now))
+	// An ingress is told a lag only beside a partner that runs. Without one, the word is kept up but never first given.
+	compared := lasts && c.Report.Measured || !e.lacksASource(now)
+	return e.paired && e.Steady && c.Clock.sighted && !slipped && e.hasAtMostTwoSources() && compared
 }
 
 // toldOfLead reports whether only one source of a pair tells the time here, and other edges have measured how far it trails.
