@@ -42,7 +42,7 @@ On four cores of a busy machine, `BenchmarkMassDeath` first looked worse: a medi
 In the four runs that logged it, the limit never applied to the lane that carries those feeds. On the busy machine a channel skipped or stopped in 4 of 38 runs, with every build. The benchmark uses 4 to 8% more CPU in all, which is within its range.
 
 **What is left.** Finding that the backlog's first group is hopeless takes 0.4 s, and 0.3 s more of it is on its way by then. The next group is fetched for viewers with the default budget, so the one after that can come 0.5 to 0.7 s after its end.
-A viewer of a lone source with a budget of 3 s allows 0.47 s, and skips it, though it resumes in time. That was so at 2 of 8 phases.
+A viewer of a lone source with a budget of 3 s allows 0.47 s, and skips it, though it resumes in time. That was so at 2 of 8 phases. A later try in the simulator, at eight phases, skipped nothing that its judge owed.
 Leaving out the group before would save it, at the cost of a group for everybody else. 
 
 **Closed since.** A lone source [no longer carries the allowance for skew](late-group-of-a-source-whose-partner-no-relay-knew.md), so that viewer allows 0.97 s. The scenario held with each of 15 seeds, and has lost its mark.
