@@ -29,3 +29,19 @@ func (h *Handler) admit(connection string, rate float64) bool {
 	time.AfterFunc(lately, func() { h.newcomers.Delete(connection) })
 	return true
 }
+
+// reload counts an answer with the playlist, and reports whether that is more than its players need.
+// A client that asks in a loop takes whatever the network has left, which would leave no room for anybody new.
+func (w *window) reload() (surplus bool) {
+	const perPlayer = 8 // for each segment, subtitles included
+	players := 1
+	if w.whole != nil {
+		players = max(players, w.whole.fetches)
+	}
+	for _, s := range w.listed() {
+		players = max(players, s.fetches)
+	}
+	newest := w.newest()
+	newest.reloads++
+	return newest.reloads > perPlayer*players
+}

@@ -74,7 +74,7 @@ type file struct {
 	lifetime    time.Duration // in caches
 	outageTag   string        // of a playlist that ends in a gap
 	rate        float64       // of an index: the bit/s of a player that takes the best of it
-	lasts       time.Duration // of a segment, or of the one that is awaited
+	surplus     bool          // of a playlist: its players have had it often enough, so it takes no room
 	awaited     int           // of a playlist: the bytes that its player would fetch next, but for a gap
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
@@ -188,7 +188,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("X-Accel-Expires", "0") // for nginx, whose recipe ignores Cache-Control
 	}
 	if sent := send(w, r, f); sent > 0 {
-		h.gate.SentToPlayer(sent)
+		if !f.surplus && n.kind != indexFile { // admit has booked a whole player for an index
+			h.gate.SentToPlayer(sent)
+		}
 		h.gate.AwaitedByPlayer(f.awaited)
 	}
 	return nil

@@ -44,14 +44,14 @@ func (w *window) holdStart(left []*segment) {
 	}
 }
 
-// await returns the size and length of what the newest gap stands for, to as many players as fetched the last segment.
-func (w *window) await() (bytes int, lasts time.Duration) {
+// await returns the size of what the newest gap stands for, to as many players as fetched the last segment.
+func (w *window) await() (bytes int) {
 	gap := w.newest()
 	if w.whole == nil || gap.fetches >= w.whole.fetches {
-		return 0, 0
+		return 0
 	}
 	gap.fetches++
-	return int(float64(w.whole.size) * gap.duration.Seconds() / max(w.whole.duration, gap.duration/2).Seconds()), gap.duration
+	return int(float64(w.whole.size) * gap.duration.Seconds() / max(w.whole.duration, gap.duration/2).Seconds())
 }
 
 // withLead returns all that a playlist lists.
