@@ -33,9 +33,9 @@ func TestPlaylists(t *testing.T) {
 		index := r.get("index.m3u8")
 		expect(t, index, http.StatusOK, "Content-Type", playlistType, "Access-Control-Allow-Origin", "*")
 		equal(t, index.Body.String(), preamble+
-			`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8?from=r5241651896_n80&lang=deu"
+			`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8?from=r5241651896_n80&lang=deu&joined=100"
 #EXT-X-STREAM-INF:BANDWIDTH=3128000,AVERAGE-BANDWIDTH=3128000,CODECS="avc1.64001f,mp4a.40.2",RESOLUTION=1280x720,FRAME-RATE=25.000,AUDIO="audio"
-video.list.m3u8?from=r5241651896_n80
+video.list.m3u8?from=r5241651896_n80&joined=100
 `)
 		time.Sleep(period)
 		play(104, 104, "b", r)
@@ -139,7 +139,7 @@ func TestAudioOnlyChannel(t *testing.T) {
 		r := newRelay()
 		r.catalog.Video = catalog.Section{}
 		play(1, 3, "a", r)
-		equal(t, r.get("index.m3u8").Body.String(), preamble+"#EXT-X-STREAM-INF:BANDWIDTH=128000,AVERAGE-BANDWIDTH=128000,CODECS=\"mp4a.40.2\"\naudio.list.m3u8?from=r5241652094&lang=deu\n")
+		equal(t, r.get("index.m3u8").Body.String(), preamble+"#EXT-X-STREAM-INF:BANDWIDTH=128000,AVERAGE-BANDWIDTH=128000,CODECS=\"mp4a.40.2\"\naudio.list.m3u8?from=r5241652094&lang=deu&joined=1\n")
 	})
 }
 

@@ -94,3 +94,17 @@ func (t *track) startedAfter(n name) bool {
 	defer t.channel.mu.Unlock()
 	return t.young(time.Now()) && !n.copied && n.number < t.segments[0].number && t.segments[0].number-n.number <= t.length()
 }
+
+// shortStart returns the number at which the playlist begins, if another relay's may begin before that, and otherwise 0.
+func (w *window) shortStart() media.Seq {
+	if w.empty() || w.listed()[0].gap() || media.Seq(len(w.listed())) >= w.length() {
+		return 0
+	}
+	return w.first
+}
+
+// sinceShortStart leaves out what is older than the first playlist of a player, whose media sequence must never fall.
+// If that segment is a gap, the number is an outage's.
+func sinceShortStart(listed []*segment, joined media.Seq) []*segment {
+	return listed[max(0, slices.IndexFunc(listed, func(s *segment) bool { return s.number == joined && !s.gap() })):]
+}

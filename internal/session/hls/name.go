@@ -34,7 +34,7 @@ type variant struct {
 	codec soundCodec
 	// floor is a number that the track had passed by then.
 	floor media.Seq
-	// joined is where an outage began that was listed then. It is in joinedParam, for the same reason.
+	// joined is where an outage began that was listed then, or else where a short playlist did. It is in joinedParam, for the same reason.
 	joined media.Seq
 	// copied marks a segment that was made for a past edition. No other segment's URL has the run.
 	copied bool
