@@ -61,6 +61,22 @@ func TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas(t *testing.
 	}
 }
 
+func TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted(t *testing.T) {
+	knownbug.Always(t, `only [1-3] groups came`)
+	m := pair(t)
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+	if _, err := m.at("in1").Watch(m.now, "news", "video", 16*time.Second, &screen{m: m}); err != nil {
+		t.Fatal(err)
+	}
+	m.run(40 * time.Second)
+	first := m.view("video", media.DefaultBudget)
+	m.run(time.Second)
+	s := m.view("video", 16*time.Second)
+	if m.run(time.Second); len(s.groups) < 6 {
+		t.Errorf("only %d groups came, and %d to the first viewer", len(s.groups), len(first.groups))
+	}
+}
+
 func TestASourceThatRestartsALittleLowerIsServedAtOnce(t *testing.T) {
 	knownbug.Always(t, `no group came in 8 s`)
 	m := pair(t)

@@ -5,6 +5,7 @@ import { accessRefused } from "../src/event.ts";
 import { Ladder } from "../src/player/core/ladder.ts";
 import type { Rendition } from "../src/player/media/catalog.ts";
 import { Resampler } from "../src/player/core/resampler.ts";
+import { knownBug } from "./known-bug.ts";
 import { Theatre } from "./theatre.ts";
 
 type Record = Theatre["shown"];
@@ -263,6 +264,14 @@ for (const [mode, early] of modes) {
     }
   });
 
+  test(`${mode} leave a rendition that dies in time, with no sound`, knownBug(/the longest still is/, "always", async () => {
+    const theatre = Object.assign(withLadder(), { audio: {} }).open(early);
+    await theatre.run(20_700);
+    theatre.silent.add("video");
+    await theatre.run(8000);
+    assertBetween(longestGap(since(theatre.shown, theatre.now - 9000)), 40, early ? 1100 : 200, "the longest still");
+  }));
+
   test(`${mode} keep their rendition through a failover`, async () => {
     for (let phase = 100; phase < 2000; phase += 300) {
       const theatre = Object.assign(withLadder(), { line: 24e6, lag: { a: 0, b: early ? 100 : 500 } }).open(early);
@@ -456,6 +465,16 @@ test("the bridge covers a stock source that fails in its first group after a fai
   await theatre.run(5000);
   assertUnbroken(theatre, theatre.now - 10_000);
 });
+
+test("the bridge covers a source that fails at once after a failback", knownBug(/the longest still is/, "always", async () => {
+  const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], source: "b" }).open(true);
+  await theatre.run(11_992);
+  Object.assign(theatre, { source: "a", subscribing: 300 });
+  await theatre.run(40);
+  await theatre.failOver(740);
+  await theatre.run(5000);
+  assertUnbroken(theatre, theatre.now - 10_000);
+}));
 
 test("the bridge plays on while a narrow line is slow to catch up", async () => {
   const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], line: 12e6 }).open(true);

@@ -28,6 +28,8 @@ interface Subscription {
   frames: Frame[];
   /** Bits of the next frame that have crossed the line. */
   sent: number;
+  /** When its first frame can come. */
+  starts: number;
 }
 
 export function box(type: string, ...parts: (Buffer | number)[]): Buffer {
@@ -71,6 +73,8 @@ export class Theatre {
   decoding = 1;
   /** Sound leaves its encoder in bursts of this many milliseconds. */
   soundBurst = 0;
+  /** Milliseconds until a new subscription has its first frame. */
+  subscribing = 0;
 
   readonly shown: (Mark & { at: number })[] = [];
   /** `at` is when each block is heard. */
@@ -146,7 +150,7 @@ export class Theatre {
     this.held++;
     const watch: Mesh["watch"] = (_, track, options) => {
       const inbox = new Inbox(() => this.now, budget, () => undefined);
-      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.camera() / period) - Number(!early || this.cold), frames: [], sent: 0 };
+      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.camera() / period) - Number(!early || this.cold), frames: [], sent: 0, starts: this.now + this.subscribing };
       this.subscriptions.add(subscription);
       if (track === "catalog.json") this.publishCatalog();
       return {
@@ -185,7 +189,7 @@ export class Theatre {
   #next(sub: Subscription): Mark | undefined {
     const { track, relay, options } = sub;
     const source = options.standbyOf === undefined ? this.source : (["a", "b"].find((name) => name !== options.standbyOf && !this.silent.has(name)) ?? this.source);
-    if (!(track in this.video || track in this.audio) || [relay, source, track].some((name) => this.silent.has(name))) return undefined;
+    if (this.now < sub.starts || !(track in this.video || track in this.audio) || [relay, source, track].some((name) => this.silent.has(name))) return undefined;
     const stale = this.camera() - sub.sequence * period > budget;
     if (stale || source !== sub.source) {
       if (sub.frames.length > 0) options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: 0, withdrawn: true });

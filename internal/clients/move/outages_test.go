@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/clients/move"
 )
 
@@ -13,6 +14,25 @@ func TestTheFirstOfManySilentRelaysToWakeIsFoundWithinThreeSeconds(t *testing.T)
 	var slowest move.Time
 	for _, wakes := range listed {
 		w := newWorld(t, listed, listed, inOrder)
+		w.watch()
+		w.until(6000)
+		w.pause(listed, forever)
+		w.until(16_000)
+		w.relay(string(wakes)).thaw = 0
+		slowest = max(slowest, w.resumed())
+	}
+	if slowest > 3000 {
+		t.Errorf("the slowest took %d ms", slowest)
+	}
+}
+
+func TestACrowdFindsTheFirstOfManySilentRelaysToWakeWithinThreeSeconds(t *testing.T) {
+	knownbug.Always(t, `the slowest took \d+ ms`)
+	const listed = "abcdefgh"
+	var slowest move.Time
+	for _, wakes := range listed {
+		w := newWorld(t, listed, listed, inOrder)
+		w.each(listed, func(r *relay) { r.viewers = 10_000 })
 		w.watch()
 		w.until(6000)
 		w.pause(listed, forever)

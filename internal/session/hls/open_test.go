@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -58,6 +59,48 @@ func TestAChannelWithOnlyAC3HasAVariantForPlayersThatLackIt(t *testing.T) {
 		} {
 			if index := r.get(indexFile, "User-Agent", agent).Body.String(); strings.Contains(index, `CODECS="avc1.64001f"`) != lacks {
 				t.Errorf("%s gets:\n%s", agent, index)
+			}
+		}
+	})
+}
+
+func TestAPlaylistOfAC3GoesOnAtAStandbyWithAnotherCodec(t *testing.T) {
+	knownbug.Always(t, "the live channel's playlist is .* end")
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 100))
+		r.recatalog(soundIn(&codecs.AC3{SampleRate: 48000, ChannelCount: 2, Bsid: 8, Acmod: 2}))
+		broadcast(100, 103, r)
+		list := r.join(t, "video")
+		r.outlineAt(t, list)
+		r.source = "backup"
+		r.recatalog(soundIn(testTrack.Codec))
+		broadcast(104, 107, r)
+		if got := r.outlineAt(t, list); strings.HasSuffix(got, "end") {
+			t.Errorf("the live channel's playlist is %s", got)
+		}
+	})
+}
+
+func TestASegmentsURLHasTheSameBytesAtEveryRelay(t *testing.T) {
+	knownbug.Always(t, "the bytes differ")
+	onAir(t, func(t *testing.T, r *relay) {
+		other := newRelay()
+		play(100, 102, "b", other)
+		here, there := r.get("video.102.m4s"), other.get("video.102.m4s")
+		if expect(t, there, http.StatusOK); here.Body.String() != there.Body.String() {
+			t.Error("the bytes differ")
+		}
+	})
+}
+
+// Shaka stops for good if the place where it ran dry leaves the playlist before the outage is over.
+func TestAPlaylistKeepsItsStartThroughAnHourOfOutage(t *testing.T) {
+	knownbug.Always(t, "after 30m.* it lists only gaps")
+	watched(t, func(t *testing.T, r *relay) {
+		r.signal(port.Unavailable)
+		for began := time.Now(); time.Since(began) < time.Hour; time.Sleep(10 * period) {
+			if strings.HasPrefix(r.outline(t), "gap") {
+				t.Fatalf("after %v it lists only gaps", time.Since(began))
 			}
 		}
 	})

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -42,14 +41,5 @@ func TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne(t *testing.T) {
 		if before, after := first(short), first(long); after < before {
 			t.Errorf("it began at %s, and then at %s", before, after)
 		}
-	})
-}
-
-func TestARelayThatHasJustStartedServesWhatAnotherLists(t *testing.T) {
-	knownbug.Always(t, "status 404")
-	synctest.Test(t, func(t *testing.T) {
-		long, short := longAndShort()
-		expect(t, long.get("video.104.m4s"), http.StatusOK)
-		expect(t, short.get("video.104.m4s"), http.StatusOK)
 	})
 }
