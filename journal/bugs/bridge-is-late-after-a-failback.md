@@ -10,3 +10,4 @@ the picture stops as it does with no bridge: for 820 ms in Chromium, on an edge 
 **Tests.** "the bridge covers a stock source that fails in its first group after a failback", in `web/test/player.test.ts`, `TestASinkIsToldOfAFailbackBeforeItsFirstGroupIsWhole` and `TestAViewerWithABufferIsToldAGroupsSourceAsItStarts`.
 
 **Left.** The time that the new subscription takes. To cover that, every player would have to take a bridge from both sources.
+"the bridge covers a source that fails at once after a failback" is expected to fail.

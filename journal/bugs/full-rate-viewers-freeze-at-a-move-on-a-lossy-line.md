@@ -41,6 +41,8 @@ With 16 viewers and one seed a cell, nobody skipped. Each cell has those who fro
 **Still open.** In stream delivery no end is held, and a group takes 0.8 s in slow start. After a pause late in the group, that leaves too little of the margin to notice and to dial.
 Only resuming in the middle of a group would cure it. The case `stream-at-the-end` is marked as expected to fail.
 
+**Tried for that.** Every viewer on a path of 50 ms or more kept a spare connection, so that no dial was needed. In eight seeds of that case all 64 viewers still froze, and the longest gap fell only from 3,405 to 3,353 ms. An earlier question as well changed nothing. Nobody skipped, and neither was kept.
+
 **Test.** `TestViewersOfThreeMegabitsOnALossyLineMoveUnharmed`, in `internal/check/world`.
 
 The skips at a source's stall had [another cause](stream-skips-a-second-copy-that-would-fit.md), and are fixed.

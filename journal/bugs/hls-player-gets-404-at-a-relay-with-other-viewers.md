@@ -15,3 +15,4 @@ This is fixed once the relay has had the track for 12 s.
 **Cost.** 12 s of each such track, or 4.5 MB at 3 Mbit/s, up to 1/32 of the relay's memory.
 
 **Open.** A relay has nothing from before its first viewer, or before the ingress restarted. A second splicer listed one segment, since it shares the viewers' feed. Having that feed ask again would put 12 s of backlog beside their live groups, and was not built.
+`TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted`, in `internal/core`, is expected to fail.

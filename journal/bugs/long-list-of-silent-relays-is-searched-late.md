@@ -23,3 +23,19 @@ Less patience there would have browsers dial more relays in each ordinary move t
 
 **Lists of seven and eight** fell just short of the first fix, and took up to 4.3 s. Its threshold has gone: unanswered dials go round any list in 2.4 s, if handshakes are that quick.
 The slowest of eight is now found after 1.6 s, and of twenty after 2.8 s (`TestTheFirstOfManySilentRelaysToWakeIsFoundWithinThreeSeconds`). A viewer of eight silent relays makes 47 dials in 14 s, where it made 26.
+
+## Crowds
+
+This is open. In 2,500 new random outages in the model, each of 2 to 13 relays went silent, was cut off or crashed, and one returned within 30 s. A quarter had crowds of 500 to 25,500.
+
+| | Over 3 s, of 1,867 with no crowd | Of 633 in a crowd | Dials in a crowd |
+|---|---|---|---|
+| **As it is** | 4, up to 6.9 s | 116, some over 60 s | 35,427 |
+| A round of the list takes 1.2 s, not 2.4 | 4 | 116 | 35,427 |
+| A crowd has that short patience too | 4 | 117 | 35,641 |
+| And it waits at most 0.5 s between dials | 4 | 76, some over 60 s | 47,536 |
+
+A viewer in a crowd comes to dial once in as many milliseconds as the crowd has viewers, so that a site can answer them all. It can't tell a silent relay from one that the crowd has swamped, and the two need opposite answers.
+The last row drops that limit, and fails `TestADarkCrowdDialsNoFasterThanItsSiteCanAnswer`. None was kept.
+
+**Test.** `TestACrowdFindsTheFirstOfManySilentRelaysToWakeWithinThreeSeconds` is expected to fail. Its slowest case takes 46 s.

@@ -17,3 +17,4 @@ This is fixed where the channel has sound and a lower rendition.
 **Cost.** A picture that rests beside its sound steps down sooner than it did.
 
 **Open.** On the lowest rendition the wait stays, with a still of 2 to 6 s. A relay or line that is short of room also brings sound alone, and asking it for a larger picture would feed that.
+With no sound, a dead rendition arrives as a failover does. "leave a rendition that dies in time, with no sound" is expected to fail.

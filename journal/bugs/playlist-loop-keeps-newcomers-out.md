@@ -1,11 +1,14 @@
-# A client with one seat keeps newcomers out by reloading a playlist
+# A client keeps newcomers out by reloading a playlist
 
 **Found by** an independent test of recent fixes to HLS and admission.
 
-**Open.**
+**How it showed.** At an edge with `egress: 60Mbit/s` that carried 25, a client fetched a playlist in a loop, on one connection. The headroom fell from 0.57 to 0.04. A new HLS player got 503, and a new library viewer did not play. Current viewers played on.
 
-**How it shows.** At an edge with `egress: 60Mbit/s` that carries 25, a client with one seat fetches a playlist in a loop, on one connection. The headroom falls from 0.57 to 0.04. A new HLS player gets 503, and a new library viewer does not play. Current viewers play on. 62320af6 does the same.
+**Cause.** Every answer counted as load that must be kept room for, though such a loop takes only what is left.
 
-**Cause.** `share.take` limits a token by the length of the media that it was sent. A playlist has none, so its bytes count without limit.
+**Fix.** For each segment, a playlist counts at most eight times for each fetch of its most fetched segment (`window.reload`). The index does not count, since a whole player is booked for it. No answer is refused or delayed.
+In one run of the tester's script on each build, side by side, the headroom ended at 0.02 before and 0.52 after. Both newcomers then played, and the others lost nothing.
 
-**Test.** None yet. It was seen on real processes.
+**Tests.** `TestAPlaylistThatIsFetchedInALoopTakesLittleRoom` and `TestTheReloadsOfACrowdOnOneConnectionAllCount`, in `internal/session/hls`.
+
+**Cost.** Paused players who far outnumber the playing ones load the port unseen, with a playlist each for every segment. A client that [loops over segments too](one-hls-client-takes-all-the-room.md) is counted as before.

@@ -20,3 +20,5 @@ Shaka then resumed 9 s after outages of 15 and 40 s, with and without steering. 
 
 **Cost.** At 900 gaps a playlist has about 90 kB, or 6 kB compressed. With `?jwt=` on each it had 354 kB and took 17 ms to compress, so gaps after the first 32 have no token. It now takes 8 ms, once a segment for all such players.
 The three segments are not counted against the relay's memory for HLS.
+
+**Open.** A playlist must be bounded, so a longer outage still stops it. `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` is expected to fail.

@@ -36,3 +36,5 @@ Dropping the doubt for a lone source would serve stale groups where [its partner
 Six more drills on a busy machine, with about 96 moves, skipped none of 8,059 groups and held the promises. The longest gaps were 3.0 to 3.5 s, and 4, 3, 1, 3, 3, 4 of the 8 viewers froze.
 
 **The mark is off.** In virtual time, 100 fresh seeds of `lossy-move`, with 1,600 moves, skipped nothing. Some viewer froze in 15 of them.
+
+**Tried for those freezes.** Every viewer on a long path kept a spare and asked its earlier question, whatever its move was reckoned to take. In 20 seeds, 4 of 160 viewers froze, against 5 without, and the longest gap rose from 3,060 to 3,268 ms. Nobody skipped. It was not kept.

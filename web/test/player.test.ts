@@ -469,7 +469,7 @@ test("the bridge covers a stock source that fails in its first group after a fai
 test("the bridge covers a source that fails at once after a failback", knownBug(/the longest still is/, "always", async () => {
   const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], source: "b" }).open(true);
   await theatre.run(11_992);
-  Object.assign(theatre, { source: "a", subscribing: 300 });
+  Object.assign(theatre, { source: "a", subscribing: 400 });
   await theatre.run(40);
   await theatre.failOver(740);
   await theatre.run(5000);

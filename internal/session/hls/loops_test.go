@@ -32,7 +32,7 @@ func TestAPlaylistThatIsFetchedInALoopTakesLittleRoom(t *testing.T) {
 func TestTheReloadsOfACrowdOnOneConnectionAllCount(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		const players = 300
-		r.counted(t, "video.102.m4s", players)
+		equal(t, r.counted(t, "video.102.m4s", players), players)
 		play(103, 103, "a", r)
 		equal(t, r.counted(t, "video"+listSuffix, 4*players), 4*players)
 	})
