@@ -27,7 +27,7 @@ audio.list.m3u8?from=r5241651896_n80&lang=deu&joined=100
 audio1.list.m3u8?from=r5241651896_n80&lang=deu&joined=100
 `,
 		"eng": `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="de",CHANNELS="2",URI="audio.list.m3u8?from=r5241651896_n80&lang=deu&joined=100"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio1",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHANNELS="2",URI="audio1.list.m3u8?from=r5241651896_n80&lang=eng"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="audio1",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHANNELS="2",URI="audio1.list.m3u8?from=r5241651896_n80&lang=eng&joined=100"
 #EXT-X-STREAM-INF:BANDWIDTH=192000,AVERAGE-BANDWIDTH=192000,CODECS="mp4a.40.2",AUDIO="audio"
 audio.list.m3u8?from=r5241651896_n80&lang=deu&joined=100
 `,
