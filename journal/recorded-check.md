@@ -84,7 +84,7 @@ Earlier builds made one, so the quicker doubt when frames stop is the suspect. I
 ### The changes after c7859fc5
 
 A model that wrote none of them ran the six-relay recorder on 62320af6, with its rules unchanged. Of seeds 3001 to 3016, twelve were clean.
-In 3003 and 3008, [a planned move changed the source in mid-group](bugs/planned-move-changes-the-source-in-mid-group.md). In 3006 and 3009, a relay restarted twice within 20 s, and its playlist's start went back, since the first restart had left it short. No segment came twice.
+In 3003 and 3008, [a planned move changed the source in mid-group](bugs/planned-move-changes-the-source-in-mid-group.md). In 3006 and 3009, a relay restarted twice within 20 s, and [its playlist's start went back](bugs/playlists-start-goes-back-after-a-short-one.md), since the first restart had left it short. No segment came twice.
 
 It also judged 27 statements of the manual that this recorder had left out, once or twice each. Twenty-three held.
 
