@@ -52,6 +52,7 @@ type Conn struct {
 	needed    bool // the channel may be announced
 	announced time.Time
 	confirmed time.Time // when the relay was first known to have the announcement
+	resumed   time.Time // when its latest silence ended
 	drained   bool
 	withdrawn bool
 

@@ -26,13 +26,16 @@ type world struct {
 	longest    time.Duration // that a byte has waited in the queue
 	relays     []*relay
 	dials      []string
+	complaints []error
 	allBehind  bool // a link that sheds has all the viewers behind it
 }
 
 type relay struct {
 	conn     *supply.Conn
 	open     bool
-	capped   bool // its writes block while the line's queue is over 200 ms
+	capped   bool      // its writes block while the line's queue is over 200 ms
+	paused   bool      // it answers nothing
+	misses   time.Time // until then it says that it is cut off
 	answers  []answer
 	transfer *supply.Transfer
 	seq      int
@@ -118,6 +121,10 @@ func (w *world) obey(a supply.Action) {
 		a.Conn.Announced(w.now)
 	case supply.Ask:
 		w.probe(w.relays[i], a.Probe)
+	case supply.Log:
+		if a.Err != nil {
+			w.complaints = append(w.complaints, a.Err)
+		}
 	case supply.HangUp:
 		w.relays[i].open, w.relays[i].answers = false, nil
 	}
@@ -130,8 +137,12 @@ func (w *world) until(t time.Duration, sheds bool) {
 			w.relays[0].conn.Shedding(w.now, w.allBehind)
 		}
 		for _, r := range w.relays {
-			for ; len(r.answers) > 0 && !r.answers[0].at.After(w.now); r.answers = r.answers[1:] {
-				r.conn.Answered(w.now, supply.Answer{Probe: r.answers[0].probe, Side: "2-all", RTT: 2 * tick})
+			for ; !r.paused && len(r.answers) > 0 && !r.answers[0].at.After(w.now); r.answers = r.answers[1:] {
+				a := supply.Answer{Probe: r.answers[0].probe, Side: "2-all", RTT: 2 * tick}
+				if w.now.Before(r.misses) {
+					a.Side, a.CutOff = "1-alone", true
+				}
+				r.conn.Answered(w.now, a)
 			}
 		}
 		actions, _ := w.policy.Step(w.now)
@@ -252,5 +263,22 @@ func TestASourceWhoseOwnLineIsTooSlowSeldomMoves(t *testing.T) {
 	}
 	if len(w.dials) > 12 {
 		t.Errorf("it dialled %v", w.dials)
+	}
+}
+
+// Edges have gone over to the second relay by then, and would lose their open group with it.
+func TestAPublisherStaysAtTheRelayThatServedThroughAPause(t *testing.T) {
+	for _, noticed := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
+		w := newWorld(10)
+		w.until(10*time.Second, false)
+		w.relays[0].paused = true
+		w.until(12*time.Second, false)
+		w.relays[1].misses = w.start.Add(13*time.Second + noticed)
+		w.until(13*time.Second, false)
+		w.relays[0].paused = false
+		w.until(30*time.Second, false)
+		if w.expect(t, "a b", 1); !w.relays[1].open || len(w.complaints) > 0 {
+			t.Errorf("the second relay saw the pause end after %v. It is served: %t. The publisher logged %v", noticed, w.relays[1].open, w.complaints)
+		}
 	}
 }
