@@ -23,3 +23,22 @@ func TestOneRelaysWidenedEntryClearsNoOtherRelaysAlarm(t *testing.T) {
 		t.Error("the edge no longer misses the channel")
 	}
 }
+
+func TestARetiredChannelIsNotMissedAtARelayThatHadTheNewFileFirst(t *testing.T) {
+	m := pair(t)
+	m.listNews(lineup.Entry{}, "edge", "in1", "in2")
+	main := m.encodeNews("in1", "main", 0)
+	m.run(5 * time.Second)
+	m.at("edge").SetLineup(lineup.New(lineup.Unstated))
+	m.run(time.Second)
+	main.leave(false)
+	m.run(5 * time.Second)
+	m.at("in1").SetLineup(lineup.New(lineup.Unstated))
+	m.at("in2").SetLineup(lineup.New(lineup.Unstated))
+	m.run(5 * time.Second)
+	for _, name := range []string{"edge", "in1", "in2"} {
+		if lost := m.at(name).Routes.LostChannels(); len(lost) > 0 {
+			t.Errorf("%s still misses %v", name, lost)
+		}
+	}
+}

@@ -53,9 +53,16 @@ func (t *Table) missed(channel string) (n int) {
 	return n
 }
 
-// isDismissed goes by this relay's own line-up if that can tell. One that started after the loss can't know what an earlier line-up had.
+// isDismissed goes by this relay's own line-up if that has an entry for the channel. One that started after the loss can't know what an earlier line-up had.
 func (t *Table) isDismissed(channel string, w *Word) bool {
-	return w.dismissed != 0 && (t.cfg.Match == nil || w.dismissed != hash(t.cfg.Match(channel))) && (w.At.Before(t.born) || !t.retired[channel].Before(w.At))
+	if w.dismissed == 0 {
+		return false
+	}
+	var match string
+	if t.cfg.Match != nil {
+		match = t.cfg.Match(channel)
+	}
+	return match == "" || w.dismissed != hash(match) && (w.At.Before(t.born) || !t.retired[channel].Before(w.At))
 }
 
 // Dismiss takes a channel out of LostChannels, and its sources out of LostSources, until another goes.
