@@ -48,6 +48,6 @@ Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 na
 |---|---|---|
 | A third change of source | Tried: only a viewer's first run of changes at a relay may have three. | Not kept. With three sources and two drains, three changes are right (`TestThreeSourcesSettleAfterTwoDrains`). |
 | A group that began soon after a heal | It is owed if its source and path worked throughout it, and for 3 s before its end. | Its lateness still doesn't count: in `faults/source-pairs`, such a first group after an outage came 469 ms late. The same seeds fail as before, of 1,000 each that were plain, `-crowded`, `-narrow`, `-lossy` and `-takes -lineup`: none, none, 3, 5 and none. |
-| Viewers under `failback: manual` | `TestViewersStayOnTheStandbyUnderManualFailback` gives random meshes one death, and demands that nobody goes back. | It holds in the stories of 2,100 seeds. With any kind of fault, 11 of 2,000 went back. Seven of those were a move, a drain or a new price, which are no failovers. The others were a one-way cut that left a dearer path, the edge's own pause, a link of half the bitrate and a source that left out a track for 0.7 s. They were not traced further. |
+| Viewers under `failback: manual` | `TestViewersStayOnTheStandbyUnderManualFailback` gives random meshes one death, and demands that nobody goes back. | It holds in the stories of 2,100 seeds. With any kind of fault, 11 of 2,000 went back. Seven of those were a move, a drain or a new price, which are no failovers. The others were a one-way cut that left a dearer path, the edge's own pause, a link of half the bitrate and a source that left out a track for 0.7 s. They have since been [traced](bugs/manual-failover-after-a-cut-fails-back.md). |
 | The HLS auditor accepts any end that has a successor | It accepts one only after a new count. | All pass, but for the test of a source that sends nonsense, whose groups change their length. That one keeps the old rule. |
 | `cutShort` forgives a whole burst | Tried: no time for the port. | Not kept. It owed a stock viewer a group that was still in its dead relay's port, and P2 binds only while that relay lives. |

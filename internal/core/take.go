@@ -39,7 +39,7 @@ func (s *Shard) noteSwitch(sw status.Switch) {
 		return
 	}
 	s.ask(func(r *Router, _ time.Time) {
-		if r.Routes.Has(sw.Channel) && r.Routes.Taken(sw.Channel) == "" {
+		if r.Routes.Taken(sw.Channel) == "" { // after a cut, the group may be here before its source's route is
 			r.Routes.Stay(sw.Channel, sw.To.Source)
 		}
 	})

@@ -47,10 +47,10 @@ func TestTheOperatorHasTheLastWord(t *testing.T) {
 	}
 }
 
-// One death is the only fault, so a return to the source from before it is a failback.
+// One death or cut is the only fault, so a return to the source from before it is a failback.
 func TestViewersStayOnTheStandbyUnderManualFailback(t *testing.T) {
 	t.Parallel()
-	deaths, automatic := []scenario.Action{scenario.Kill, scenario.Exit, scenario.Stall, scenario.PowerOff}, 0
+	deaths, automatic := []scenario.Action{scenario.Kill, scenario.Exit, scenario.Stall, scenario.PowerOff, scenario.Isolate}, 0
 	for seed := range 3 * *operatedSeeds {
 		draft := Declaring(Random(seed))
 		if len(draft.Faults) == 0 || !slices.Contains(deaths, draft.Faults[0].Do) {
