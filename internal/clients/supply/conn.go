@@ -60,6 +60,7 @@ type Conn struct {
 	nextTick   time.Time
 	question   uint64 // the probe that the next step waits for; subscribing to notices counts as 0
 	answered   uint64 // above the last probe that was answered
+	farewell   uint64 // the probe that follows its last groups
 	confirming bool   // a probe has followed the announcement
 	waited     int    // ticks since the question
 	overdue    bool   // the relay counts as silent

@@ -116,6 +116,9 @@ func (t *Transfer) Next(now time.Time, g Group, following []Group) Grant {
 	if c.resting {
 		return Grant{Abandon: true}
 	}
+	if t.sent == 0 && c.withholds(g, now) {
+		return Grant{}
+	}
 	if current := p.current; primary && current != nil && current != c && !current.starved.IsZero() {
 		c.alone = now
 	}

@@ -94,8 +94,11 @@ func (p *Policy) settleSides(now time.Time) {
 		p.leaveSide(c, (p.current.unwatched || p.current.preceded) && !c.preceded, now)
 	}
 	// The mesh changed while the current one was dialled, and its relay has not seen what the first has lost.
+	// A first one that has been silent since may only be catching up, and edges have left it.
 	if c := p.current; c != nil && c.state == up && now.Sub(c.confirmed) < linger {
-		if first := find(p.conns, func(o *Conn) bool { return o.state == cutOff && o.side == c.side && o.dialled.Before(c.dialled) }); first != nil {
+		if first := find(p.conns, func(o *Conn) bool {
+			return o.state == cutOff && o.side == c.side && later(o.dialled, o.resumed).Before(c.dialled)
+		}); first != nil {
 			p.turnTo(first, now)
 			p.leaveNeedless(c, c.side, now)
 		}

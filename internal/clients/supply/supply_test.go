@@ -36,6 +36,8 @@ type relay struct {
 	capped   bool      // its writes block while the line's queue is over 200 ms
 	paused   bool      // it answers nothing
 	misses   time.Time // until then it says that it is cut off
+	doubts   time.Time // for a second from then it says so too, though it names the whole mesh
+	hungUp   time.Time
 	answers  []answer
 	transfer *supply.Transfer
 	seq      int
@@ -126,6 +128,7 @@ func (w *world) obey(a supply.Action) {
 			w.complaints = append(w.complaints, a.Err)
 		}
 	case supply.HangUp:
+		w.relays[i].hungUp = w.now
 		w.relays[i].open, w.relays[i].answers = false, nil
 	}
 }
@@ -142,6 +145,7 @@ func (w *world) until(t time.Duration, sheds bool) {
 				if w.now.Before(r.misses) {
 					a.Side, a.CutOff = "1-alone", true
 				}
+				a.CutOff = a.CutOff || w.now.After(r.doubts) && w.now.Sub(r.doubts) < time.Second
 				r.conn.Answered(w.now, a)
 			}
 		}
@@ -268,10 +272,13 @@ func TestASourceWhoseOwnLineIsTooSlowSeldomMoves(t *testing.T) {
 
 // Edges have gone over to the second relay by then, and would lose their open group with it.
 func TestAPublisherStaysAtTheRelayThatServedThroughAPause(t *testing.T) {
-	for _, noticed := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
+	for i := range 6 {
+		noticed := []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second}[i/2]
 		w := newWorld(10)
 		w.until(10*time.Second, false)
-		w.relays[0].paused = true
+		if w.relays[0].paused = true; i%2 == 1 {
+			w.relays[0].doubts = w.start.Add(13*time.Second + 5*tick)
+		}
 		w.until(12*time.Second, false)
 		w.relays[1].misses = w.start.Add(13*time.Second + noticed)
 		w.until(13*time.Second, false)
@@ -279,6 +286,27 @@ func TestAPublisherStaysAtTheRelayThatServedThroughAPause(t *testing.T) {
 		w.until(30*time.Second, false)
 		if w.expect(t, "a b", 1); !w.relays[1].open || len(w.complaints) > 0 {
 			t.Errorf("the second relay saw the pause end after %v. It is served: %t. The publisher logged %v", noticed, w.relays[1].open, w.complaints)
+		}
+	}
+}
+
+func TestACopyThatHasLingeredAfterAHealEndsBetweenGroups(t *testing.T) {
+	for healed := 16 * time.Second; healed < 18*time.Second; healed += 130 * time.Millisecond {
+		w := newWorld(10)
+		w.until(8*time.Second, false)
+		w.relays[0].misses = w.start.Add(healed)
+		w.until(30*time.Second, false)
+		w.expect(t, "a b", 1)
+		for _, r := range w.relays {
+			if r.open {
+				continue
+			}
+			if r.transfer != nil && r.sent > 0 {
+				t.Errorf("healed at %v: %s was hung up with %d bytes of a group", healed, r.conn.Relay, r.sent)
+			}
+			if arrived := w.group(r.seq - 1).Born.Add(r.whole[r.seq-1]); r.hungUp.Before(arrived) || r.hungUp.Sub(arrived) > 100*time.Millisecond {
+				t.Errorf("healed at %v: %s was hung up %v after its last group came", healed, r.conn.Relay, r.hungUp.Sub(arrived))
+			}
 		}
 	}
 }
