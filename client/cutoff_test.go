@@ -19,9 +19,9 @@ func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
 		stays  int
 		leaves string // the last that the other relay gets
 	}{
-		"a long cut":       {20 * time.Second, "", 1, "14:4 15:aborted lost"},
-		"a short cut":      {2 * time.Second, "", 0, "5:4 6:aborted lost"},
-		"both are cut off": {20 * time.Second, "east", 0, "15:4 16:aborted lost"},
+		"a long cut":       {20 * time.Second, "", 1, "14:4 15:4 lost"},
+		"a short cut":      {2 * time.Second, "", 0, "5:4 6:4 lost"},
+		"both are cut off": {20 * time.Second, "east", 0, "15:4 16:4 lost"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 2, func(w *world) {
