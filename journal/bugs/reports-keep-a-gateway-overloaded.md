@@ -32,4 +32,7 @@ Once a mark has lain there for 1 s, the relay asks for none for as long again, a
 | The same, with it (kept) | 8 s |
 | No marks at all, as a bound | 4 s |
 
-**Cost.** A relay that is behind has no link leave groups out meanwhile. A gateway at 70% still has not recovered after 24 s, which is marked. All of this was measured in the simulator alone, once each.
+**Cost.** A relay that is behind has no link leave groups out meanwhile. All of this was measured in the simulator alone, once each.
+
+**At 70%,** 151 of 1,024 groups came 10 s later. Such a gateway has under a third of its time for its backlog, so marks came back too soon. It now asks for none for four times the wait, and that case has lost its mark.
+Its links leave no groups out for that much longer. Higher loads were not tried.

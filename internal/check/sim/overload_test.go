@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
@@ -44,10 +43,7 @@ func TestARegionRecoversWhenItsGatewaysHaveBeenOverloaded(t *testing.T) {
 	t.Run("30%", func(t *testing.T) { overloadGateways(t, 80*time.Microsecond) })
 	t.Run("46%", func(t *testing.T) { overloadGateways(t, 120*time.Microsecond) })
 	t.Run("58%", func(t *testing.T) { overloadGateways(t, 150*time.Microsecond) })
-	t.Run("70%", func(t *testing.T) {
-		knownbug.Always(t, `groups came in 4 s`)
-		overloadGateways(t, 180*time.Microsecond)
-	})
+	t.Run("70%", func(t *testing.T) { overloadGateways(t, 180*time.Microsecond) })
 }
 
 func overloadGateways(t *testing.T, usualCost time.Duration) {

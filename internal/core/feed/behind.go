@@ -12,10 +12,10 @@ import (
 // longUnread is more than a burst or a hiccup of the machine leaves a mark unread for.
 const longUnread = time.Second
 
-// noteUnread takes a mark. The relay has at least as much to work off as that has waited.
+// noteUnread takes a mark. The relay has at least as much to work off as that has waited, and may have only a quarter of its time for that.
 func (t *Table) noteUnread(now time.Time, m wire.ReadMark) {
 	unread := min(m.Behind, now.Sub(m.Due))
-	if until := now.Add(unread); unread >= longUnread && until.After(t.behindUntil) {
+	if until := now.Add(4 * unread); unread >= longUnread && until.After(t.behindUntil) {
 		t.behindUntil = until
 	}
 }
