@@ -70,6 +70,15 @@ A single edge admits 74 as before, unless [sources are skewed or budgets are sho
 
 The kill in the first three rows was due 50 ms before a group's last frame. The skips in the first were not traced, but look like [a fault just after the standby's end](bugs/a-full-edge-is-late-with-its-second-copies.md). The third row's limit is for a stall, which these runs did not have.
 
+The library's rows were run again in the same way, once [a small lead](bugs/a-full-edge-is-late-with-its-second-copies.md) had a limit:
+
+| Standby | dcde4000 admitted | Skipped | f41d6252 admitted | Skipped |
+|---|---|---|---|---|
+| In step | 75 | 0 | 75 (79%) | 0 |
+| Leads by 100 ms | 75 | 14 or 15 | 59 (62%) | 0 |
+| Leads by 500 ms | 75 | 14 or 15 | 50 (53%) | 0 |
+| Lags by 500 ms | 75 | 0 | 57 (60%) | 0 |
+
 In virtual time, a pair of edges for 74 each admits 79 in all with sources in step, 57 if the standby lags by 500 ms, and 48 if it leads by 450. Of whole groups it admits 46, or 19 with that lag.
 
 ## Viewers a core

@@ -37,6 +37,13 @@ So its slot is now that much before its deadline, and it is admitted only while 
 
 **Fix, for skew that admission forgot.** While a lagging standby restarted, the edge saw no skew, and filled. It now remembers a source's skew for 15 minutes. And the room for a neighbour's viewers left skew out, so a drain put 36 on an edge for 21. It now counts.
 
+**Fix, for a stall just after the standby has ended a group.** The promise to resume then rests on the next group, so the port must send two, and 24 of 74 skipped the first. Any lead opens that window.
+So a lead of over 25 ms now counts both against the time to resume, and 59 are admitted. With 63, up to 6 still skipped. Nobody was harmed in 40 runs, with leads of 30 to 200 ms and faults from 86% to 96% of a group.
+Giving those copies half of that time as a deadline did the same, but refused a few viewers of a region where only some standbys lead. Counting it in the room for a neighbour refused 166 of 3,750 in such a site, for the sake of two faults at once. Neither was kept.
+
+**Fix, for skew that the edge has never seen.** If a source was down while an edge took up its channel and filled, a later failover made 13 of 74 skip, or 10 of 42 viewers of whole groups resume late (P2).
+For a track's first 15 minutes, a partner that is missing now counts as the worst skew. The edge admits 50, or 18 of whole groups, and the rest once it has seen the pair in step. A lone source pays that too, if its cost ranks it as a standby, or routing still misses it under another name.
+
 [The slow source](a-slow-source-is-left-too-late.md) and [the still picture](../slots-for-a-peak.md) have their own entries.
 
 **Cost.** At a lightly loaded edge of a small site, groups' ends are held up to twice as long, and never over 750 ms. An idle one holds nothing. An edge with 74 seats admits fewer:
@@ -44,7 +51,7 @@ So its slot is now that much before its deadline, and it is admitted only while 
 | Budget | Standby | Admitted | The most with no skip: round trips of 20 ms and 0 | Of 80 ms and 80 ms | Admitted with those |
 |---|---|---|---|---|---|
 | 4 s | in step | 74 | 74 | 59 or fewer | 74 |
-| 4 s | leads by 200 ms | 61 | 62 | 59 | 60 |
+| 4 s | leads by 200 ms | 59 | 62 | 59 | not run |
 | 4 s | leads by 480 ms | 50 | 59 | 49 | 50 |
 | 4 s | lags by 500 ms | 58 | 66 | 59 or fewer | not run |
 | 3 s | in step | 27 | 35 or more | 25 | 24 |
@@ -56,8 +63,8 @@ So the limits are no lower than the longest promised paths need, and up to a thi
 
 **Open.**
 
-- **Budgets under 2.8 s.** Noticing a stall takes all the time that such a budget leaves, so the viewer can skip a group. Only admitting nobody would cure that.
-- **A stall just after the standby has ended a group.** The promise to resume then rests on the next group, so the port must send two, and has time for 62 viewers' at most. 24 of 74 skip the first, as P2 allows. Any lead opens that window, so a limit for it would take half of all pairs to 65% of a port.
-- **Skew that did not show at admission,** because the edge had never seen both sources, or had not found its port. It then knows no more than beside an aligned pair. Assuming the worst would refuse over half of the stock viewers whenever a source is down, and dismissing 24 of 74 for good is worse than 13 skipping one group.
+- **Budgets under 2.8 s.** Noticing a stall takes all the time that such a budget leaves, so the viewer can skip a group. Admitting fewer was tried at 2.5 s. Of 15 viewers on lines of 80 ms 11 skipped, of 10 it was 6, and of 3 none. That is 3% of the port, so it was not kept.
+- **A fault at the last frame of an aligned pair.** A stall 10 ms after the last frame but one, and a stall 100 ms after it, reach the edge alike. The promise to resume rests on that group in the first case, and on the next in the second, where 15 of 74 resume 0.2 s late. If the edge guesses the other way, 24 skip. Only the limit of 62% for every pair would cure both, and aligned pairs were to lose little.
+- **Skew at an edge that has not found its port.** It has no rate to take a share of. 14 of 40 viewers of whole groups resume late, and dismissing half of them for good would be worse.
 
 **Tests.** Those in `second_copies_test.go`, in `internal/check/world`. `TestAFullEdgeHarmsNobodyWhomItHasAdmitted` and `TestAFullEdgeOutlastsEveryFaultOfASource` are marked for what is open.

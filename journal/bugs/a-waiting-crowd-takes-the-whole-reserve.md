@@ -18,3 +18,11 @@ So a small site whose channels vary admits viewers for their peaks, and gains no
 Afterwards 60 viewers need 24 Mbit/s of a port of 20, so only dismissing some can restore the reserve. That would darken 19 at once, to spare 17 a fault that may never come.
 
 **Tests.** `TestACrowdThatWaitedLeavesRoomForANeighboursViewers` and `TestALullInTheBitrateLetsNobodyIntoANeighboursRoom`, in `internal/check/world`. `TestARisenBitrateLeavesRoomForANeighboursViewers` marks the rest.
+
+**Tried for the rise, and not kept.**
+
+| Change | Played before the fault, and after | Admitted at a steady bitrate |
+|---|---|---|
+| None | 60, 43 | 39 |
+| Growth into the reserve is dismissed | 60, 43: a mover may use the other edge's reserve | 39 |
+| The reserve allows for a rise of 70% | 38, 38 | 23 |

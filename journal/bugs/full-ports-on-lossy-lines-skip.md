@@ -14,3 +14,14 @@
 With real processes, all who were harmed by the sources' faults were on TCP.
 
 **Open.** `TestAPauseInASiteOfThreeFillsTheOtherPorts` in `internal/check/world` marks the harm of a pause.
+
+**Tried and failed.** The survivors rate their ports at 79 to 85 Mbit/s, where they carry 95, and the movers then fill nine tenths of that. These are that test's viewers, of 48, in each seed:
+
+| Change | Seeds | Froze | Skipped |
+|---|---|---|---|
+| None | 6 | 2 to 9 | 1 to 3 |
+| The pace never falls below `egress` | 6 | 4 to 7 | 1 to 5 |
+| The pace starts 8% lower | 3 | 1 to 4 | 1 or 2 |
+| Ports ten times as fast, as a control | 3 | 0 | 0 |
+
+Viewers of 5 Mbit/s on mixed lines fare alike (`TestNobodyFreezesAtABusySite`). In three seeds 7 to 12 of 48 froze without `egress`, 1 to 3 with it, and none on a port of 10 Gbit/s. So even a perfect estimate of the port would not cure it.

@@ -16,4 +16,5 @@
 
 **What is left.** Of seeds 500 to 999, one fails: 934 fills a port that drops early to 86% with half of the lines poor, and three viewers freeze when a neighbour dies. Nobody skips.
 `TestAPortThatDropsEarlyAndHasManyPoorLinesIsNotFilledTooFar` shows it, and is marked as expected to fail.
+Cutting the rate to 90% or 87% of the first loss, in place of 93%, froze 15 and 13. Admitting 4% fewer at a port that is known to drop changed nothing. Neither was kept.
 `Pack` still books one batch for a library viewer's second copy on QUIC.

@@ -13,6 +13,8 @@ A pause did the same. The relay woke with the reserve of before, and admitted 30
 
 **What failed.** Ending the wait once every near peer had reported. A full neighbour's first round trips are over 15 ms, so it passed for a distant one, and 3 restarts of 6 still admitted about 19 too many.
 
+The wait let a large site's movers in first. Their number passed for a rush at every relay, so 13 stock viewers waited 6 s more, and were refused. Movers no longer count towards that (`TestMoversWhoFillARestartedRelayKeepNoNewcomerWaiting`).
+
 **Cost.** Those joins take up to 2 s longer. HLS players don't wait, since they can only be refused.
 
 **Test.** `TestARelayThatHasJustStartedLeavesRoomForANeighboursViewers`, in `internal/check/world`, with crashes, pauses and a cut.

@@ -26,3 +26,6 @@ A pair with 250 viewers of 20 kbit/s on each port of 15 Mbit/s had refused 69 mo
 **Left open: tried and failed.** Without `egress` a batch is still at least 8 KB, so aligned channels of 32 kbit/s or less fill only 45% of a port, and those under 64 kbit/s less than four fifths.
 `TestARelayWithoutEgressHasRoomForItsTwinsViewersOfGroupsOfAFewPackets`, in `internal/core/room`, is expected to fail. Writes of under 3 KB are no probes, so the rate could not be found from them.
 With a least size of 4 KB, one drill paced a port of 15 Mbit/s at 28, where its control had 20, and viewers went 3.6 s between groups with no fault.
+
+The least size of 400 bytes was also tried without `egress`, once the rate had been found from whole groups. 1,000 viewers of 32 kbit/s came to 40 Mbit/s in virtual time, and a source died.
+In three seeds 955 to 980 were admitted in place of 565. But 8 to 132 froze and up to 103 skipped, where nobody had. It was not kept.

@@ -65,3 +65,6 @@ On QUIC the library counts only bytes sent and lost, which overrated a full port
 
 That evidence now [ends an overfill](overfilled-port-never-recovers.md). It takes 4 s of a full port, so it can't prevent one.
 It was also tried, with a lower bar for a busy connection, on a relay that is short of packets and not of bits. Nobody was dismissed there, and viewers kept skipping.
+
+Drops in the machine's own transmit queue were then tried as the evidence, since no viewer's line causes those. After 4 s of them, what arrived stood in for `egress`.
+A card that drops silently, as in `TestARushDoesNotOverfillARelayThatIsShortOfPackets`, shows none. On one that counts them, the refusals kept the queue overflowing, so the rate was halved twice more. It served 4 of 60 viewers, and 177 groups in place of 582. That was not kept.

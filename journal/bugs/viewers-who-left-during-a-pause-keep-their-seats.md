@@ -16,3 +16,5 @@
 
 **Why the rest stays.** A stock viewer who was watching and one who was being refused send a restarted relay the same hello and the same request, with no start group. The relay has kept nothing, so it can't let in the first and refuse the second.
 Letting both in would give away the room that is kept for a neighbour's viewers.
+
+Giving a pair's stock viewers the 2% overdraft that a larger site's have was tried too. In six seeds 2 to 6 of 78 still stayed out. They were refused by the emptier relay, whose reserve for the other's 65 viewers took 85% of its port.

@@ -52,16 +52,22 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 			seconds: 36, skewMS: 450, viewers: []string{ofWholeGroups + "count: 5, join: 1s..2s", ofWholeGroups + "count: 37, join: 13s..16s"},
 			faults: []string{"do: kill, sources: {role: standby}, at: 8s, for: 12s", kill + "at: 28s, position: 1%"},
 		}, 19},
+		"stall after the standby's end": {brief(-100, "stall", 92, full), 58},
+		"stall just after it":           {brief(-40, "stall", 94, full), 58},
+		"filled while the skew did not show": {crowd{
+			seconds: 58, skewMS: -450, viewers: []string{newsViewers + "count: 74, join: 9s..12s"},
+			faults: []string{kill + "at: 6s, position: 50%, for: 8s", kill + "at: 50s, position: 92%"},
+		}, 48},
+		"filled before a lagging standby was seen": {crowd{
+			seconds: 38, skewMS: 450, viewers: []string{ofWholeGroups + "count: 74, join: 6s..9s"},
+			faults: []string{"do: kill, sources: {role: standby}, at: 2s, for: 10s", kill + "at: 30s, position: 1%"},
+		}, 19},
 	} {
 		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, c.seconds-2))
 	}
 	markAll(t, map[string]knownHarm{
-		"stall after the standby's end": {brief(-100, "stall", 92, full), harm{skipped: 35, glitches: 40}},
-		"slow at a group's end":         {brief(0, "slow, speed: 50%", 80, full), harm{glitches: 8}},
-		"filled while the skew did not show": {crowd{
-			seconds: 58, skewMS: -450, viewers: []string{newsViewers + "count: 74, join: 9s..12s"},
-			faults: []string{kill + "at: 6s, position: 50%, for: 8s", kill + "at: 50s, position: 92%"},
-		}, harm{skipped: 25, glitches: 25}},
+		"stall at the last frame": {brief(0, "stall", 95, full), harm{breaches{p2: 25}, 35, 40}},
+		"slow at a group's end":   {brief(0, "slow, speed: 50%", 80, full), harm{glitches: 8}},
 	})
 	unfound := crowd{ // it is filled before it has found its port, by a margin that varies with the seed
 		seconds: 32, skewMS: 450, edits: []string{"machine: {egress: 20Mbit}", ""},
@@ -104,14 +110,19 @@ func TestAFullSiteTakesItsStockViewersBack(t *testing.T) {
 	})
 }
 
+func TestAStandbyThatLeadsTakesNothingFromAPlayersMargin(t *testing.T) {
+	t.Parallel()
+	returned := crowd{
+		edges: 2, seconds: 54, skewMS: -480, viewers: []string{newsViewers + "count: 48, join: 1s..8s, line: {rtt: 80ms}"},
+		faults: []string{"do: kill, sources: {role: active}, at: 12s, position: 50%, for: 2s", "do: pause, relays: [r0-1], at: 46s, position: 95%"},
+	}
+	sweep(t, "pause", returned.run(t), 1, "", servesUnharmed(48, 52))
+}
+
 func TestNobodyFreezesAtABusySite(t *testing.T) {
 	t.Parallel()
 	const mixed = newsViewers + "count: 12, quic: 40%, join: 1s..10s, line: "
 	markAll(t, map[string]knownHarm{
-		"after a standby that leads": {crowd{
-			edges: 2, seconds: 54, skewMS: -480, viewers: []string{newsViewers + "count: 48, join: 1s..8s, line: {rtt: 80ms}"},
-			faults: []string{"do: kill, sources: {role: active}, at: 12s, position: 50%, for: 2s", "do: pause, relays: [r0-1], at: 46s, position: 95%"},
-		}, harm{glitches: 24}},
 		"on mixed lines without egress": {crowd{
 			edges: 3, seconds: 32, edits: []string{"machine: {egress: 20Mbit}", "", "20Mbit", "200Mbit", "200kbit", "5Mbit"},
 			viewers: []string{newsViewers + "count: 24, join: 1s..10s, line: {rtt: 10ms}", mixed + "{rtt: 80ms, loss: 1%}", mixed + "{rtt: 40ms, rate: 20000kbit}"},

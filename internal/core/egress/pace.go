@@ -93,7 +93,7 @@ func (p *pacer) noteAnswer(probe Probe, now time.Time) {
 		return
 	}
 	// This is a CUSUM test. The more lines are poor, the more it must allow for chance.
-	p.excess = max(p.excess+late-1.5*p.usuallyLate-0.06, 0)
+	p.excess = max(p.excess+late-min(1.5*p.usuallyLate+0.06, (1+p.usuallyLate)/2), 0)
 	if p.failed || p.excess < 2.5+30*p.usuallyLate*(1-p.usuallyLate) {
 		return
 	}

@@ -75,6 +75,24 @@ func (r *Room) outlastsLag(p Price) bool {
 	return r.lagging.needs(newcomerLimits.burst).bits <= rate
 }
 
+// owed is the bits that a viewer can need within the time to resume. After a fault between the ends of a standby
+// that leads and of the active source, that promise rests on the next group, so the port must send both.
+func (p Price) owed() float64 {
+	switch {
+	case p.Period > cycle*21/20:
+		return 0
+	case p.Lead > slotStep:
+		return 2 * p.Size
+	}
+	return p.Size
+}
+
+// outlastsLead reports whether the port could send everybody's in time, with one more viewer.
+func (r *Room) outlastsLead(p Price) bool {
+	rate := r.port().Trusted()
+	return rate == 0 || r.owed+p.owed() <= rate*(ResumeWithin-slack).Seconds()
+}
+
 // portForSkew is the slowest port that meets the limits which skew sets. A short budget counts as no more than the worst skew.
 func (r *Room) portForSkew() float64 {
 	const worst = lastSlot - media.MaxSkew - 2*slotStep

@@ -51,7 +51,12 @@ func (r *Room) outrunsReports() bool {
 
 // drawOnReserve takes a mover who has been admitted.
 func (r *Room) drawOnReserve(p Price) {
-	if p.Period > 0 {
-		r.reserve -= max(p.Size/p.Period.Seconds()/surplusMean, p.AtEnd/surplusLimits.burst.Seconds())
+	if p.Period == 0 {
+		return
+	}
+	needs := max(p.Size/p.Period.Seconds()/surplusMean, p.AtEnd/surplusLimits.burst.Seconds())
+	r.reserve -= needs
+	for i := range r.pastNeeds { // it is no sign that the site's audience is growing
+		r.pastNeeds[i] += needs
 	}
 }

@@ -56,3 +56,18 @@ func TestARelayKeepsAllItsRoomForATwinThatMoversHaveFilled(t *testing.T) {
 		t.Errorf("it admits %d", n)
 	}
 }
+
+func TestMoversWhoFillARestartedRelayKeepNoNewcomerWaiting(t *testing.T) {
+	for _, movers := range []bool{false, true} {
+		now, class := time.Unix(0, 0), new(room.Class)
+		r := room.New(room.Config{Cores: 8, Egress: 100e6}, now)
+		r.SetNeighbours(11)
+		r.Reserve(-10e6)
+		for range 20 {
+			r.Admit(class, megabit, movers, now)
+		}
+		if waits := r.Patience(now) > 0; waits == movers {
+			t.Errorf("movers %v, waits %v", movers, waits)
+		}
+	}
+}

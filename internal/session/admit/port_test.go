@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -120,7 +119,6 @@ func TestAFullNetworkIsSeenPastPoorLines(t *testing.T) {
 }
 
 func TestATrialOfThePaceEndsSoonDespitePoorLines(t *testing.T) {
-	knownbug.Sometimes(t, `packets queued for (1\d\d|2[0-4]\d)(\.\d+)?ms`)
 	queuePastPoorLines(t, 100*time.Millisecond)
 }
 

@@ -26,21 +26,23 @@ const remembered = 15 * time.Minute
 
 // Prices follows what a seat on one track costs.
 type Prices struct {
-	gate     *Gate
-	track    *fanout.Track
-	classes  map[tariff]*room.Class // this and the rest are guarded by Meter.mu
-	last     float64                // room.Cut.Last
-	age      time.Duration          // of a group when it is whole
-	lag      time.Duration          // media.Group.StandbyLag
-	skew     time.Duration          // and that, or what it will be after a failback
-	pairedAt time.Time              // when two sources were last seen
-	peak     float64                // the highest bitrate that has lasted,
-	peakAt   time.Time              // and when
+	gate      *Gate
+	track     *fanout.Track
+	classes   map[tariff]*room.Class // this and the rest are guarded by Meter.mu
+	last      float64                // room.Cut.Last
+	age       time.Duration          // of a group when it is whole
+	lead      time.Duration          // of a standby: media.Group.Lag
+	lag       time.Duration          // media.Group.StandbyLag
+	skew      time.Duration          // and that, or what it will be after a failback
+	startedAt time.Time
+	pairedAt  time.Time // when two sources were last seen
+	peak      float64   // the highest bitrate that has lasted,
+	peakAt    time.Time // and when
 }
 
 // NewPrices returns the Prices of a track that is being started.
 func (g *Gate) NewPrices(t *fanout.Track) *Prices {
-	return &Prices{gate: g, track: t, classes: map[tariff]*room.Class{}}
+	return &Prices{gate: g, track: t, startedAt: time.Now(), classes: map[tariff]*room.Class{}}
 }
 
 func (t *Prices) price(by tariff, v *fanout.View) room.Price {
@@ -52,7 +54,7 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
 	if by.budget > 0 {
-		p.Within, p.Lag = room.Within(by.budget-t.age, t.lag, v.Period), t.skew
+		p.Within, p.Lag, p.Lead = room.Within(by.budget-t.age, t.lag, v.Period), t.skew, t.lead
 	}
 	if g := v.Latest(); g != nil && by.gathering > 0 {
 		return earlyPrice(p, len(g.Frames), by.gathering)
@@ -97,10 +99,15 @@ func (t *Prices) noteAge(v *fanout.View) {
 		t.pairedAt = v.WholeAt
 	}
 	if !g.Alone || v.WholeAt.Sub(t.pairedAt) > remembered {
-		t.age, t.lag, t.skew = 0, 0, 0
+		t.age, t.lead, t.lag, t.skew = 0, 0, 0, 0
 	}
-	t.age = max(t.age, min(v.Due.Sub(g.Born)-v.Period, v.Period+media.MaxSkew))
+	t.age = max(t.age, min(max(v.Due.Sub(g.Born)-v.Period, v.Period+g.Lag), v.Period+media.MaxSkew))
+	t.lead = max(t.lead, g.Lag)
 	t.lag, t.skew = max(t.lag, g.StandbyLag), max(t.skew, min(g.StandbyLag+g.Lag, media.MaxSkew))
+	// A partner that this track has never seen may come back with any skew.
+	if t.pairedAt.IsZero() && g.Doubt >= media.MaxSkew && v.WholeAt.Sub(t.startedAt) < remembered {
+		t.age, t.skew = v.Period+media.MaxSkew, media.MaxSkew
+	}
 }
 
 // notePeak passes over single large groups.

@@ -71,6 +71,8 @@ type Cursor struct {
 	failures int           // groups given up since one was finished
 
 	shortestWait time.Duration // for a turn, from when a group is usually whole
+	pacedBy      string        // the source of the first group whose end was held,
+	paceLag      time.Duration // and its media.Group.Lag
 	narrowness   narrowness
 	preparedFor  time.Time // when the group is due for which the line has had so many preparations
 	preparations int8
