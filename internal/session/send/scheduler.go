@@ -194,7 +194,7 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree
 			return
 		}
 		// The successor starts before this send does, so the port's time is booked now.
-		sub.prepaid = sub.nextWrite()
+		sub.prepaid = max(sub.nextWrite(), sub.gathered())
 		r.Book(8*float64(sub.prepaid), now)
 		since := later(sub.owedFrom, s.resumed)
 		if sub.waited = max(now.Sub(since), 0); !sub.cursor.Joining() {
@@ -249,6 +249,14 @@ func packing(size int) float64 {
 
 func (s *Subscription) nextWrite() int {
 	return s.earlyCopy + s.cursor.NextWrite(s.track.Size(), s.track.BatchSize())
+}
+
+// gathered returns the bytes of early frames that have yet to be sent, up to a group's.
+func (s *Subscription) gathered() int {
+	if s.delivery != fanout.Early {
+		return 0
+	}
+	return min(int(s.track.Grown()-s.grown), s.track.Size())
 }
 
 // queue is a heap of turns. The keys are copied into it, since each subscription that a

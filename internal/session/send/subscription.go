@@ -56,6 +56,7 @@ type Subscription struct {
 	begunBefore  int64         // Meter.Begun, at queuedAt
 	waited       time.Duration // from then for the latest turn
 	earlyCopy    int           // cursor.Cursor.EarlyCopy, at queuedAt
+	grown        int64         // fanout.Track.Grown, at the last turn that left nothing to send
 	prepaid      int           // bytes booked on the port for this turn
 	cursor       cursor.Cursor
 	hold         fanout.Hold
@@ -97,7 +98,7 @@ type Subscription struct {
 func (v *Peer) NewSubscription(request Request, id uint64, path string, held fanout.Hold, terms lite.Terms) *Subscription {
 	s := &Subscription{
 		peer: v, track: held.Track, request: request, id: id, path: path,
-		hold: held, epoch: held.Look().Epoch, asked: time.Now(),
+		hold: held, epoch: held.Look().Epoch, asked: time.Now(), grown: held.Grown(),
 	}
 	switch {
 	case v.Stream || held.IsState:
