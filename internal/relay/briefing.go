@@ -11,15 +11,18 @@ import (
 const (
 	// briefingTime is how long a neighbour may take to dial, to show that it is near, and to report.
 	briefingTime = 2 * time.Second
-	// A relay that has had no tick for lapse was paused.
+	// One briefing after another may last longestBriefing, which a newcomer's patience outlasts. Then none begins for briefingTime.
+	longestBriefing = 2 * briefingTime
+	// A relay that has had no tick for lapse was paused, and one that has heard no peer was cut off.
 	lapse = 3 * site.TickEvery
 )
 
 // briefing is how a relay stood at a tick. One that has started, was paused or has heard no peer doesn't know what room to keep for its neighbours.
 type briefing struct {
-	tickedAt, until time.Time
-	alone           bool // it heard no peer
-	inSite          bool // it has ever had a neighbour
+	tickedAt, heardAt time.Time
+	began, until      time.Time
+	alone             bool // it has been cut off, or has yet to hear a peer
+	inSite            bool // it has ever had a neighbour
 }
 
 func (r *Relay) hearsAPeer() bool {
@@ -39,9 +42,16 @@ func (r *Relay) awaitsSite() bool {
 // keepReserve gives the hub the room that the site needs of it. Call it at each tick.
 func (r *Relay) keepReserve(s *site.Site) (reserves bool) {
 	was, now, hears := r.briefing.Load(), time.Now(), r.hearsAPeer()
-	is := briefing{tickedAt: now, until: was.until, inSite: was.inSite || s.Neighbours() > 0}
-	if is.alone = !hears && (was.alone || is.inSite); was.alone && hears || was.inSite && now.Sub(was.tickedAt) > lapse {
-		is.until = now.Add(briefingTime - site.TickEvery)
+	is := *was
+	if is.tickedAt, is.inSite = now, was.inSite || s.Neighbours() > 0; hears {
+		is.heardAt = now
+	}
+	is.alone = !hears && (was.alone || is.inSite && now.Sub(is.heardAt) >= lapse)
+	if was.alone && hears || was.inSite && now.Sub(was.tickedAt) > lapse {
+		if !was.inSite || now.Sub(was.until) > briefingTime {
+			is.began = now
+		}
+		is.until = now.Add(min(briefingTime-site.TickEvery, longestBriefing-now.Sub(is.began)))
 	}
 	reserve, settled := s.Reserve()
 	if settled || hears && now.Before(is.until) {

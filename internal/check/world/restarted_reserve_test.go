@@ -1,6 +1,7 @@
 package world_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
@@ -36,6 +37,27 @@ func TestASiteWithNoPublicAddressKeepsItsReserveBesideAMonitor(t *testing.T) {
 		sweep(t, name, private.run(t), 1, "", func(t *testing.T, r *judge.Report) {
 			if before, after := playingBy(r, 30), playingBy(r, 38); after < before || before < c.served {
 				t.Fatalf("%d played, and %d kept their picture", before, after)
+			}
+		})
+	}
+}
+
+func TestHiccupsOfARelayKeepNoNewcomerOut(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		fault   string
+		everyMS int
+	}{"links": {"isolate, for: 450ms", 1500}, "pauses": {"pause, for: 800ms", 1900}} {
+		troubled := crowd{
+			edges: 2, seconds: 34, edits: []string{"fallback: [r0], ", ""},
+			viewers: []string{"count: 2, at: [r0], channels: [news], join: 1s..2s", "count: 4, at: [r0-0], channels: [news], stock: 100%, join: 12s..16s"},
+		}
+		for at := 8000; at < 32000; at += c.everyMS {
+			troubled.faults = append(troubled.faults, fmt.Sprintf("do: %s, relays: [r0-0], at: %dms", c.fault, at))
+		}
+		sweep(t, name, troubled.run(t), 1, "", func(t *testing.T, r *judge.Report) {
+			if playing := max(playingBy(r, 24), playingBy(r, 26)); r.Refusals > 0 || playing < 6 {
+				t.Fatalf("%d of 6 played, after %d refusals:\n%v", playing, r.Refusals, r)
 			}
 		})
 	}
