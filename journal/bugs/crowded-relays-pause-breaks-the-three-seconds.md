@@ -45,3 +45,8 @@ With the pause 140 s after the return, the movers had gone back and the run held
 
 Only the last was kept. Under default settings the cap changes little: those who lack a spare are movers, who can't be refused, or have just lost theirs.
 It helps an audience that turns spares off, by refusing five in six. A viewer that lists one relay asks in the same way, and would be refused for nothing.
+
+## Half a site, tried again
+
+When two relays of four pause, a third of their viewers have parked at the other one, and need a handshake. In three seeds of that crowd 15, 9 and 7 of 120 skipped, all from the paused relays, and none breached P2.
+Dialling three relays in the first wave, not one, gave 16, 9 and 8. Giving movers' handshakes half of the cores while groups are late, not a sixteenth, changed nothing. Neither was kept.

@@ -25,3 +25,11 @@ With real processes, all who were harmed by the sources' faults were on TCP.
 | Ports ten times as fast, as a control | 3 | 0 | 0 |
 
 Viewers of 5 Mbit/s on mixed lines fare alike (`TestNobodyFreezesAtABusySite`). In three seeds 7 to 12 of 48 froze without `egress`, 1 to 3 with it, and none on a port of 10 Gbit/s. So even a perfect estimate of the port would not cure it.
+
+Two changes were tried on that test's three seeds, and neither was kept:
+
+| Change | Froze | Skipped |
+|---|---|---|
+| None | 12, 6, 5 | 1, 0, 2 |
+| Holds leave no slack, which delays every viewer by up to 250 ms more | 9, 4, 1 | 2, 1, 0 |
+| The pace is at least twice what the viewers need, whatever rate was found | 12, 7, 9 | 3, 7, 1 |
