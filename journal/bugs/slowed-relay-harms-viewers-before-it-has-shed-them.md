@@ -19,3 +19,5 @@ If a host takes half of the machine at once, [neighbours call most viewers away]
 | Both of those | 8, 18 | 10, 16 |
 
 **P4.** Its breaches of P4 had [a cause of their own](relay-blames-the-line-for-its-own-drops.md).
+
+**Since.** [Four faults in the call](slow-relay-is-left-late-and-loudly.md) caused most of the skips.

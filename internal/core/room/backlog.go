@@ -12,7 +12,7 @@ const (
 	// Bursts that take failingStrain times as long as a full relay's outlast a player's margin by far.
 	failingStrain = 1.5
 	// Those who stay get only this share of the speed that is left. Departures and repairs need the rest.
-	relievedStrain = 0.6
+	relievedStrain = 0.35
 	tallyEvery     = 50 * time.Millisecond
 )
 
@@ -60,7 +60,7 @@ func (r *Room) Excess(now time.Time) float64 {
 	// Thin groups are few bits for their work, and thick ones the reverse. The burst may have had more than its share of either.
 	work := max(r.mean.work/l.mean, r.bursts.needs(l.burst).work)
 	strain := min(r.leastPort(l, 0)/b.rate.bits, work/b.rate.work)
-	if strain > playersMargin.Seconds()/l.burst.Seconds() { // stolen time alone is mostly a false alarm
+	if strain > playersMargin.Seconds()/l.burst.Seconds() || r.Overflowed(now.Add(-cycle)) { // stolen time alone is mostly a false alarm
 		strain = max(strain, r.slowedStrain())
 	}
 	if strain >= failingStrain {

@@ -58,5 +58,10 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	b.stretch = max(pace/max(left, needed)-1, 0)
 }
 
+// Braking reports whether the pace is held back, or may be again in the next burst. Only a Glance releases it.
+func (r *Room) Braking(now time.Time) bool {
+	return r.brake.dropping > 0 || now.Sub(r.brake.droppedAt) < cycle
+}
+
 // Overflowed reports whether the machine's own queue has kept dropping packets at any time since one.
 func (r *Room) Overflowed(since time.Time) bool { return r.brake.overflowedAt.After(since) }

@@ -7,7 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/core/room"
 )
 
-// glance gives the Room its glances while the relay has a crowd, until ctx ends.
+// glance gives the Room its glances while the relay has a crowd or still brakes for one, until ctx ends.
 func (g *Gate) glance(ctx context.Context, cfg Config) {
 	var forwarded, carried, dropped uint64
 	for wait := room.ReadEvery; ; {
@@ -24,8 +24,12 @@ func (g *Gate) glance(ctx context.Context, cfg Config) {
 		if wait == room.GlanceEvery {
 			seen = room.Glance{Forwarded: bitsBetween(forwardedBefore, forwarded), Carried: bitsBetween(carriedBefore, carried), Dropped: dropped > droppedBefore}
 		}
-		g.Meter.ForSend(func(r *room.Room, now time.Time) { r.Glance(seen, now) })
-		if wait = room.ReadEvery; g.sends.Subscriptions() >= crowd {
+		var braking bool
+		g.Meter.ForSend(func(r *room.Room, now time.Time) {
+			r.Glance(seen, now)
+			braking = r.Braking(now)
+		})
+		if wait = room.ReadEvery; braking || g.sends.Subscriptions() >= crowd {
 			wait = room.GlanceEvery
 		}
 	}

@@ -1,6 +1,7 @@
 package send_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,4 +36,36 @@ func TestARelayWhoseMachineDropsPacketsIsSlowToBlameTheViewersLine(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestTheBrakeComesOffWhenMostOfACrowdHasLeft(t *testing.T) {
+	var drops, dropped atomic.Uint64
+	hubtest.Run(t, viewer.Options{
+		Egress: hubtest.EgressFor(1000 * hubtest.Bitrate), Forwarded: func() uint64 { return 0 },
+		Transmitted: func() (_, _ uint64) { return 0, dropped.Add(drops.Load()) },
+	}, func(r *hubtest.Rig) {
+		sink := r.Sink("video")
+		hubtest.Play(sink, 0, 0)
+		var crowd []*hubtest.Client
+		for i := range 250 {
+			crowd = append(crowd, r.Connect(0, false))
+			crowd[i].Watch("video", lite.Terms{})
+		}
+		hubtest.Play(sink, 1, 2)
+		time.AfterFunc(time.Second, func() { drops.Store(1) })
+		time.AfterFunc(1300*time.Millisecond, func() {
+			for _, c := range crowd[100:] {
+				c.Close(0, "")
+			}
+		})
+		time.AfterFunc(1500*time.Millisecond, func() { drops.Store(0) })
+		hubtest.Play(sink, 3, 3)
+		hubtest.Sleep(500 * time.Millisecond) // the port needs 0.2 s
+		for i, c := range crowd[:100] {
+			if len(c.Finished(3)) == 0 {
+				r.Errorf("viewer %d still waits for its group", i)
+				break
+			}
+		}
+	})
 }

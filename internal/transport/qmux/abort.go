@@ -6,6 +6,10 @@ import "github.com/hitless/hitless/internal/transport/mux"
 func (s *Session) Abort() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.end(&mux.SessionError{Lost: true, Reason: "the connection was given up"})
-	s.sock.Abort()
+	s.abort("the connection was given up")
+}
+
+func (s *Session) abort(reason string) {
+	s.sock.Abort() // first, since end sends a FIN
+	s.end(&mux.SessionError{Lost: true, Reason: reason})
 }

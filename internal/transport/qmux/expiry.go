@@ -118,8 +118,7 @@ func (s *Session) checkExpiries() {
 			x.sent, x.at = true, x.ackedBy(reach, losing)
 		}
 		if !now.Before(x.at) {
-			s.end(&mux.SessionError{Lost: true, Reason: "the end of a group was held up until it was stale"})
-			s.sock.Abort()
+			s.abort("the end of a group was held up until it was stale")
 			return
 		}
 		if i == 0 || x.at.Before(e.due) {
