@@ -2,7 +2,8 @@ import type { Clock } from "./clock.ts";
 import type { Event, Signal } from "./event.ts";
 import type { Whole } from "./request.ts";
 
-type Entry = Signal | (Whole & { type: "group"; relay: string });
+/** A group's `onMissed` is called if the application will never get it. */
+type Entry = Signal | (Whole & { type: "group"; relay: string; onMissed?: () => void });
 
 /** A hundredth of the budget, up to 40 ms, is kept for the hand-over itself and for a date that is a little out. */
 export function isStale(age: number, budget: number): boolean {
@@ -31,9 +32,11 @@ export class Inbox {
   push(entry: Entry): void {
     // A signal that the application has not seen yet is overtaken by whatever follows it.
     const replaced = entry.type === "group" && this.#budget === undefined;
-    this.#entries = this.#entries.filter((old) => !replaced && old.type === "group" && this.#isFresh(old));
-    this.#entries.push(entry);
+    const groups = this.#entries.filter((old) => old.type === "group");
+    const missed = groups.filter((old) => replaced || !this.#isFresh(old));
+    this.#entries = [...groups.filter((old) => !missed.includes(old)), entry];
     this.#changed.resolve(undefined);
+    for (const old of missed) old.onMissed?.();
   }
 
   /** Ends the events, after those that are waiting. */
@@ -55,10 +58,12 @@ export class Inbox {
         return entry;
       } else if (this.#isFresh(entry)) {
         const { born, ...group } = entry;
+        delete group.onMissed;
         this.#last = entry.type;
         return { ...group, age: this.#budget === undefined ? 0 : this.#now() - born };
-      } else if (this.#entries.length === 0) {
-        this.#onDrop();
+      } else {
+        entry.onMissed?.();
+        if (this.#entries.length === 0) this.#onDrop();
       }
     }
   }
