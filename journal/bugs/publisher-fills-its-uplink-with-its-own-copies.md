@@ -43,6 +43,7 @@ A source whose frames are all of one size cannot learn it without sending paddin
 
 **Since then,** [a second copy is spare, and the line is measured while a backlog is sent](../uplink.md). The marked test passes, and pauses and crashes keep every promise on real processes. So does a cut that isolates the relay. Wider cuts are [still open](../uplink.md#what-stays), marked for whole groups in `TestNoSingleFaultOnANarrowUplinkBreaksAPromise` in `client`.
 The mark on `TestNarrowUplinks` in `test/promises` now allows only that the source shows as stalled on the side that it has left.
+It shows so because its connection there is kept, with no media, to tell of a viewer. Closing that connection was tried. A viewer who then came to that side lost five to eight groups, in five cases of the tests in `client/sides_test.go`. It was not kept.
 
 **But not for whole groups.** With seed 4802 and no late timer, `uplink-groups-cut` had three viewers skip a group and resume after 4.4 to 4.8 s. With seed 4206, on a busy machine, two resumed just after 3 s. Its mark allows P2 again. The cause was not traced.
 
