@@ -33,6 +33,9 @@ func (e *Edge) Lag(now time.Time, k *Clock, told time.Duration) time.Duration {
 			if !k.covered && k.Shift < other.Shift {
 				at = at.Add(other.Shift - k.Shift) // its frames may be as long
 			}
+			if other.Source.Name == k.Source.Name && k.Born.Sub(at) < LagStep {
+				continue // being level with its own last connection says nothing of a partner that has just gone
+			}
 			lag = max(lag, k.Born.Sub(at)-other.numberedAhead(k), wire.NoLag)
 		}
 	}
