@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/dating"
 )
 
 // A track that has yet to deliver a group chooses whose numbers to go by, and which route to start on.
@@ -11,11 +13,31 @@ import (
 // strayLimit bounds the wait for the channel's own count, while only a stray one is known.
 const strayLimit = 1500 * time.Millisecond
 
+// awaitsOwnCount reports whether a stray count is still to be passed over. A viewer who comes from another relay with other
+// numbers would lose its place on it. So while a source may yet have those, it waits nearly as long as it would have there.
+func (s *Splicer) awaitsOwnCount(now time.Time) bool {
+	const moverLimit = unavailableAfter - workingSlack
+	if !s.passed(now, s.created.Add(strayLimit)) {
+		return true
+	}
+	if s.resumesAt == nil || s.passed(now, s.created.Add(moverLimit)) {
+		return false
+	}
+	mayReturn, near := len(s.channel.Absent(now.Add(-moverLimit))) > 0, dating.NearGroups*s.edge.Stride.Step()
+	for _, c := range s.candidates {
+		if c.Stray() && c.Report.Head+near > *s.resumesAt && *s.resumesAt+near > c.Report.Head {
+			return false // that is the viewer's
+		}
+		mayReturn = mayReturn || !c.Report.Stray && c.role != retired
+	}
+	return mayReturn
+}
+
 // firstCount returns the route whose numbers a track goes by until it has delivered a group.
 func (s *Splicer) firstCount(now time.Time) *candidate {
 	trusted := s.leastAstray(now)
 	best := s.bestProgressing(now, trusted)
-	if best != nil && best.Stray() && !s.passed(now, s.created.Add(strayLimit)) {
+	if best != nil && best.Stray() && s.awaitsOwnCount(now) {
 		// The channel's own count may only be stuck behind a link, and there is time to look for another path.
 		for _, c := range s.candidates {
 			if c.Live() && !c.Stray() && c.Clock != nil {
@@ -116,7 +138,7 @@ func (s *Splicer) awaitsCount(now time.Time) bool {
 		}
 		astray = astray || c.Live()
 	}
-	return astray && now.Sub(s.created) < strayLimit
+	return astray && s.awaitsOwnCount(now)
 }
 
 // startsInTime reports whether the active source's groups are too old as soon as they are whole, and c's is ahead of it.
