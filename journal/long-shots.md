@@ -46,3 +46,8 @@ Three full runs of the chosen rule lost no group and gave no signal, with 491, 3
 
 - That movers made their new edges open feeds for hundreds more channels. Each edge had all 400 before the fault, and fewer during it. The moves followed the collapse.
 - That an ingress's 2,847 source subscriptions, against the release's 200, were churn from the collapse. The count rose faster before the fault than during it.
+
+## Looked at again
+
+The scenario of five slow ways out is that of `TestDetoursThatDoGoodGetThroughTheOnlyGateway`. Its worst hit is now 702 ms, and nobody froze in it or in 20 runs nearby.
+Twice the ration gave 646 ms, with a quarter more changes of source. That is no cure for anything, and it is the load that the ration is there to prevent, so it was not kept. The moves in vain were not looked at again.

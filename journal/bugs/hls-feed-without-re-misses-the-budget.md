@@ -16,4 +16,7 @@ With ffmpeg on real processes, a viewer got 150 pictures in 58 s before, and 950
 The cost is a second kind of pardon. The timetable's own can't serve, since it must end at any frame that is on time, or [a backlog would be replayed](backlog-of-a-forgiven-source-is-replayed.md).
 The 20 s start again after a stall. Segments of several groups are not pardoned: all their groups but the last come whole, and their lateness is not steady.
 
+**Tried for those, and undone.** Pardoning the worst lateness of a source that misses the budget at least every 10 s served 21 groups of 6 s segments in two minutes, where none came. But a source that stalls for 5 s in every 8 looks the same,
+and had 7 groups served up to 5 s old. The backlog of a single stall was served too. Neither is late at a steady pace, so P3 forbids it.
+
 **To avoid it,** give ffmpeg `-re` before `-i`, as the manual now says. The delay is then steady, and like an encoder's it is no part of a group's age. Ages were 2.5 s. `TestAPacedFeedOfSegmentsMeetsTheDefaultBudget` has that case.

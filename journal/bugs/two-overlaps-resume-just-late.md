@@ -26,3 +26,6 @@ In two of those five that were read, the standby dies within 75 ms of the due ti
 The edge gave each new detour to the same source its time, though all crossed a link at which an earlier one's frames were known to wait. It asked the other source 0.65 s later than it could have.
 Such a detour is still asked, but no longer counted on (`joinsLateQueue` in `splice/backlog.go`). That needed no new threshold, since reports already name the link.
 Of 100 scenarios nearby, 41 failed and none does now. The test is `TestPlaybackResumesInTimeWhenThreePathsSlowAtOnce`. The cost is one more spare copy while a hedge is late.
+
+**Those five, since.** The standby's relay dies 33 to 80 ms after the batch was due, and a request takes 35 ms to reach it. So one needs a request before anything is missing, and the others within 45 ms.
+With no allowance for jitter in `missesFirstBatch`, in place of 55 ms, four pass. That hedges every first batch that is a moment late, and mends nothing for a relay that dies 35 ms sooner. It was not kept.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
@@ -144,8 +145,14 @@ faults:
 // The nearer edge has failed over when a viewer joins the one behind it.
 func TestTwoEdgesBehindANarrowLinkDoNotFillItWithTwoSources(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P2 at .*from r3.*skipped with no failover`)
-	keepsThePromises(t, `
+	keepsThePromises(t, twoEdgesBehindANarrowLink)
+	t.Run("before frames wait", func(t *testing.T) {
+		knownbug.Always(t, `P2 at .*from r3.*skipped with no failover`)
+		keepsThePromises(t, strings.Replace(twoEdgesBehindANarrowLink, "24.627s", "23.796s", 1))
+	})
+}
+
+const twoEdgesBehindANarrowLink = `
 mesh:
   links:
     - {between: [r1, r0], rtt: 18ms}
@@ -165,5 +172,4 @@ viewers:
 faults:
   - {do: truncate, sources: {name: spare}, at: 11.741s, finish: true}
   - {do: slow, links: [[r1, r0]], at: 4.791s, rate: 98.043kbit}
-`)
-}
+`
