@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
@@ -8,8 +9,14 @@ import (
 
 // The earlier source comes back 515 ms behind the other, while nobody watches. A pair that was always so sends the same.
 func TestAnEarlierSourceThatReturnsJustBehindItsPartnerKeepsItsLead(t *testing.T) {
-	knownbug.Always(t, `P3 at .*at the age of 4\.1`)
-	if r, err := Run("scenario", `
+	keepsThePromises(t, returnsJustBehind)
+	t.Run("short budget", func(t *testing.T) {
+		knownbug.Always(t, `P3 at .*at the age of 2\.4`)
+		keepsThePromises(t, strings.Replace(returnsJustBehind, "join:", "budget: 2.3s, join:", 1))
+	})
+}
+
+const returnsJustBehind = `
 mesh:
   links:
     - {between: [r4, r1], rtt: 10ms}
@@ -27,10 +34,7 @@ viewers:
 faults:
   - {do: exit, sources: {name: main}, at: 17.519s, for: 9.44s}
   - {do: lag, sources: {name: main}, at: 22.373s, by: 991ms}
-`, nil); err != nil || r.Breach != nil {
-		t.Error(err, r.Breach)
-	}
-}
+`
 
 func TestAViewerWhoJoinsAmidTwoFaultsStartsInTime(t *testing.T) {
 	for name, text := range map[string]string{

@@ -24,6 +24,8 @@ type Track interface {
 	Lateness() *Lateness
 	// Playing reports whether viewers have had a group, and have not been told since that there are none.
 	Playing() bool
+	// Resumes reports whether a viewer has come from another relay, and needs a certain group.
+	Resumes() bool
 	// FirstCount returns the feed whose numbers count until a group has been delivered, or nil.
 	FirstCount(now time.Time) *Feed
 	// LookAgain asks for another step at the next tick.
@@ -86,6 +88,7 @@ func (e *Edge) Compare(now time.Time) {
 	e.align(now)
 	e.notePartners()
 	e.told = e.toldOfLead()
+	e.watched = e.watched || slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Measured && !c.Want.Measured })
 	e.inDoubt = e.leadUnknown(now) && !e.told
 	e.learnCover()
 	e.comparing, e.changes = false, e.changes+1
@@ -101,6 +104,9 @@ func (e *Edge) Date(c *Feed, g *feed.Copy) (born time.Time, doubt time.Duration)
 	own := e.ownBirth(c, g)
 	// The lag of a source that has no cover may include its long frame.
 	born = e.Born(c.Clock, g.Seq, own.Add(min(c.Birth(g).Sub(own)-c.Report.Lag, 0)-e.eventLag(c)))
+	if e.unwitnessed(born) {
+		return born, maxSkew
+	}
 	return born, e.doubt(g.Seq, born, own.Sub(born))
 }
 

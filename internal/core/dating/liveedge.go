@@ -73,6 +73,7 @@ type Edge struct {
 	uneven        bool      // its groups have differed in length since all its sources last ran
 	told          bool      // see toldOfLead
 	inDoubt       bool      // a source whose lead is unknown may be the earliest
+	watched       bool      // another edge had measured the pair when this one came
 }
 
 // Span is the usual time from the start of one group to the start of another.

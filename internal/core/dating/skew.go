@@ -188,6 +188,12 @@ func (e *Edge) notePartners() {
 		slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return other(c.Source.Name) })
 }
 
+// unwitnessed reports whether a newcomer's first group was over before any edge watched its pair. The earlier source may
+// have come back a little late since, and then passes for the later one. The next group is never far off when that matters.
+func (e *Edge) unwitnessed(born time.Time) bool {
+	return e.paired && !e.position.Started && !e.watched && !e.track.Resumes() && born.Add(e.LikelyPeriod()).Before(e.Since)
+}
+
 // doubt returns how much earlier than born a group may have begun, given how much later than that a copy of it did.
 func (e *Edge) doubt(seq media.Seq, born time.Time, late time.Duration) time.Duration {
 	doubt := e.slipped(seq, born)
