@@ -18,10 +18,20 @@ If a line-up, a partner or the source's own word tells them apart, the relay mus
 | A stock viewer stays at a relay that is cut off | Its player would never reconnect | Nothing that it sends | [a-stock-viewer-stays](bugs/a-stock-viewer-stays-at-a-relay-that-is-cut-off.md) |
 
 **Two claims were too wide.** The only test of several slow paths was a bug, since the edge had been told which link was slow. That is fixed.
-And a survivor's lead is known to an edge that watched, but not to one that comes later. One way of telling it failed, and another is left to try.
+And a survivor's lead is known to an edge that watched, which now tells later ones through the ingress.
 
 ## Removing a guess
 
 `core/guess` gets no new rule, so its open bugs can fall only to removing one. Each of its 224 branches was turned off by itself, under 20 of the marked tests of sources with no clock.
 49 removals mended at least one, and 48 of those broke a test that passes. The last was the reopening after an early silence, which mended [dates that are 0.4 s too old](bugs/backlog-after-a-stalled-opening-teaches-a-short-period.md).
 But without it, a backlog that is stamped as it is sent was served 8.5 s old. `TestABacklogStampedAsSentIsOldAfterAStallInTheFirstGroups` now guards that. Nothing was removed, and pairs of branches were not tried.
+
+That was done again for the seven marked tests whose entries had neither a twin nor an attempt of their own. 27 removals mended at least one, and each of those broke a test that passes. Most then served a backlog as live.
+
+| Bug | Removals that mend its test |
+|---|---|
+| [Uneven sound of a standby](bugs/uneven-sound-hides-that-a-standby-trails.md) | 6 |
+| [Segments](bugs/segments-without-timestamps-never-play.md) that are served stale, and that are lost | 1, and none |
+| [A reconnect](bugs/single-frames-are-dark-after-a-reconnect.md) of single frames, and of groups of two | 4, and 7 |
+| [True timestamps after a reconnect](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md) | 7 |
+| [A held-up partner's crash](bugs/track-stops-on-an-overloaded-machine.md) | 7 |

@@ -12,7 +12,8 @@
 Only the last needs events. The three tests are marked as expected to fail. 8100040 is not traced, and no fix was tried.
 
 **8301966.** The edge runs at 13%, so it acts about once in 0.87 s. At its first turn with the group overdue it asks the standby, which has cut that group and says nothing until its next. At the second it asks the third source.
-The round trip takes 0.79 s, and the edge reads the answer at its third turn, just at the limit. Only asking every standby at the first sign of trouble would be sooner, and a starved edge can least afford that. It was not tried.
+The round trip takes 0.79 s, and the edge reads the answer at its third turn, just at the limit. Asking every standby at the first sign of trouble was tried, and left 4 failures of 200 nearby in place of 113.
+But 17 of 3,000 seeds of `-narrow` then failed in place of 15, and three sent too many requests in place of one. It was not kept.
 
 **8500330 is the judge's mistake.** It compares the link with the video's bitrate alone. This channel has only 20 kbit/s, and its six events a second take 15% of the link: a group crosses in 2.85 s, and in 2.42 s without them.
 So the video has 77% of what it needs, for which the judge's own formula demands 6 groups. With no events, or with three or ten times the bitrate and the link, 15 groups of 19 come in place of 11, and the run passes. The judge was left as it is.

@@ -24,3 +24,5 @@ Sound that comes in spurts, with numbers that stand still between them, can pass
 - A segment whose length differs from the last by over a quarter is dropped.
 
 **Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.
+
+**Tried.** No [removal of one branch](../unavoidable-breaches.md#removing-a-guess) of the guess mends what is open without breaking another test.

@@ -22,3 +22,5 @@ Its groups after the return would show one, by which the debt could be worked ou
 
 **Groups of two frames, also open.** In seed 6100076946 with `-sources mixed`, such a source reconnects four times in 15 s, and a group that it then sends on time is lost. The cause was not traced.
 With media time or a line-up, all of 50 variations pass. `TestASourceWithNoClockPlaysAtOnceAfterManyReconnects` in `internal/check/sim` is marked as expected to fail.
+
+**Tried.** No [removal of one branch](../unavoidable-breaches.md#removing-a-guess) of the guess mends what is open without breaking another test.

@@ -16,3 +16,5 @@ With seed 160, a frame of sound is dated 0.26 s too old.
 **Still open.** Three of those seeds date a group 0.26 to 0.62 s too old: 160, 1182 and 1671. With 160 it is a frame that the next has overtaken. Their causes were not traced, and the test's case of seed 160 is marked as expected to fail.
 
 **Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.
+
+**Tried.** No [removal of one branch](../unavoidable-breaches.md#removing-a-guess) of the guess mends what is open without breaking another test.

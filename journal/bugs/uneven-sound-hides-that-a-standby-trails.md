@@ -12,3 +12,5 @@ Its sound was then dated 0.2 to 0.6 s too young, and by the last release 0.7 to 
 **Not reached.** A fix would compare the sources by their mean period, which must not darken sound that has been muted.
 
 **Since each track has [one clock](../one-clock.md).** With media time, what is marked above passes in `TestWithMediaTime`. It stays open only for a track with no clock, which a secured mesh refuses.
+
+**Tried.** No [removal of one branch](../unavoidable-breaches.md#removing-a-guess) of the guess mends what is open without breaking another test.
