@@ -77,15 +77,23 @@ type measure struct {
 	life  wire.Life // that it holds for
 	said  bool      // by some edge, now
 	until time.Time // once none does
+	deaf  time.Time // until when a yes may be an echo of the flag that has been cleared
 }
+
+// echoLasts is longer than a report takes to reach an edge, and its answer to return.
+const echoLasts = time.Second
 
 func (m *measure) update(now time.Time, told wire.Want, r *wire.Report) {
 	switch {
+	case now.Before(m.deaf):
+		return
 	case told.Measured && !m.said:
 		m.life = r.Life
 	case told.Measured:
 	case told.Lag > 0 || !m.said && now.After(m.until): // an edge that compares the two has withheld its word
-		m.life = 0
+		if m.life != 0 {
+			m.life, m.deaf = 0, now.Add(echoLasts)
+		}
 	case m.said:
 		m.until = now.Add(lagHeld)
 	}
