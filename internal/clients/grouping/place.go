@@ -17,6 +17,9 @@ import (
 // ownStart is the latest first timestamp of an input that is taken to count from its own start.
 const ownStart = time.Minute
 
+// gstreamerStart is the timestamp from which GStreamer's mpegtsmux counts.
+const gstreamerStart = time.Hour
+
 // place returns the offset that a source starts with, and whether that is an estimate by the channel's clock.
 func (l *timeline) place(channel client.Timeline) (at offset, byClock bool) {
 	switch {
@@ -148,11 +151,15 @@ func (l *timeline) beginsAnew(past client.Timeline, same offset) bool {
 	return !followsOn && !l.onBeat(key-past.At)
 }
 
-func (l *timeline) countsFromStart() bool { return *l.first > -time.Second && *l.first < ownStart }
+func (l *timeline) countsFromStart() bool { return l.countsFrom(0) }
+
+func (l *timeline) countsFrom(start time.Duration) bool {
+	return *l.first > start-time.Second && *l.first < start+ownStart
+}
 
 // noteOpening takes the sample by which a partner can tell whether it has the same encoder.
 func (l *timeline) noteOpening(s fmp4.Sample) {
-	if l.countsFromStart() {
+	if l.countsFromStart() || l.countsFrom(gstreamerStart) {
 		l.rank.Opening = media.Opening{At: uint32(s.PTS().Milliseconds()), Sum: crc32.ChecksumIEEE(s.Data)}
 	}
 }
