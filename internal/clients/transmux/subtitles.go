@@ -34,6 +34,7 @@ type page struct {
 	teletext.Page
 	name, text string
 	passed     int64 // when that text was last passed on
+	refused    bool  // for its alphabet, which has been logged
 }
 
 // readPages takes a changed map, adds the streams of teletext that have subtitles to read, and lists those.
@@ -74,6 +75,10 @@ func (p *pages) Start(stamp elementary.Stamp) {
 func (p *pages) Data(b []byte) {
 	for _, page := range p.list {
 		renewed := page.Data(b) && max(p.at-page.passed, page.passed-p.at) >= renewEvery
+		if page.Foreign() && !page.refused {
+			page.refused = true
+			p.ts.feed.cfg.Log.Warn("leaving out a page of subtitles", "stream", p.stream, "page", page.name, "why", "it names an alphabet that is not Western")
+		}
 		if text := page.Text(); (text != page.text || renewed) && p.ts.clocked {
 			page.text, page.passed = text, p.at
 			p.ts.feed.out.Subtitle(fmp4.Subtitle{Name: page.name, At: media.TimeOf(p.at, elementary.Rate), Text: text})

@@ -30,6 +30,9 @@ type Page struct {
 	coming   bool // the rows that follow are this page's
 	alphabet int
 	rows     [lastRow + 1]string
+
+	region    int
+	ownRegion bool // the page has named that, not its magazine
 }
 
 // Start begins a PES packet.
@@ -55,6 +58,9 @@ func (p *Page) Data(b []byte) (written bool) {
 
 // Text returns what the page shows, a row to a line.
 func (p *Page) Text() string {
+	if p.Foreign() {
+		return ""
+	}
 	return strings.Join(slices.DeleteFunc(slices.Clone(p.rows[:]), func(row string) bool { return row == "" }), "\n")
 }
 
@@ -78,6 +84,8 @@ func (p *Page) line(b [2 + lineSize]byte) (written bool) {
 		if p.alphabet = int(bits.Reverse8(byte(header>>alphabetAt)) >> 5); header&erase != 0 {
 			clear(p.rows[:])
 		}
+	case own && (row == magazineRegionRow || p.coming && row == pageRegionRow):
+		p.noteRegion(row, b[2:])
 	case own && p.coming && row <= lastRow:
 		p.rows[row] = p.spell(b[2:])
 		return true

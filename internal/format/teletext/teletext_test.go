@@ -30,10 +30,26 @@ func row(magazine, n int, text string) []byte {
 	return line(magazine, n, nil, "x\x0b\x0b"+text+"\x0a\x0ay")
 }
 
+// naming is a packet that names a region. Its first triplet is found by trying each set of protecting bits.
+func naming(magazine, n int, region uint32) []byte {
+	b := line(magazine, n, []byte{0}, "")
+	data := region&1<<14 | region>>1<<16
+	for check := range uint32(64) {
+		code := data | check&3 | check>>2&1<<3 | check>>3&1<<7 | check>>4&1<<15 | check>>5<<23
+		if _, ok := triplet([]byte{byte(code), byte(code >> 8), byte(code >> 16)}); ok {
+			b[7], b[8], b[9] = bits.Reverse8(byte(code)), bits.Reverse8(byte(code>>8)), bits.Reverse8(byte(code>>16))
+		}
+	}
+	return b
+}
+
 func TestAPageShowsItsOwnBoxedRows(t *testing.T) {
 	const german, french, serial = 8, 2, 1
 	flipped := header(0x888, 1, 0)
 	flipped[6] ^= 0x10
+	const eastern, cyrillic = 1, 4
+	damaged := naming(8, 28, cyrillic)
+	damaged[7] ^= 1
 	for name, c := range map[string]struct {
 		lines [][]byte
 		want  string
@@ -47,6 +63,12 @@ func TestAPageShowsItsOwnBoxedRows(t *testing.T) {
 		"another magazine in between": {[][]byte{header(0x888, 1, 0), header(0x188, 1, 0), row(1, 20, "a"), row(8, 22, "b")}, "b"},
 		"or after it":                 {[][]byte{header(0x888, 1, serial), header(0x188, 1, serial), row(8, 22, "b")}, ""},
 		"a wrong bit":                 {[][]byte{flipped, row(8, 22, "a")}, "a"},
+		"Cyrillic":                    {[][]byte{header(0x888, 1, 0), naming(8, 28, cyrillic), row(8, 22, "a")}, ""},
+		"Polish, by its magazine":     {[][]byte{naming(8, 29, eastern), header(0x888, 1, 0), row(8, 22, "a")}, ""},
+		"German in that region":       {[][]byte{naming(8, 29, eastern), header(0x888, 1, german), row(8, 22, "}")}, "ü"},
+		"Western, by its own word":    {[][]byte{header(0x888, 1, 0), naming(8, 28, 0), naming(8, 29, cyrillic), row(8, 22, "a")}, "a"},
+		"another's region":            {[][]byte{header(0x889, 1, 0), naming(8, 28, cyrillic), naming(1, 29, cyrillic), header(0x888, 1, 0), row(8, 22, "a")}, "a"},
+		"a damaged region":            {[][]byte{header(0x888, 1, 0), damaged, row(8, 22, "a")}, "a"},
 	} {
 		p := Page{Number: 0x888}
 		p.Start()
