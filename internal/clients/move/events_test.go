@@ -86,3 +86,16 @@ func TestASparseTrackIsUnavailableWhenEachRelayGivesUp(t *testing.T) {
 	w.expect("signals", w.story, "unavailable")
 	w.share("sparse-outage")
 }
+
+// A source that has stalled beside a cut still rests, so its relay says move only of the pictures.
+func TestEventsFollowPicturesThatLeaveAFailingRelay(t *testing.T) {
+	w := resting(t)
+	w.watch()
+	w.until(1500)
+	w.relay("b").stalled = false
+	w.notice(w.conns[0], move.Event{Kind: move.CutOff, Sub: 1})
+	w.until(3000)
+	w.expect("pictures", w.story, "1@b 2@b")
+	w.expect("events", w.others, "1@b 2@b")
+	w.share("events-follow-pictures")
+}
