@@ -13,4 +13,7 @@ A cue for 2 s after the splice was put on a picture 1 s too early, in HLS too. N
 
 **Cost.** Such a splice loses all the pictures of the group that it cut: 2 s, where it lost 1 s.
 
-**Still open.** Where the splice moves the keyframes, the receiver that missed it can't tell how far its partner has skipped. `TestALossAtASpliceThatMovesTheKeyframesKeepsTheSoundInStep` is marked in four cases of eight. Holding its input until the partner's word comes has not been tried.
+**Still open.** Where the splice moves the keyframes, the receiver that missed it can't tell how far its partner has skipped. `TestALossAtASpliceThatMovesTheKeyframesKeepsTheSoundInStep` is marked in four cases of eight.
+
+**Tried.** Holding its input after a lossy step until the partner's word of the step comes, and taking that shift. The sound was then in step in all eight cases, though two still lost 0.3 and 0.7 s beyond the cut group.
+But that word comes 3.7 s after the splice. When both receivers have the loss, as when it is upstream, each waits for the other: viewers then lacked 4 s of pictures and 4 s of sound, in place of 2 s and none. A receiver can't tell the two cases apart in time, and the second is the commoner, so it was undone.

@@ -34,6 +34,7 @@ type Lateness struct{ of map[SourceID]lateness }
 type lateness struct {
 	by   time.Duration
 	seen time.Time
+	from *Edge // which alone can take it back
 }
 
 // shareLateness notes the sources that this track shows to be late, by more than skew. What no track repeats is forgotten.
@@ -46,7 +47,9 @@ func (e *Edge) shareLateness(now time.Time) {
 				if l.of == nil {
 					l.of = map[SourceID]lateness{}
 				}
-				l.of[c.Source] = lateness{by, now}
+				l.of[c.Source] = lateness{by, now, e}
+			} else if l.of[c.Source].from == e {
+				delete(l.of, c.Source)
 			}
 		}
 	}

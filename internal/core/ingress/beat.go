@@ -39,6 +39,9 @@ func (s *Source) keepBeat(now time.Time) bool {
 		Track: crc32.ChecksumIEEE([]byte(by.name)), Seq: r.Head, Born: r.Born, Rough: r.Ended == wire.Length{},
 		Step: max(r.Period/time.Duration(r.Stride.Step()), 1), Shift: r.Feed.Shift, Stated: r.Feed.Stated,
 	}
+	if r.Unstamped {
+		beat.Born = beat.Born.Add(-r.Gap) // nothing shows how long the first frames of a batch have waited
+	}
 	if lead, known := beat.Leads(s.beat); known && lead.Abs() <= beatSlack && beat.Shift == s.beat.Shift && beat.Rough == s.beat.Rough && now.Sub(s.beatAt) < beatLasts {
 		return false
 	}

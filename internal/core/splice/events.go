@@ -22,10 +22,11 @@ import (
 // events is what a track of events has delivered.
 type events struct {
 	ledger ledger
+	former ledger      // of the earlier counts
 	newest time.Time   // the latest birth among them
 	kin    []wire.Life // the connections that have been seen to use these numbers
 	since  time.Time   // those born before this belong to an earlier count,
-	heir   wire.Life   // but for the cues of this connection, which has brought the new one
+	heirs  []wire.Life // but for the cues of these connections, which had other counts
 }
 
 func (s *Splicer) holdsCues() bool { return s.track == catalog.CueTrack }
@@ -42,7 +43,7 @@ func (s *Splicer) stepEvents(now time.Time) {
 	s.follow(now)
 	s.followPath(now)
 	s.goToLead(now)
-	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
+	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) || s.awaitsFirstPictures(now) {
 		return
 	}
 	s.edge.Compare(now)
@@ -66,6 +67,16 @@ func (s *Splicer) stepEvents(now time.Time) {
 	} else {
 		s.failover.helpless, s.failover.search = time.Time{}, search{}
 	}
+}
+
+// awaitsFirstPictures reports whether the lead has yet to be chosen from sources that are out of step.
+// The events of one that is not chosen would use up the other's numbers.
+func (s *Splicer) awaitsFirstPictures(now time.Time) bool {
+	if s.output.Started || s.holdsCues() || !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Live() && c.Astray }) {
+		return false
+	}
+	track := s.channel.leadTrack(now)
+	return track != nil && track.output.Count == nil && !s.passed(now, s.created.Add(s.budget/2))
 }
 
 // goToLead makes the lead's route the active one, or else the best that runs.
@@ -110,8 +121,8 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 			continue
 		}
 		switch born := s.bornOf(c, g); {
-		case !s.fresh(now, born) || born.Before(s.events.since) && g.Life != s.events.heir || s.sound.Refuses(s.channel.Names(), c.Source, g):
-		case g.Whole && s.isRepeat(c, g):
+		case !s.fresh(now, born) || born.Before(s.events.since) && !slices.Contains(s.events.heirs, g.Life) || s.sound.Refuses(s.channel.Names(), c.Source, g):
+		case g.Whole && (s.isRepeat(c, g) || s.outrunsLead(c, g)):
 			c.spent = append(c.spent, g)
 		default:
 			return g
@@ -140,9 +151,26 @@ func (s *Splicer) hasOtherFeed(now time.Time, c *candidate) bool {
 	})
 }
 
+// outrunsLead reports whether a cue is far ahead of the running lead's times. Only that shows the other feed of a source that has yet to send a picture.
+func (s *Splicer) outrunsLead(c *candidate, g *feed.Copy) bool {
+	if !s.holdsCues() || s.leads(c) || !s.runs(s.active) {
+		return false
+	}
+	for _, old := range slices.Backward(s.events.ledger) {
+		if old.life == s.active.Report.Life && old.source == s.active.Source.Name {
+			e := s.entryOf(c, g)
+			return e.isCue && old.isCue && e.stamp-old.stamp > e.born.Sub(old.born)+media.MaxBudget
+		}
+	}
+	return false
+}
+
 // isRepeat reports whether viewers have had an event, though its number doesn't say so. Sources that count
 // in their own ways each send it at about the same time, under a number that the other doesn't have.
 func (s *Splicer) isRepeat(c *candidate, g *feed.Copy) bool {
+	if len(s.events.former) > 0 && s.events.former.hasSent(s.entryOf(c, g)) {
+		return true
+	}
 	if s.holdsCues() {
 		return s.events.ledger.hasCue(s.entryOf(c, g))
 	}
@@ -211,9 +239,13 @@ func (s *Splicer) leadLacks(now time.Time, own *feed.Copy, other choice) bool {
 }
 
 // awaitsPartner reports whether the lead has left out a number, which another source has yet to reach.
+// Its own may be just behind too: a link that has been slow sends the newest first.
 func (s *Splicer) awaitsPartner(now time.Time, own choice) bool {
 	g := own.group
-	return !s.holdsCues() && s.events.ledger.countsByOne() && g.Seq > s.output.Floor() && slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+	if s.holdsCues() || !s.events.ledger.countsByOne() || g.Seq <= s.output.Floor() {
+		return false
+	}
+	return !s.passed(now, g.Grew.Add(firstTransit)) || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		reaches := func(its *feed.Copy) bool { return s.numberOf(c, its) >= g.Seq }
 		return !s.leads(c) && s.runs(c) && !slices.ContainsFunc(c.Hold.Copies(), reaches) && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
 	})
@@ -305,13 +337,13 @@ func (s *Splicer) startsAfresh(now time.Time) *feed.Copy {
 }
 
 // followRenumbering starts a track of events again with its channel, unless the connection that supplied it goes on.
-func (s *Splicer) followRenumbering(now time.Time, to dating.SourceID) {
+func (s *Splicer) followRenumbering(now time.Time) {
 	l := s.events.ledger
 	if len(l) > 0 && s.active != nil && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.runs(c) && c.Report.Life == l[len(l)-1].life }) {
 		s.renumber(now, s.active, "the channel's group numbers have started again")
 		for _, c := range s.candidates {
-			if s.holdsCues() && c.Source == to && c.Live() && c.Astray && !slices.ContainsFunc(l, func(old entry) bool { return old.life == c.Report.Life && s.fresh(now, old.born) }) {
-				s.events.heir = c.Report.Life
+			if s.holdsCues() && c.Live() && c.Astray && !slices.ContainsFunc(l, func(old entry) bool { return old.life == c.Report.Life && s.fresh(now, old.born) }) {
+				s.events.heirs = append(s.events.heirs, c.Report.Life)
 			}
 		}
 	}

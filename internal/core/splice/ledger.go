@@ -25,6 +25,7 @@ type entry struct {
 	seq    media.Seq     // as its source numbered it
 	stamp  time.Duration // of its first frame
 	born   time.Time
+	made   time.Time         // by its ingress's word alone, which an edge's view of its source's lateness doesn't move
 	sum    [sha256.Size]byte // of that frame's payload
 
 	// These are for a section of SCTE-35 on the track of cues.
@@ -40,7 +41,7 @@ func (l *ledger) add(e entry) { *l = append((*l)[max(len(*l)+1-maxEntries, 0):],
 
 // entryOf describes a whole copy.
 func (s *Splicer) entryOf(c *candidate, g *feed.Copy) entry {
-	e := entry{source: c.Source.Name, life: g.Life, seq: g.Seq, born: s.bornOf(c, g)}
+	e := entry{source: c.Source.Name, life: g.Life, seq: g.Seq, born: s.bornOf(c, g), made: c.Birth(g)}
 	if len(g.Frames) == 0 {
 		return e
 	}
@@ -65,7 +66,7 @@ func (l ledger) hasCue(e entry) bool {
 			return true
 		}
 		// Two receivers may add different amounts to the feed's times, for a moment.
-		return old.identity.Same(e.identity, old.stamp-e.stamp) || old.sum == e.sum && old.born.Sub(e.born).Abs() <= unknownSkew
+		return old.identity.Same(e.identity, old.stamp-e.stamp) || old.sum == e.sum && min(old.born.Sub(e.born).Abs(), old.made.Sub(e.made).Abs()) <= unknownSkew
 	})
 }
 
@@ -76,6 +77,17 @@ func (l ledger) hasEvent(c *candidate, e entry) bool {
 		beside := c.created.Before(old.born.Add(media.DefaultBudget)) || old.stamp == e.stamp && e.stamp != 0
 		partner := old.source != e.source && old.life != c.unlike && beside && e.born.Sub(old.born) < countLasts
 		return old.seq == e.seq && (partner || old.sum == e.sum && old.stamp == e.stamp)
+	})
+}
+
+// hasSent reports whether that very event has been delivered. A library sends it again on each new connection while it is fresh, and a partner may have the same cue.
+func (l ledger) hasSent(e entry) bool {
+	return slices.ContainsFunc(l, func(old entry) bool {
+		apart := old.made.Sub(e.made).Abs()
+		if old.source != e.source {
+			return e.isCue && old.sum == e.sum && old.stamp == e.stamp && apart <= unknownSkew
+		}
+		return old.seq == e.seq && old.sum == e.sum && apart <= firstTransit
 	})
 }
 

@@ -55,7 +55,7 @@ func (s *Splicer) renumberMedia(now time.Time) {
 	c := s.bestProgressing(now, s.candidates)
 	if s.renumber(now, c, s.whyRenumbered(c.Clock.Seq)); s.channel.leadTrack(now) == s {
 		for _, sibling := range s.channel.tracks {
-			sibling.followRenumbering(now, c.Source)
+			sibling.followRenumbering(now)
 		}
 	}
 }
@@ -67,7 +67,11 @@ func (s *Splicer) whyRenumbered(to media.Seq) string {
 // renumber starts the track again with c's count.
 func (s *Splicer) renumber(now time.Time, c *candidate, why string) {
 	s.setCondition(now, port.Renumbered, why)
-	s.events = events{since: s.events.newest.Add(unknownSkew)}
+	former := s.events.former
+	for _, e := range s.events.ledger {
+		former.add(e)
+	}
+	s.events = events{former: former, since: s.events.newest.Add(unknownSkew)}
 	for _, other := range s.candidates {
 		other.paired = 0
 	}

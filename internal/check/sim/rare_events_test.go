@@ -1,0 +1,270 @@
+package sim
+
+import "testing"
+
+// The sweeps with events and mixed sources found these.
+
+func TestAJoinerOfAMisalignedPairWithNoClockGetsItsFirstCaption(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r2, r1]}
+    - {between: [r4, r2]}
+    - {between: [r7, r2], rtt: 2ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4], guessed: true}
+      - {name: spare, at: [r2], guessed: true}
+viewers:
+  - {at: [r1], join: 594ms}
+  - {at: [r7], join: 23.247s}
+faults:
+  - {do: renumber, sources: {name: main}, at: 10.586s}
+  - {do: slow, sources: {name: spare}, at: 18.796s, for: 3.351s, then: jump}`)
+}
+
+func TestTheFirstCaptionOfARestartedStockSourceOfWholeGroupsComes(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 8ms}
+    - {between: [r2, r0], rtt: 6ms}
+    - {between: [r3, r2], rtt: 10ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3]}
+      - {name: spare, at: [r0], skew: 494ms, url: true, batch: 50}
+viewers:
+  - {at: [r1], join: 1.143s}
+faults:
+  - {do: kill, sources: {name: spare}, at: 25.971s, for: 8.347s}
+  - {do: power-off, relays: [r2], at: 25.971s}`)
+}
+
+func TestACaptionFromAnOutageOfASourceWithNoClockComesAfterIt(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 10ms}
+    - {between: [r3, r0], rtt: 6ms}
+    - {between: [r5, r1], rtt: 6ms}
+channels:
+  - path: news/one
+    bitrate: 4.096kbit
+    group: 2s
+    frames: 4
+    keyframe: 1
+    sources:
+      - {name: spare, at: [r3], guessed: true}
+viewers:
+  - {at: [r5], join: 2.486s}
+faults:
+  - {do: power-off, relays: [r0], at: 12.645s, for: 6.875s}`)
+}
+
+func TestEventsThatANewCountSendsAgainComeOnce(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 14ms}
+    - {between: [r2, r0], rtt: 14ms}
+    - {between: [r3, r2], rtt: 6ms}
+    - {between: [r1, r3], rtt: 16ms}
+    - {between: [r1, r2], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], guessed: true}
+viewers:
+  - {at: [r0], join: 1.674s}
+faults:
+  - {do: power-off, relays: [r2], at: 13.395s, for: 1.829s}
+  - {do: renumber, sources: {name: main}, at: 15.775s, for: 2.964s}`)
+}
+
+func TestStateDoesNotGoBackBesideASourceOfUnstampedBatches(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 8ms, jitter: 2ms}
+    - {between: [r2, r0], cost: 5, rtt: 6ms, jitter: 2ms}
+    - {between: [r3, r0], rtt: 6ms, jitter: 2ms}
+    - {between: [r4, r2], rtt: 4ms, jitter: 2ms}
+    - {between: [r5, r0], rtt: 10ms}
+    - {between: [r2, r3], cost: 5, rtt: 6ms, jitter: 2ms}
+    - {between: [r4, r0], rtt: 2ms, jitter: 2ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0], guessed: true, unstamped: true, batch: 10, jitter: 10ms}
+      - {name: spare, at: [r3], skew: 294ms, guessed: true, jitter: 35ms}
+viewers:
+  - {at: [r2], join: 2.095s}
+faults:
+  - {do: omit, sources: {name: spare, track: video}, at: 11.559s, for: 448ms}
+  - {do: cut, links: [[r0, r4]], at: 12.193s, for: 2.386s}
+  - {do: exit, sources: {name: main}, at: 12.193s, for: 253ms}`)
+}
+
+func TestTheFirstCueOfWhicheverCountIsChosenComes(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 14ms}
+    - {between: [r2, r1], rtt: 22ms}
+    - {between: [r3, r0], rtt: 12ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], url: true}
+      - {name: spare, at: [r2], batch: 10}
+viewers:
+  - {at: [r2], join: 15.864s}
+faults:
+  - {do: renumber, sources: {name: spare}, at: 10.657s, for: 23.587s, offset: 5000000}
+  - {do: renumber, sources: {name: main}, at: 11.28s}`)
+}
+
+func TestStateDoesNotGoBackWhenAPausedIngressLosesItsSource(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r2, r1], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], skew: 428ms, guessed: true}
+      - {name: spare, at: [r2]}
+viewers:
+  - {at: [r2], join: 525ms}
+faults:
+  - {do: pause, relays: [r2], at: 11.617s, for: 7.622s}
+  - {do: exit, sources: {name: spare}, at: 12.805s, for: 82ms}`)
+}
+
+func TestCaptionsThatASlowLinkHeldBackAreNotOvertaken(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r2, r1], rtt: 12ms}
+    - {between: [r3, r0], rtt: 6ms}
+    - {between: [r4, r3]}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], guessed: true}
+      - {name: spare, at: [r4], url: true}
+viewers:
+  - {at: [r2], join: 2.919s}
+faults:
+  - {do: slow, links: [[r0, r1]], at: 10.616s, for: 16.313s, rate: 1.024kbit}`)
+}
+
+func TestAPartnersCueIsNotRepeatedAfterARenumbering(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r2, r0], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0], guessed: true}
+      - {name: spare, at: [r2], url: true}
+viewers:
+  - {at: [r0], join: 728ms}
+faults:
+  - {do: renumber, sources: {name: main}, at: 22.925s, for: 27.084s, offset: 10000000}
+  - {do: drop, sources: {name: spare}, at: 51.151s, for: 1.358s}
+  - {do: stall, sources: {name: spare, track: video}, at: 29.351s, for: 26.032s}`)
+}
+
+func TestACueOfASourceThatHasMovedComesOnceToAJoiner(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 20ms}
+    - {between: [r3, r2], rtt: 14ms}
+    - {between: [r3, r1], rtt: 2ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], skew: 463ms, guessed: true}
+      - {name: spare, at: [r3], url: true}
+viewers:
+  - {at: [r0], join: 1.072s}
+  - {at: [r3], join: 14.177s}
+faults:
+  - {do: move, sources: {name: main}, at: 13.454s, for: 974ms, to: r2}`)
+}
+
+func TestTheCuesOfAStandbyWithNoPicturesRenumberNobody(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 14ms, jitter: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], guessed: true}
+      - {name: spare, at: [r1], url: true}
+viewers:
+  - {at: [r0], join: 815ms}
+faults:
+  - {do: renumber, sources: {name: main}, at: 13.144s}
+  - {do: exit, sources: {name: spare}, at: 13.507s, for: 9.085s}
+  - {do: stall, sources: {name: spare, track: video}, at: 16.427s}`)
+}
