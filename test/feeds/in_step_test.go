@@ -73,3 +73,27 @@ func TestALossAtASpliceThatMovesTheKeyframesKeepsTheSoundInStep(t *testing.T) {
 		}
 	}
 }
+
+func TestAPictureThatMissesAWholeRunOfItsEncoderIsInStep(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{3 * s, 5 * s, 8500 * ms, 21 * s} {
+		for _, first := range []string{"video", "audio"} {
+			t.Run(fmt.Sprint(lasts, " ", first), func(t *testing.T) {
+				t.Parallel()
+				onAir(t, pal, fromStart, func(st *station) {
+					lose := func(loses func(*fmp4.Sample) bool) { st.main.loses, st.backup.loses = loses, loses }
+					st.viewer.excuse(st.now()-2*s, st.now()+lasts+6*s)
+					st.restartEncoder(s, fromStart)
+					lose(func(sample *fmp4.Sample) bool { return sample.Track.Codec.IsVideo() })
+					st.play(lasts)
+					st.restartEncoder(s, fromStart)
+					lose(func(sample *fmp4.Sample) bool {
+						return sample.Track.Codec.IsVideo() != (first == "video") && sample.PTS() < fromStart+100*ms
+					})
+					st.play(14 * s)
+					st.viewer.wantInStep(0)
+				})
+			})
+		}
+	}
+}
