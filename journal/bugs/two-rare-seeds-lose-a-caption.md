@@ -12,6 +12,7 @@
 | 9104358 | A link that recovered sent the newest caption 5 ms before the four that it had held back. | An event after a missing number waits 150 ms. |
 | 9100242 | Unstamped pictures in batches of 0.4 s hid that their source led by 0.3 s, so the standby's older state passed for as new. | Such a source's beat is put earlier by its usual gap. |
 | 9102732 | A paused ingress dates state at the pause's start, so a lost standby's older value passed for later. | That must also outlast the last value's arrival. |
+| 9401905, with declared sources | The same early date ended the wait for a live standby's next value too soon. | That wait counts from the last value's arrival. |
 | 9300702 | A standby on another count sent cues but no picture, so it never showed as misaligned. Each of the lead's next cues then brought `renumbered`. | A standby's cue that is over 30 s ahead of the lead's times is left out. |
 
 **Test.** Each seed has one, in `internal/check/sim/rare_events_test.go`.

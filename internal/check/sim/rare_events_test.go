@@ -268,3 +268,26 @@ faults:
   - {do: exit, sources: {name: spare}, at: 13.507s, for: 9.085s}
   - {do: stall, sources: {name: spare, track: video}, at: 16.427s}`)
 }
+
+func TestStateDoesNotGoBackAtAFailoverJustAfterAPause(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r5, r2], cost: 5, rtt: 12ms}
+    - {between: [r1, r5], rtt: 4ms}
+    - {between: [r4, r5], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 51.2kbit
+    group: 2s
+    frames: 50
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1]}
+      - {name: spare, at: [r2], skew: 255ms}
+viewers:
+  - {at: [r4], join: 2.664s}
+faults:
+  - {do: pause, relays: [r1], at: 13.172s, for: 780ms}`)
+}
