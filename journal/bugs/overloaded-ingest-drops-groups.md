@@ -11,4 +11,11 @@
 
 **Cause.** 200 feeds need six cores, and the ingest got 2.2. It took them all.
 
-**Not tried.** Refusing new feeds while the ingest is short of CPU, which would spare those on the air.
+**Tried.** Refusing new feeds for 2 s after any timer of the ingest's is 30 ms late. Each build ran once at each size, on four shared cores, with senders that gave up after three tries.
+
+| Feeds | Refused | Groups dropped | Without it |
+|---|---|---|---|
+| 20 | 0 | 0 | 0 |
+| 200 | 99 | 543 | 1,041 |
+
+At 200 the viewers got no frame either way. Senders come faster than their load shows, so too many are in before the first refusal. A stricter rule would refuse an encoder that restarts on a busy machine, which works today. It was undone.
