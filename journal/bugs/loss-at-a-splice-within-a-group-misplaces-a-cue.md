@@ -17,3 +17,5 @@ A cue for 2 s after the splice was put on a picture 1 s too early, in HLS too. N
 
 **Tried.** Holding its input after a lossy step until the partner's word of the step comes, and taking that shift. The sound was then in step in all eight cases, though two still lost 0.3 and 0.7 s beyond the cut group.
 But that word comes 3.7 s after the splice. When both receivers have the loss, as when it is upstream, each waits for the other: viewers then lacked 4 s of pictures and 4 s of sound, in place of 2 s and none. A receiver can't tell the two cases apart in time, and the second is the commoner, so it was undone.
+
+**No bug.** The same tester's stories lacked a cue after a loss at both receivers. In the one that repeats, both of its announcements, at 27.5 and 28 s, lay in a hole from 26 to 28.5 s, so it never reached either.

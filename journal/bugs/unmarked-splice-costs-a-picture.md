@@ -18,7 +18,7 @@ It now finds the size from the first two packets, and refuses only input that do
 **Test.** `TestTheRecipesLoseNoPictureAtASplice` and `TestTheRecipesLoseNoPictureThatFillsItsLastPacketAtASplice` in `internal/clients/grouping`, and `TestAJumpIsMarkedAndIsHiddenOnlyAfterAWholePicture` in `internal/format/mpegts`.
 
 **Cost.** A receiver has two more processes. Where a picture fills its last packet and the table doesn't show the splice, the packets are those of a longer picture that lost its end.
-Only a decoder could tell, so its group is dropped. A feed in another codec, such as MPEG-2, is not mended.
+Only a decoder could tell, so its group is dropped, and `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` is marked as expected to fail. A feed in another codec, such as MPEG-2, is not mended.
 
 **What failed**, with ffmpeg 5.1 alone, on those segments and on 12 feeds that each lost seven packets from within a picture:
 
