@@ -1,20 +1,16 @@
-# A keyframe that is forced late in a group costs a long group of sound
+# A keyframe that is forced late in a group costs a long group of sound (open)
 
 **Found by** the random stories of `test/feeds`.
 
-**How it showed.** A keyframe 1.8 s into a group restarts the interval. Viewers lack 1.8 s of pictures, and can lack 3.8 s of sound.
+**How it shows.** A keyframe 1.8 s into a group restarts the interval. Viewers lack 1.8 s of pictures, and can lack 3.8 s of sound.
 
 **Cause.** The open group of sound runs on to the first new boundary, and outlasts the budget.
 
 **Tried.** Ending that group after one and a half periods cut the loss to 0.8 s. But the sound after it is then never sent, also to HLS and to viewers whose budget has room, who lose none now. And no skipped number shows the hole, so browsers would [play the sound early](splice-a-little-backwards-costs-a-group.md). It was undone.
 
-**Fix.** Where the timestamps would give one number to over a group and a half, the new boundaries take the next. The time between the old boundary and the new then has a number of its own, with a short group of sound and no pictures.
-That [once split a pair](moved-keyframes-darken-a-channel.md). Receivers have since learnt to take their partner's numbers, or the channel's last.
+**Tried.** Giving the time between the old boundary and the new a number of its own, with a short group of sound. No sound was lost. But the numbers then ran one above the timestamps for good, and whatever numbered by timestamps again was a group behind.
+An independent test of the connectors found that a later restart of the receiver or the encoder was dark for 24 s, in 12 runs of 12 of one story. A receiver that started after a backward splice also disagreed with its partner until it heard of it, in 14 cases of 21. It was undone.
 
-**Test.** `TestAKeyframeForcedLateInAGroupCostsNoSound` in `test/feeds`. The stories beside it restart a receiver afterwards: with a partner, alone, and beyond a cut.
-Three tests of the cutter demanded that a receiver which starts after such a splice agree with no word from its partner. They now give it that word. Two demanded that the lost pictures leave no number out, and now demand just that one.
+**Test.** `TestAKeyframeForcedLateInAGroupCostsNoSound` in `test/feeds` is marked as expected to fail. The stories beside it restart a receiver or the encoder afterwards.
 
-**Cost.** A receiver that starts after such a keyframe, and hears of no partner or earlier count, is one number lower until it does. The same goes for a splice that moves the keyframes 0.12 to 0.8 s earlier.
-`TestReceiversAgreeAfterASpliceWithNoWordOfEachOther` keeps those three tests' old demand. All 21 of its cases passed before the fix, and 14 are now marked as expected to fail.
-
-**Open.** The pictures between the two boundaries are still lost, since they don't begin with a keyframe. A receiver whose first keyframe is the forced one sends them, with the 0.2 s before that viewers have had. It did so before this fix too. `TestAReceiverThatStartsAtAForcedKeyframeShowsNoPictureTwice` is marked as expected to fail.
+A receiver whose first keyframe is the forced one also sends 0.2 s of pictures that viewers have had. `TestAReceiverThatStartsAtAForcedKeyframeShowsNoPictureTwice` is marked too.

@@ -24,4 +24,3 @@ That group is either too long for a default budget, or has a hole. Sharing the 1
 **Weighed, and not built.** Ending the sound's group on the old grid would lose 1.6 s of it and not 3.6 s. But no skipped number would show the hole, and browsers play sound end to end, which would put it ahead of the picture.
 
 **Narrowed since.** Where the publisher sees the step itself, it [shifts the times](../numbering.md) and nothing is lost (`TestAStepInAFeedThatFlowsOnCostsNothing`). ffmpeg hides the step, so the marked test stays for feeds that pass through it.
-The time between the two boundaries now has [a number of its own](keyframe-forced-late-costs-a-group-of-sound.md), so sound has no long group.

@@ -15,16 +15,25 @@ func (st *station) restartInterval() {
 
 var lateInAGroup = []time.Duration{1100 * ms, 1500 * ms, 1800 * ms}
 
+func (st *station) forceKeyframes(at time.Duration) {
+	st.backup.kill()
+	st.main.skew = 400 * ms
+	for range 3 {
+		st.play(at)
+		st.restartInterval()
+		st.play(10 * s)
+	}
+}
+
+func TestAKeyframeForcedPastTheMiddleOfAGroupCostsNoSound(t *testing.T) {
+	each(t, lateInAGroup[:2], (*station).forceKeyframes)
+}
+
+// The group of sound that is open when the boundaries move runs on to the next new one, and outlasts the budget.
 func TestAKeyframeForcedLateInAGroupCostsNoSound(t *testing.T) {
-	each(t, lateInAGroup, func(st *station, at time.Duration) {
-		st.backup.kill()
-		st.main.skew = 400 * ms
-		for range 3 {
-			st.play(at)
-			st.restartInterval()
-			st.play(10 * s)
-		}
-	})
+	t.Parallel()
+	knownbug.Always(t, `audio lacks 11\.9\d*s to 15\.\d+s`)
+	onAir(t, pal, usualStart, func(st *station) { st.forceKeyframes(1800 * ms) })
 }
 
 func TestReceiversThatRestartAfterSuchKeyframesStayAPair(t *testing.T) {
@@ -77,5 +86,15 @@ func TestALoneReceiverThatRestartsAfterSuchAKeyframeKeepsItsNumbers(t *testing.T
 		st.play(15 * s)
 		st.viewer.excuse(st.encoder.groupBegan(), st.now()+3*s)
 		st.main.start()
+	})
+}
+
+func TestAnEncoderThatRestartsLongAfterSuchAKeyframeIsLive(t *testing.T) {
+	each(t, []time.Duration{s, 1500 * ms, 2 * s, 2500 * ms, 3 * s}, func(st *station, away time.Duration) {
+		st.play(1600 * ms)
+		st.viewer.excuse(st.encoder.groupBegan(), st.now()+2*s)
+		st.restartInterval()
+		st.play(19 * s)
+		st.restartEncoder(away, fromStart)
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
@@ -26,7 +25,6 @@ type fakeFeed struct {
 	soundShift           func(n int) float64
 	sound                codecs.Codec
 	rate                 FrameRate
-	partner              *recorder // the pictures of a receiver that is on the air
 }
 
 const fakeStart = 1000 * time.Second
@@ -61,7 +59,7 @@ func (f fakeFeed) cut(t *testing.T) (video, audio *recorder) {
 	}
 	pictures, sound := &fmp4.Track{ID: 1, Timescale: 90000, Codec: &codecs.H264{}}, &fmp4.Track{ID: 2, Timescale: 48000, Codec: f.sound}
 	cutter, fragment := New(2*time.Second, slog.New(slog.DiscardHandler)), 0
-	cutter.FrameRate, cutter.Partner = f.rate, func() client.Partner { return f.partner.word(fragment) }
+	cutter.FrameRate = f.rate
 	video, audio = &recorder{name: "video", fragment: &fragment}, &recorder{name: "audio", fragment: &fragment}
 	cutter.AddTrack(pictures, video.name, video)
 	cutter.AddTrack(sound, audio.name, audio)
@@ -336,20 +334,11 @@ func agree(t *testing.T, a, b *recorder) {
 	}
 }
 
-// word returns what the mesh knows of a receiver's pictures, some milliseconds into the feed. It may be called on nil.
-func (r *recorder) word(at int) (known client.Partner) {
-	for i := 0; r != nil && i < len(r.ended) && r.ended[i] <= at; i++ {
-		first := r.groups[i][0]
-		known = client.Partner{Seq: r.seqs[i], Timestamp: first.Track.Time(first.DTS), Current: true}
-	}
-	return known
-}
-
 func TestReceiversAgreeAfterASplice(t *testing.T) {
 	for _, moved := range []float64{-0.4, -0.12, -0.03, 0.03, 0.12, 0.4} {
 		splice := func(n int) float64 { return moved * min(max(float64(n-170)/20, 0), 1) }
 		through, _ := fakeFeed{to: 25, shift: splice}.cut(t)
-		after, _ := fakeFeed{from: 13, to: 25, shift: splice, partner: through}.cut(t)
+		after, _ := fakeFeed{from: 13, to: 25, shift: splice}.cut(t)
 		agree(t, through, after)
 	}
 }
@@ -357,8 +346,8 @@ func TestReceiversAgreeAfterASplice(t *testing.T) {
 func TestTheSoundOfAPairAgreesAfterASpliceAndLosesNothing(t *testing.T) {
 	for _, moved := range []float64{-0.75, -0.4, -0.12, 0.12, 0.4, 0.55} {
 		splice := func(n int) float64 { return moved * min(max(float64(n-150)/45, 0), 1) }
-		pictures, through := fakeFeed{to: 25, shift: splice}.cut(t)
-		_, after := fakeFeed{from: 13, to: 25, shift: splice, partner: pictures}.cut(t)
+		_, through := fakeFeed{to: 25, shift: splice}.cut(t)
+		_, after := fakeFeed{from: 13, to: 25, shift: splice}.cut(t)
 		if agree(t, through, after); len(through.lacks(11)) > 0 {
 			t.Errorf("moved by %v s, the sound lacks groups %v", moved, through.lacks(11))
 		}

@@ -36,11 +36,10 @@ func TestTheFirstGroupAfterASpliceBackwardsIsSentAsItIsMade(t *testing.T) {
 					t.Errorf("%d pictures from %d: group %d was held for %v", pictures, from, video.seqs[i+2], held)
 				}
 			}
-			// Number 6 stands for the time from the old boundary to the new, which has no keyframe.
-			if !slices.Equal(video.lacks(12), []uint64{6}) || len(audio.lacks(12)) > 0 {
-				t.Errorf("%d pictures from %d: the tracks lack %v and %v", pictures, from, video.lacks(12), audio.lacks(12))
+			if len(video.lacks(11))+len(audio.lacks(11)) > 0 {
+				t.Errorf("%d pictures from %d: the tracks lack %v and %v", pictures, from, video.lacks(11), audio.lacks(11))
 			}
-			laterVideo, laterAudio := fakeFeed{from: 15, to: 25, shift: shift, partner: video}.cut(t)
+			laterVideo, laterAudio := fakeFeed{from: 15, to: 25, shift: shift}.cut(t)
 			agree(t, video, laterVideo)
 			agree(t, audio, laterAudio)
 		}
@@ -54,7 +53,7 @@ func TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn(t *testing.T) 
 	spliced := append(feed(t, "96x64", 8, 1000, options), feed(t, "96x64", 7, 1007.6, options)...)
 	tracks, _ := mustReceive(t, spliced, ffmpegtest.Recipe(t, "COPY"))
 	video := tracks[0]
-	if !slices.Equal(video.seqs, []uint64{500, 501, 502, 503, 505, 506}) || len(video.groups[3]) < 50 {
+	if !slices.Equal(video.seqs, []uint64{500, 501, 502, 503, 504, 505}) || len(video.groups[3]) < 50 {
 		t.Fatalf("the picture has groups %v", video.seqs)
 	}
 }
