@@ -18,3 +18,6 @@
 **Test.** Each seed has one, in `internal/check/sim/rare_events_test.go`.
 
 **Cost.** The two waits above, and one more report when events wait for a group of media. Behind a slow link, a lost standby's last state is served less readily.
+
+**Still open.** With those fixed, 1 of 2,500 fresh runs with mixed sources lost an event, and none of 2,500 with declared ones. After `renumbered`, a caption that is made within a skew of the last one delivered passes for the old count's (seed 9600252).
+Sparing those of the last one's source, as cues are spared, did not mend it, and was undone. `TestTheFirstCaptionAfterARenumberingComes` is marked as expected to fail.

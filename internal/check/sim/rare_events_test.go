@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
 
 // The sweeps with events and mixed sources found these.
 
@@ -290,4 +294,29 @@ viewers:
   - {at: [r4], join: 2.664s}
 faults:
   - {do: pause, relays: [r1], at: 13.172s, for: 780ms}`)
+}
+
+func TestTheFirstCaptionAfterARenumberingComes(t *testing.T) {
+	knownbug.Always(t, `event lost at .* caption 126`)
+	if r, err := Run("scenario", `
+events: true
+mesh:
+  links:
+    - {between: [r3, r0], rtt: 10ms}
+channels:
+  - path: news/one
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], guessed: true}
+      - {name: spare, at: [r0], skew: 436ms}
+viewers:
+  - {at: [r0], join: 26.14s}
+faults:
+  - {do: drop, sources: {name: main}, at: 24.671s, for: 3.89s}
+  - {do: renumber, sources: {name: spare}, at: 17.389s, for: 20.017s}`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
 }
