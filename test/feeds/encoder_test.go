@@ -110,6 +110,15 @@ type arrival struct {
 	at time.Duration
 }
 
+// earlySound is what a receiver does with sound that comes before its first keyframe.
+type earlySound int
+
+const (
+	dropped earlySound = iota
+	passed
+	kept // until it has passed that picture on
+)
+
 // receiver is a publisher, with what MPEG-TS does to its samples.
 type receiver struct {
 	st      *station
@@ -119,9 +128,11 @@ type receiver struct {
 	encoder *encoder
 	skew    time.Duration
 	deaf    bool
+	early   earlySound
 	afresh  bool                    // its times count from its connection
 	loses   func(*fmp4.Sample) bool // optional; it may also change a sample
 	coming  []arrival
+	kept    []fmp4.Sample
 
 	source *grouping.Source // nil while it is down
 	clock  *time.Duration   // the latest timestamp, counting on across wraps
@@ -184,7 +195,12 @@ func (r *receiver) take(sample fmp4.Sample) {
 			sample.Duration = uint32(next.DTS - held.DTS)
 		}
 	}
-	if r.held != nil {
+	if r.held != nil || r.early == passed {
 		r.st.must(r.source.Write([]fmp4.Sample{sample}))
+	} else if r.early == kept {
+		r.kept = append(r.kept, sample)
+	}
+	for ; sample.Track.Codec.IsVideo() && len(r.kept) > 0; r.kept = r.kept[1:] {
+		r.st.must(r.source.Write([]fmp4.Sample{r.kept[0]}))
 	}
 }

@@ -97,3 +97,39 @@ func TestAPictureThatMissesAWholeRunOfItsEncoderIsInStep(t *testing.T) {
 		}
 	}
 }
+
+// startBeforeAStep has the standby start after the last keyframe before it. The picture shows the step first.
+func (st *station) startBeforeAStep(before, by time.Duration, early earlySound) {
+	st.backup.kill()
+	st.play(6*s - before)
+	st.backup.start()
+	st.backup.early = early
+	st.play(before)
+	st.encoder.splice(by)
+	first := st.encoder.next()
+	st.backup.loses = func(sample *fmp4.Sample) bool { return !sample.Track.Codec.IsVideo() && sample.PTS() < first+100*ms }
+	st.play(200 * ms)
+	st.backup.loses, st.backup.early = nil, dropped
+	st.failOver()
+	st.viewer.wantInStep(0)
+}
+
+func TestAReceiverThatStartsJustBeforeAStepIsInStep(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{-time.Hour, -20 * s, time.Hour} {
+		for _, before := range []time.Duration{400 * ms, 1600 * ms} {
+			for _, early := range []earlySound{passed, kept} {
+				t.Run(fmt.Sprint(by, " ", before, " ", early), func(t *testing.T) {
+					t.Parallel()
+					onAir(t, pal, usualStart, func(st *station) { st.startBeforeAStep(before, by, early) })
+				})
+			}
+		}
+	}
+}
+
+func TestAReceiverThatStartsJustBeforeASmallStepIsInStep(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `the sound is 5\.\d+s from|audio (has .* twice|lacks)`)
+	onAir(t, pal, usualStart, func(st *station) { st.startBeforeAStep(400*ms, -6*s, passed) })
+}

@@ -1,0 +1,11 @@
+# A jump in a pause is dark for 22 s more, if MP4 comes a group at a time
+
+**Found by** an independent test of the connectors.
+
+**Open.** It also shows at 62320af6.
+
+**How it shows.** The documented MP4 pipeline is given `frag_keyframe` in place of `-frag_duration 1`. The feed pauses for 2 s, and returns 5 s or an hour ahead. Viewers lose 26 to 28 s. They lose 4 s with the pause alone, or with the documented options, and 2 s with the jump alone.
+
+**Cause.** The shift takes out the pause as well as the jump (-7 s for a jump of 5 s), so the source is 2 s late until it is pardoned. Probably `pause` finds no silence, as it subtracts the length of the sample that ffmpeg has stretched.
+
+**Test.** None yet.
