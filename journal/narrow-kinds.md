@@ -125,7 +125,7 @@ From seed 1160000000, nine of 12,000 seeds of `-floor` fail. One is beyond any m
 
 62320af6 passes 06866 and 11236. Of 100 scenarios near each it fails 2 and 3, where a later build failed 2 and 1.
 
-Since then 06999 is [mended](bugs/two-edges-fill-a-link-with-two-sources.md), and 11236 passes. Three more were traced.
+Since then a fix for 06999 [has failed](bugs/two-edges-fill-a-link-with-two-sources.md), and 11236 passes. Three more were traced.
 
 | Seed ends in | Trace |
 |---|---|
@@ -133,4 +133,4 @@ Since then 06999 is [mended](bugs/two-edges-fill-a-link-with-two-sources.md), an
 | 02090 | Both tracks miss a batch at once. The video's copy crosses first, and the sound's is skipped. |
 | 08131 | The video leaves the slow source, and its copy takes the room. The sound stays, and comes after 3.13 s. |
 
-Asking every standby at once was tried on the six that still fail. It mended only 06866, and [made `-narrow` worse](bugs/four-seeds-of-the-sweep-with-events.md).
+Asking every standby at once was tried on the other six. It mended only 06866, and [made `-narrow` worse](bugs/four-seeds-of-the-sweep-with-events.md).

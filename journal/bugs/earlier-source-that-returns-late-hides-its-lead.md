@@ -18,7 +18,7 @@ One crowded seed in 20,000 fell in between, and ae1f77f5 fails it too. The test 
 **A line-up does not help.** It names the pair, and not its skew. A pair that was always so sends the same, and the relays that saw the lead may have restarted.
 The only safe rule holds 0.5 s against every first group of every pair, which makes a quarter of first viewers wait for the next.
 
-**The first group is fixed since.** A later start is only a cost, so an edge now holds 0.5 s against a group that was over before it watched (`unwitnessed` in `dating/skew.go`). Of 300 scenarios nearby, 220 failed and none does now.
+**The first group is fixed since.** A later start is only a cost, so an edge now holds 0.5 s against a group that was over before it watched (`Unwitnessed` in `dating/skew.go`). Of 300 scenarios nearby, 220 failed and none does now.
 A quarter of the newcomers who are an unwatched pair's first then wait for the next group, which is under 0.5 s and the skew away. Viewers who resume are spared, and so is a pair that another edge has measured.
 Holding it against every first group was tried first, and cost a budget of 3 s the first group of a new pair (`TestAShortBudgetHasRoomForTheFirstGroupsOfASkewedPair`).
 

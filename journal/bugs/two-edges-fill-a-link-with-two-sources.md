@@ -1,4 +1,4 @@
-# Two edges fill a narrow link with a source each (open in part)
+# Two edges fill a narrow link with a source each (open)
 
 **Found by** a sweep of the simulator, seed 1160006999 with `-floor`.
 
@@ -6,11 +6,7 @@
 
 **Cause.** Each edge ranks sources by itself, so the farther starts on the main source. Both copies are primary, and the link sheds one's groups.
 
-**Fix.** The ranking alone fails, and reports don't say which source a link already carries. They do say where frames wait. So a cold edge leaves a route whose group is overdue at a link, for one that crosses it and has that group
-(`startsUnqueued` in `splice/start.go`). Of 200 scenarios nearby, 120 failed and 11 do now. Without waiting until the group is overdue it was 2, but any brief queue could then start a joiner on the standby.
+**Tried, and undone.** Reports don't say which source a link already carries, but they do say where frames wait. So a cold edge left a route whose group was overdue at a link, for one that crosses it and has that group.
+Of 200 scenarios nearby, 11 failed in place of 120. But a lone joiner behind a narrow link sees the same, and then skipped a group with no other fault. That broke four of 6,000 seeds of `-narrow`, and about half of the scenarios near each.
 
-**Cost.** Such a joiner starts on a standby, and may be moved back later.
-
-**Still open.** If the joiner comes while nothing waits at the link, its edge sees what it would behind a wide one, where it must take the cheaper source.
-
-**Test.** `TestTwoEdgesBehindANarrowLinkDoNotFillItWithTwoSources` in `internal/check/sim`, with that case marked as expected to fail.
+**Test.** `TestTwoEdgesBehindANarrowLinkDoNotFillItWithTwoSources` in `internal/check/sim` is marked as expected to fail. The simulator's `joiner-behind-a-narrow-link-keeps-its-source` is one of those four.

@@ -104,7 +104,7 @@ func (e *Edge) Date(c *Feed, g *feed.Copy) (born time.Time, doubt time.Duration)
 	own := e.ownBirth(c, g)
 	// The lag of a source that has no cover may include its long frame.
 	born = e.Born(c.Clock, g.Seq, own.Add(min(c.Birth(g).Sub(own)-c.Report.Lag, 0)-e.eventLag(c)))
-	if e.unwitnessed(born) {
+	if e.Unwitnessed(born) {
 		return born, maxSkew
 	}
 	return born, e.doubt(g.Seq, born, own.Sub(born))

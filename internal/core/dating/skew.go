@@ -188,9 +188,9 @@ func (e *Edge) notePartners() {
 		slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return other(c.Source.Name) })
 }
 
-// unwitnessed reports whether a newcomer's first group was over before any edge watched its pair. The earlier source may
+// Unwitnessed reports whether a newcomer's first group was over before any edge watched its pair. The earlier source may
 // have come back a little late since, and then passes for the later one. The next group is never far off when that matters.
-func (e *Edge) unwitnessed(born time.Time) bool {
+func (e *Edge) Unwitnessed(born time.Time) bool {
 	return e.paired && !e.position.Started && !e.watched && !e.track.Resumes() && born.Add(e.LikelyPeriod()).Before(e.Since)
 }
 

@@ -115,6 +115,9 @@ func (s *Splicer) margin(c *candidate) time.Duration {
 		return c.Want.Margin
 	}
 	head := &feed.Copy{Seq: c.Report.Head, Born: c.Report.Born.Add(c.Shift)}
+	if born, _ := s.edge.Date(c.Feed, head); s.edge.Unwitnessed(born) { // its doubt must not cost the groups that follow
+		head.Seq, head.Born = s.edge.Stride.Next(head.Seq), head.Born.Add(s.edge.LikelyPeriod())
+	}
 	margin := min(max(head.Born.Sub(s.bornOf(c, head)), 0)+s.edge.Cover+s.lineMargin(), s.budget)
 	if margin > c.Want.Margin || margin < c.Want.Margin-2*step {
 		return margin.Truncate(step) + step

@@ -182,14 +182,6 @@ func (s *Splicer) startsInStep(_ time.Time, c *candidate) bool {
 		c.healthy() && c.Report.Steady && s.edge.Trails(c.Feed) <= inStep
 }
 
-// startsUnqueued reports whether the active route's group is overdue at a link that c's has crossed.
-// An edge nearer to that link may be on c's source, and it has no room for both.
-func (s *Splicer) startsUnqueued(now time.Time, c *candidate) bool {
-	a := s.active
-	return a.queuesWith(c) && a.ownDelay(now) > lateAllowance && !a.insisted() &&
-		c.Source != a.Source && c.healthy() && c.Aligned() && !c.queues() && c.Finished(a.InProgress()) && !s.failsJoiner(now, c)
-}
-
 // bestProgressing returns the best-ranked route whose source is getting on,
 // preferring one that keeps to its own time.
 func (s *Splicer) bestProgressing(now time.Time, among []*candidate) *candidate {
