@@ -79,6 +79,17 @@ The library's rows were run again in the same way, once [a small lead](bugs/a-fu
 | Leads by 500 ms | 75 | 14 or 15 | 50 (53%) | 0 |
 | Lags by 500 ms | 75 | 0 | 57 (60%) | 0 |
 
+All rows were run a last time at the round's end, with the kill 0.3 s before a group's end, or for whole groups 50 ms after its start. Each build admitted the same in its three runs.
+
+| Delivery | Standby | dcde4000 admitted | Harmed | Admitted now | Harmed |
+|---|---|---|---|---|---|
+| Ahead | In step | 75 (79%) | 0 | 75 (79%) | 0 |
+| Ahead | Leads by 100 ms | 75 | 0 | 59 (62%) | 0 |
+| Ahead | Leads by 500 ms | 75 | 17 or 18 skipped | 50 (53%) | 0 |
+| Ahead | Lags by 500 ms | 75 | 0 | 57 (60%) | 0 |
+| Whole | In step | 42 (44%) | 0 | 42 (44%) | 0 |
+| Whole | Lags by 500 ms | 42 | 11 resumed late | 19 (20%) | 0 |
+
 In virtual time, a pair of edges for 74 each admits 79 in all with sources in step, 57 if the standby lags by 500 ms, and 48 if it leads by 450. Of whole groups it admits 46, or 19 with that lag.
 
 ## Viewers a core

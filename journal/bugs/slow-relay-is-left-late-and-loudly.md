@@ -11,7 +11,7 @@
 
 **Fix.** An overflow vouches for stolen time as a slow burst does (`room/backlog.go`). Glances go on until the brake is off (`admit/glance.go`). An abort closes the socket first (`qmux/abort.go`). Those who stay get 35%.
 
-Each row adds to those above. The figures are viewers who skipped, in one run each of a world that repeats. Seeds 2, 3 and 5 end before the scenario's crash.
+Each row adds to those above. The figures are viewers who skipped, in one run each. Seeds 2, 3 and 5 end before the scenario's crash.
 
 | | 68%, seed 0 | Seed 2 | Seed 3 | Seed 5 | 66%, seed 0 |
 |---|---|---|---|---|---|
@@ -20,6 +20,8 @@ Each row adds to those above. The figures are viewers who skipped, in one run ea
 | The brake comes off | 17 | 7 | 19 | 14 | 14 |
 | No FIN | 12 | 1 | 4 | 7 | 3 |
 | Fewer stay | 6 | 0 | 4 | 0 | 2 |
+
+Seeds 1 to 3 of the whole scenario, with all four changes, skipped 0, 3 and 0, and a host that halves at once 1.
 
 **Tests.** `TestStolenTimeCountsBeforeABurstIsLateIfTheMachineDropsPackets` in `internal/core/room`, `TestTheBrakeComesOffWhenMostOfACrowdHasLeft` in `internal/session/send`, and `TestAnAbortSendsOnlyAReset` in `internal/transport/qmux`.
 
