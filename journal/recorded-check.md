@@ -102,7 +102,7 @@ The changes to second copies, dating and ports with no `egress` were read, but h
 
 Another model ran that recorder on 039ceee9, with its rules unchanged. Of seeds 4401 to 4406, 4408 and 4409, four were clean. Half of all runs were void, on a starved machine, and were repeated.
 In 4401, [captions stayed at a relay that the video had left](bugs/captions-stay-at-a-relay-that-the-video-has-left.md). In 4405, [a publisher that had returned to its relay cut a group](bugs/publisher-that-returns-cuts-a-group-later.md).
-In 4403 and 4406, a taken source that had failed several times was not back after 25 s. The manual allows that wait, and the rule does not.
+In 4403 and 4406, a taken source that had failed several times was not back after 25 s. The manual allowed that wait, and the rule does not. It is [now shorter](bugs/taken-source-waits-minutes-to-return.md).
 
 Seven more runs had the browser library and @moq/net as viewers, in Chromium or Node. The library's picture and sound kept P1 to P4. Node's own delays make its three runs void for timing.
 
