@@ -21,3 +21,5 @@
 
 **Still open.** With those fixed, 1 of 2,500 fresh runs with mixed sources lost an event, and none of 2,500 with declared ones. After `renumbered`, a caption that is made within a skew of the last one delivered passes for the old count's (seed 9600252).
 Sparing those of the last one's source, as cues are spared, did not mend it, and was undone. `TestTheFirstCaptionAfterARenumberingComes` is marked as expected to fail.
+
+The next 2,500 lost one cue (seed 9800325), of a new count's first group, while the old count's source had stalled and still sent cues. No fix has been tried. `TestACueOfANewCountsFirstGroupComesBesideAStalledSource` is marked too.

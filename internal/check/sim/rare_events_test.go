@@ -320,3 +320,30 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+func TestACueOfANewCountsFirstGroupComesBesideAStalledSource(t *testing.T) {
+	knownbug.Always(t, `event lost at .* cue 61`)
+	if r, err := Run("scenario", `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 8ms}
+    - {between: [r2, r0], rtt: 4ms}
+    - {between: [r3, r0], rtt: 2ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 458ms, guessed: true}
+      - {name: spare, at: [r3], guessed: true}
+viewers:
+  - {at: [r1], join: 1.718s}
+faults:
+  - {do: stall, sources: {name: main, track: video}, at: 14.063s}
+  - {do: renumber, sources: {name: spare}, at: 14.129s}`, nil); err != nil || r.Breach != nil {
+		t.Error(err, r.Breach)
+	}
+}
