@@ -1,0 +1,19 @@
+# The survivors of half a site take too many movers, and their own viewers skip
+
+**Found by** [runs on real machines](../recovery.md), and again by `TestHalfASitesPauseLeavesTheOtherHalfPlaying`, in about one seed of four.
+
+**Cause.** With most neighbours silent, a relay took movers up to its limit for newcomers: from 625 viewers to 888 in 2 s. It then had to refuse the rest for as long as the pause lasted.
+Those refusals and that load together were more packets than its machine carried, and its queue overflowed for 3 s.
+
+**Fix.** In a full site, movers beyond the kept tenth and the reserve get nine tenths of the newcomers' room (`Room.Left`).
+
+| Five seeds each | Seeds in which the healthy relays' viewers skipped | Groups that the paused relays' viewers lost |
+|---|---|---|
+| Before | 1 | 2,700 to 3,000 |
+| No such movers once the queue overflows, which is too late | 1 | 2,700 to 3,000 |
+| **Nine tenths** | 0, and some froze in one | 3,400 to 3,600 |
+| Eight tenths | 0 | 4,200 to 4,300 |
+
+**Test.** That one, whose first seed fails without the fix. Five seeds are little evidence, so the known issue stays.
+
+**Cost.** More movers are refused while a site is that full, as the table shows. It has not run on real machines.
