@@ -95,3 +95,11 @@ Six sweeps of 101,200 seeds from 7,200,000,000 had four failures, on three seeds
 | 7200010044 | `-crowded` | P4: playback did not return after a signal (`TestPlaybackReturnsOverADetourAfterAnotherLinkWasOverfull`) |
 | 7200086153 | `-lineup`, and `-sources mixed` | P2: resumed late |
 | 7200087990 | `-sources mixed` | P1: a short group was delivered, which another source had whole. It passes with a line-up. |
+
+## The sweep at 30b9a990
+
+Six sweeps of 2,000 seeds from 8,860,000,000 had two failures, both `-crowded` and both P5. In 8860001828 [two overfull paths take turns](bugs/overfull-link-changes-source-or-wastes-room.md), as they do at 62320af6.
+`-narrow` failed 25 of 6,000, and so does 62320af6. `-floor` failed 1 of 2,000 (P2), and `-lossy` 2 of 1,000 (P5). Those were not traced.
+
+A few commits earlier, 6,000 seeds of `-narrow` from 8,830,000,000 had 38 failures, where 62320af6 has 36. Seed 8820001801 of `-sources mixed` [started a newcomer on a stray count](bugs/cold-edge-starts-on-a-stray-count.md), as 62320af6 does too.
+Its only other edge was behind a choked link. Sweeps in between found [a flag that was echoed](bugs/edge-and-ingress-echo-a-flag-for-ever.md).

@@ -13,6 +13,6 @@ Viewers then got `unavailable` or `renumbered` (P2, P4). Seeds 57 and 58 showed 
 
 **Cost.** If the channel's count has really gone, such a viewer is `renumbered` up to 3.5 s later. Newcomers at that edge wait with it, as they do at an edge that was playing.
 
-**Still open.** Both seeds still showed `renumbered` at a load average of 280, in runs that were void and had stalls of 20 s.
+**Still open.** Both seeds pass on real processes at a load average of 70, but still showed `renumbered` at a load average of 280, in runs that were void and had stalls of 20 s.
 An edge whose first viewers are all newcomers takes the stray count after 1.5 s, and keeps it. Viewers who later move between it and the others lose their place. `TestANewcomerDoesNotLeaveItsEdgeOnAStrayCount` is marked as expected to fail.
 Until it ends, a stall sends what a hung source does, and then the newcomer is owed the stray count within 3 s. Changing back afterwards would renumber a viewer whose source is sound.

@@ -44,3 +44,5 @@ Of 80 runs, on links of 59 to 95%, seven have an `unavailable`. Which seven depe
 | Giving up no group that has half its budget left | 5 |
 
 Neither is a cure, and neither was kept.
+
+**Also open.** In crowded seed 8860001828 the paths to both sources carry 90% of the channel, and the source changes four times in 30 s (P5). 62320af6 fails it too. It was not traced, and `TestTwoOverfullPathsDoNotTakeTurns` is marked.

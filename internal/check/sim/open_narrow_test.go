@@ -169,3 +169,36 @@ faults:
   - {do: truncate, sources: {name: spare}, at: 11.741s, finish: true}
   - {do: slow, links: [[r1, r0]], at: 4.791s, rate: 98.043kbit}
 `
+
+// Both ways to the edge carry 90% of the channel.
+func TestTwoOverfullPathsDoNotTakeTurns(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `P5 at .*the source changed 4 times with no fault in between`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r3, r1], rtt: 10ms}
+    - {between: [r4, r0], rtt: 12ms}
+    - {between: [r6, r0], cost: 100, rtt: 2ms}
+    - {between: [r7, r6], rtt: 8ms}
+    - {between: [r3, r6], rtt: 6ms}
+    - {between: [r4, r7], rtt: 2ms}
+    - {between: [r6, r5], rtt: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r7], skew: 33ms}
+      - {name: spare, at: [r4]}
+viewers:
+  - {at: [r4], join: 2.801s}
+  - {at: [r5], join: 14.571s}
+faults:
+  - {do: slow, links: [[r0, r4]], at: 12.074s, rate: 18.432kbit}
+  - {do: slow, links: [[r7, r6]], at: 11.927s, rate: 18.432kbit}
+`)
+}
