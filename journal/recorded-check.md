@@ -128,7 +128,7 @@ The author of the last changes to HLS ran seeds 5401 to 5420 once each, with the
 |---|---|
 | 5401, 5402 | Void: the recorder ran late 59 and 123 times. Among their many breaches, one listed HLS segment got 404. |
 | 5403 | A stock viewer's sound resumed 1.3 s late after a drain and a partition, with one hiccup of 99 ms near it. |
-| 5408 | **P1, with no hiccup.** A receiver restarted 2.2 s before its feed jumped 20 s ahead. It logged a shift of -20 s and then one of 20 s, and its sound's numbers were 10 too high. `misaligned` was raised. At the failover, viewers got up to 6 s of sound again. |
+| 5408 | **P1, with no hiccup.** A receiver restarted 2.2 s before its feed jumped 20 s ahead. It logged a shift of -20 s and then one of 20 s, and its sound's numbers were 10 too high. `misaligned` was raised. At the failover, viewers got up to 6 s of sound again. That is [fixed](bugs/step-ahead-in-a-receivers-first-seconds.md). |
 | 5409 | Viewers skipped one group, and three groups were cut with no fault. All but one cut were near hiccups of about 0.1 s. |
 | 5411 | Viewers resumed up to 0.9 s late in overlapping faults, and an edge still played a standby at the end. No hiccup was near. |
 | 5414 | Relays listed a route to an SRT source over 10 s after it went, around a cut of its ingress. No hiccup was near. |

@@ -133,3 +133,28 @@ func TestAReceiverThatStartsJustBeforeASmallStepIsInStep(t *testing.T) {
 	knownbug.Always(t, `the sound is 5\.\d+s from|audio (has .* twice|lacks)`)
 	onAir(t, pal, usualStart, func(st *station) { st.startBeforeAStep(400*ms, -6*s, passed) })
 }
+
+// The sound that waited for the first picture comes at once, so its pace is known later than the picture's.
+func TestAStepAheadInAReceiversFirstSecondsIsTakenOut(t *testing.T) {
+	t.Parallel()
+	for _, by := range []time.Duration{5 * s, 20 * s} {
+		for _, after := range []time.Duration{600 * ms, 1200 * ms, 1800 * ms, 2400 * ms} {
+			for _, early := range []earlySound{dropped, passed, kept} {
+				t.Run(fmt.Sprint(by, " ", after, " ", early), func(t *testing.T) {
+					t.Parallel()
+					onAir(t, pal, usualStart, func(st *station) {
+						st.backup.kill()
+						st.play(5500 * ms)
+						st.backup.start()
+						st.backup.early = early
+						st.play(500*ms + after)
+						st.backup.early = dropped
+						st.encoder.step(by)
+						st.failOver()
+						st.viewer.wantInStep(0)
+					})
+				})
+			}
+		}
+	}
+}

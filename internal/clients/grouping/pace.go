@@ -33,9 +33,10 @@ func (p *pace) take(end, length time.Duration, now time.Time) {
 
 // gain returns by how much a time that has come now is sooner than ever, or 0 if that shows nothing. An encoder
 // that holds some pictures back holds them longer when they are few, so the rate must have been even.
-func (p *pace) gain(at time.Duration, now time.Time) time.Duration {
+// live says that another track of the feed has shown it to be no file or opening burst.
+func (p *pace) gain(at time.Duration, now time.Time, live bool) time.Duration {
 	const evenRun = 8
-	if !p.steady || p.even < evenRun {
+	if !p.steady && !live || p.even < evenRun {
 		return 0
 	}
 	return p.zero.Sub(now.Add(-at))
