@@ -14,3 +14,5 @@ If runners were held up in between, over a hundred turns were taken on one free 
 **Test.** The same one, which then passed 750 times on those cores.
 
 **Cost.** One atomic addition a frame. A turn that sends nothing now gives its booking back.
+
+An independent reader saw that a turn with no write then gave those bytes back to the cores too, where they had never been booked. The two bookings are now kept apart. That showed in no run, and has no test.

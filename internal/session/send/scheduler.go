@@ -194,7 +194,8 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree
 			return
 		}
 		// The successor starts before this send does, so the port's time is booked now.
-		sub.prepaid = max(sub.nextWrite(), sub.gathered())
+		sub.packed = sub.nextWrite()
+		sub.prepaid = max(sub.packed, sub.gathered())
 		r.Book(8*float64(sub.prepaid), now)
 		since := later(sub.owedFrom, s.resumed)
 		if sub.waited = max(now.Sub(since), 0); !sub.cursor.Joining() {
@@ -217,7 +218,7 @@ func (s *scheduler) refund(sub *Subscription) {
 	s.meter.ForSend(func(r *room.Room, now time.Time) {
 		bits := 8 * float64(sub.prepaid)
 		if r.Book(-bits, now); sub.cursor.Line.Revocable {
-			r.Unpack(packing(sub.prepaid))
+			r.Unpack(packing(sub.packed))
 		}
 	})
 	s.addRunners(min(s.waiting(), 1))
