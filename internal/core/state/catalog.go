@@ -26,7 +26,7 @@ type Channel struct {
 // Supplied notes that a source has supplied a group of a media track.
 func (ch *Channel) Supplied(now time.Time, track string, source dating.SourceID) {
 	ch.Lead, ch.Flowing = source, now
-	ch.suppliers.set(track, source)
+	ch.suppliers.set(now, track, source)
 }
 
 // Forget notes that a track is no longer watched.
@@ -34,18 +34,28 @@ func (ch *Channel) Forget(track string) { ch.suppliers.forget(track) }
 
 // suppliers says which source supplied the latest group of each of a channel's watched tracks.
 type suppliers struct {
-	of      map[string]dating.SourceID
+	of      map[string]supplier
 	changes int
 }
 
-func (s *suppliers) set(track string, source dating.SourceID) {
-	if s.of[track] == source {
+type supplier struct {
+	source dating.SourceID
+	since  time.Time
+	runs   bool // it has supplied more than a cache would
+}
+
+func (s *suppliers) set(now time.Time, track string, source dating.SourceID) {
+	if s.of == nil {
+		s.of = map[string]supplier{}
+	}
+	switch last := s.of[track]; {
+	case last.source != source:
+		s.of[track] = supplier{source: source, since: now}
+	case !last.runs && now.Sub(last.since) > dating.UnknownSkew:
+		s.of[track] = supplier{source, last.since, true}
+	default:
 		return
 	}
-	if s.of == nil {
-		s.of = map[string]dating.SourceID{}
-	}
-	s.of[track] = source
 	s.changes++
 }
 
@@ -76,11 +86,15 @@ func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford fu
 	t.Channel.kinds.latest = base
 	inputs, sources := []*feed.Copy{base}, []dating.SourceID{from.Source}
 	newest := versionOf(from)
+	var earlier []dating.SourceID // connections of from's source that lack its last word
 	for _, c := range feeds {
 		if g := c.Hold.Latest(); c.Live() && single(g) && !slices.Contains(sources, c.Source) {
 			inputs, sources = append(inputs, g), append(sources, c.Source)
 			if versionOf(c).follows(newest) {
 				newest = versionOf(c)
+			}
+			if c.Source.Name == from.Source.Name && versionOf(from).follows(versionOf(c)) {
+				earlier = append(earlier, c.Source)
 			}
 		}
 	}
@@ -107,7 +121,13 @@ func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford fu
 		frames[i] = catalog.RenameSound(frame, names.Listed)
 	}
 	t.merger = merger{inputs, supply.changes, names, base, newest}
-	merged := catalog.Merge(frames, func(track string) int { return slices.Index(sources, supply.of[track]) })
+	merged := catalog.Merge(frames, func(track string) int {
+		by := supply.of[track]
+		if !by.runs && slices.Contains(earlier, by.source) {
+			return -1 // the source may have left that connection
+		}
+		return slices.Index(sources, by.source)
+	})
 	if names != nil {
 		merged = catalog.WithMain(merged, names.Main())
 	}
