@@ -165,7 +165,9 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A browser's track that has not started is called ended](bugs/track-that-has-not-started-is-called-ended.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A cancelled break is played](bugs/cancelled-break-is-played.md)
-- [A caption is lost between a reconnect and a crash (open)](bugs/caption-is-lost-between-a-reconnect-and-a-crash.md)
+- [A caption beyond a cut is overtaken by a later one (open)](bugs/caption-beyond-a-cut-is-overtaken.md)
+- [A caption is lost between a reconnect and a crash](bugs/caption-is-lost-between-a-reconnect-and-a-crash.md)
+- [A catalog goes back for a moment when its source changes relay](bugs/catalog-goes-back-when-a-source-changes-relay.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
@@ -173,7 +175,11 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A channel never ends after an ingress restarts in a mixed mesh](bugs/no-end-after-a-restart-in-a-mixed-mesh.md)
 - [A channel that ends while a transit relay is silent is `unavailable`](bugs/end-beside-a-silent-transit-relay-is-unavailable.md)
 - [A clean handover to a standby that started beyond a cut skips groups of an undeclared source (open)](bugs/handover-beyond-a-cut-skips-a-group.md)
+- [A client behind a balancer waits out a drain](bugs/client-behind-a-balancer-waits-out-a-drain.md)
+- [A client keeps newcomers out by reloading a playlist](bugs/playlist-loop-keeps-newcomers-out.md)
 - [A client that acknowledges only some packets grows a relay's memory without end](bugs/lost-packets-are-remembered-for-ever.md)
+- [A client that keeps reconnecting for the index keeps HLS players out](bugs/index-requests-keep-players-out.md)
+- [A cold edge starts on a misaligned source (open in part)](bugs/cold-edge-starts-on-a-stray-count.md)
 - [A confirmed take is lost when relays and publishers restart](bugs/take-is-lost-at-a-reboot.md)
 - [A congested receiver takes its feed for restarted, and doubles every cue](bugs/congested-receiver-passes-for-a-restart.md)
 - [A copy that is dropped during `Close` outranks the finish](bugs/copy-dropped-during-close-outranks-the-finish.md)
@@ -189,6 +195,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
 - [A cue comes twice while a pair has two shifts](bugs/cue-comes-twice-while-shifts-differ.md)
 - [A cue is misplaced by a step while the picture is out](bugs/cue-misses-a-step-while-the-picture-is-out.md)
+- [A cue loses its pre-roll (open)](bugs/cue-loses-its-pre-roll.md)
 - [A cue replaces or cancels another that only looks like it](bugs/one-cue-replaces-another.md)
 - [A cue that opens a step in the timestamps lands on another picture](bugs/cue-at-a-step-lands-on-another-picture.md)
 - [A cut ends one of two encoders that share a name](bugs/cut-ends-one-of-two-encoders-with-one-name.md)
@@ -260,6 +267,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A joiner's edge flips between a stalled count and a new one](bugs/joiners-edge-flips-between-two-counts.md)
 - [A joiner's first group is passed over, or kept too long](bugs/first-group-is-passed-over-or-kept-too-long.md)
 - [A joiner's second track skipped a group on a narrow link](bugs/joiners-second-track-skips-on-a-narrow-link.md)
+- [A jump in a pause is dark for 22 s more, if MP4 comes a group at a time](bugs/jump-in-a-pause-behind-whole-fragments-is-dark.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
 - [A keyframe that is forced late in a group costs a long group of sound (open)](bugs/keyframe-forced-late-costs-a-group-of-sound.md)
 - [A ladder at 29.97 fps ends when its first rendition stops](bugs/ladder-at-29.97-ends-when-its-first-rendition-stops.md)
@@ -282,6 +290,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A legal duplicate packet costs a group](bugs/legal-duplicate-packet-costs-a-group.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
+- [A line that is just too slow, or too long for its budget, brings nothing (open)](bugs/line-that-is-just-too-slow-brings-nothing.md)
+- [A line-up that lists `he-aac` refuses HE-AAC in ADTS](bugs/he-aac-in-adts-is-refused-by-the-line-up.md)
 - [A link of nine tenths carries too few groups of small frames](bugs/link-of-nine-tenths-carries-too-few-small-groups.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)
 - [A link that is too narrow for the channel changes source, or wastes room (open in part)](bugs/overfull-link-changes-source-or-wastes-room.md)
@@ -296,6 +306,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A lone source stays on an ingress whose link has slowed](bugs/source-stays-behind-a-slow-link.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
+- [A lone source's short group passed for whole if its frames came unevenly](bugs/uneven-frames-let-a-short-group-pass.md)
 - [A long group of state never crosses a full link](bugs/long-state-never-crosses-a-full-link.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
 - [A loss in a still picture passes for a repeat](bugs/loss-in-a-still-picture-passes-for-a-repeat.md)
@@ -328,11 +339,16 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A passing rise in the round trip brings a false `too long`](bugs/long-round-trip-brings-a-false-too-long.md)
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
+- [A paused stock source's captions pass for fresh](bugs/captions-behind-a-backlog-pass-for-fresh.md)
 - [A paused viewer's state track never ends](bugs/paused-viewers-state-track-never-ends.md)
 - [A period that is stated too long darkens a channel that has begun to play](bugs/period-stated-too-long-darkens-a-playing-channel.md)
 - [A picture that is lost at a step moves the healthy source](bugs/loss-at-a-step-moves-the-healthy-source.md)
+- [A picture that is out across two restarts returns late, and out of step for good](bugs/picture-that-misses-a-restart-returns-late.md)
+- [A picture that returns seconds after its sound loses lip sync for good](bugs/picture-that-returns-late-loses-lip-sync.md)
 - [A picture with 16 flagged or scrambled packets passes for whole](bugs/unreadable-packets-pass-for-whole.md)
+- [A planned move changes the source in mid-group](bugs/planned-move-changes-the-source-in-mid-group.md)
 - [A player starts with another language](bugs/default-sound-is-another-language.md)
+- [A playlist's start goes back after a short one](bugs/playlists-start-goes-back-after-a-short-one.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A port that drops packets delivers old groups on TCP (fixed; a few ms are left)](bugs/dropping-port-delivers-old-groups.md)
 - [A publisher exits when its relay answers late](bugs/publisher-exits-when-its-relay-answers-late.md)
@@ -340,6 +356,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A publisher replaces itself, and stops for good](bugs/publisher-replaces-itself.md)
 - [A publisher sends a copy to every relay that is cut off, and replaces itself without end](bugs/publisher-sends-a-copy-to-every-relay-that-is-cut-off.md)
 - [A publisher that has moved does not end its channel](bugs/publisher-that-has-moved-never-ends.md)
+- [A publisher that returns to its relay cuts a group 6 s later](bugs/publisher-that-returns-cuts-a-group-later.md)
 - [A punctual source of two frames a group is left as late](bugs/punctual-source-of-long-frames-is-left.md)
 - [A quick restart from a new UDP port loses one more group](bugs/quick-restart-on-a-new-udp-port-loses-a-group.md)
 - [A quick restart of a pair's encoder ends every viewer's subscription](bugs/encoder-restart-renumbers-a-pair.md)
@@ -347,6 +364,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A receiver of a feed over 20 Mbit/s fails to start](bugs/receiver-of-a-heavy-feed-fails-to-start.md)
 - [A receiver that is paused across its encoder's restart stays behind the clock](bugs/receiver-paused-across-a-restart-stays-behind.md)
 - [A receiver that restarts renumbers the healthy source](bugs/receiver-that-restarts-renumbers-its-partner.md)
+- [A receiver that starts just before a step back has its sound out by that step, for good](bugs/receiver-that-starts-before-a-step-loses-lip-sync.md)
 - [A receiver that starts while cut off from its partner never counts the wraps](bugs/receiver-that-starts-cut-off-misses-the-wraps.md)
 - [A referral that is no address crashes a Go viewer](bugs/a-bad-referral-crashes-a-go-viewer.md)
 - [A refused source binds the name `audio` to its language](bugs/refused-source-takes-the-name-audio.md)
@@ -356,9 +374,11 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A refused standby keeps its channel from ending](bugs/refused-source-keeps-the-channel-from-ending.md)
 - [A refused viewer waits up to 30 s though the relay has room again](bugs/refused-viewer-waits-though-there-is-room.md)
 - [A relay admits more viewers than it has memory for](bugs/admission-ignores-memory.md)
+- [A relay blames the viewer's line for its own drops](bugs/relay-blames-the-line-for-its-own-drops.md)
 - [A relay crashes when a publisher's source is not in its routing table](bugs/relay-crashes-on-a-source-that-is-not-listed.md)
 - [A relay gives no warning that a changed `address` waits for a restart](bugs/changed-address-waits-for-a-restart-unannounced.md)
 - [A relay refuses viewers with half of its port free, or movers by a hair](bugs/port-is-underrated-for-half-a-minute.md)
+- [A relay says `ended` while a source is live at a relay that its file lacks](bugs/unlisted-relays-source-is-called-ended.md)
 - [A relay that announces groups and sends none is left late](bugs/relay-that-only-announces-is-left-late.md)
 - [A relay that announces short groups and sends none is not left](bugs/relay-that-announces-groups-and-sends-none-is-not-left.md)
 - [A relay that drained, and is back beyond a cut, is not missed](bugs/drained-relay-that-returns-beyond-a-cut-is-not-missed.md)
@@ -367,6 +387,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay that is dropped from the mesh file in mid-handshake keeps its link](bugs/dropped-relay-keeps-its-link.md)
 - [A relay that is out of files raises no alert](bugs/a-relay-that-is-out-of-files-raises-no-alert.md)
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
+- [A relay that starts during another's removal ignores that one's takes](bugs/take-of-a-removed-relay-is-lost.md)
 - [A relay that starts serves an ended playlist's URL as live (open)](bugs/ended-playlist-is-live-at-a-relay-that-starts.md)
 - [A relay that starts serving a channel lacks recent groups that only the other source has (open)](bugs/starting-relay-lacks-the-other-sources-past.md)
 - [A relay that starts while its only peer hangs never becomes ready](bugs/relay-beside-a-hung-peer-is-never-ready.md)
@@ -375,6 +396,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay that was removed can still make passes (closed)](bugs/removed-relay-can-still-make-passes.md)
 - [A relay whose authority was removed stays linked](bugs/retired-authority-keeps-its-links.md)
 - [A relay whose peers all dial it is ready before it has a link](bugs/relay-whose-peers-only-dial-is-ready-with-no-link.md)
+- [A relay with an old mesh file hides a take from one that starts behind it](bugs/old-file-in-transit-hides-a-take.md)
 - [A relay's crash costs groups to the viewers of sources that never used it](bugs/a-crash-sends-every-source-to-its-other-relays-at-once.md)
 - [A relay's name is taken for a client's purpose](bugs/a-relays-name-is-taken-for-a-purpose.md)
 - [A relay's pause passes for a restart of every source](bugs/relays-pause-passes-for-restarts-of-sources.md)
@@ -382,7 +404,13 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A relay's restart, or a long outage, changes a viewer's language](bugs/restart-changes-a-viewers-language.md)
 - [A reload replaces a valid public certificate with an expired one](bugs/reload-takes-an-expired-public-certificate.md)
 - [A replaced publisher takes its name back](bugs/replaced-publisher-takes-its-name-back.md)
+- [A restart darkens a pair whose feed had become late](bugs/restart-after-a-pardoned-delay-is-dark.md)
 - [A restart during an ingress's outage keeps a channel from ever ending](bugs/restart-during-an-outage-keeps-a-channel-from-ending.md)
+- [A restart within one group loses the next group too](bugs/quick-restart-loses-its-first-group.md)
+- [A restore brings a retired signing key back](bugs/restore-revives-a-retired-key.md)
+- [A restore drops a token key that was copied as `hitless certs` says](bugs/restore-drops-a-key-that-was-copied-alone.md)
+- [A restored relay accepts revoked tokens if a relay has been added since](bugs/added-relay-hides-revocations.md)
+- [A retired channel raises `off_air` again at a relay that had the new file early](bugs/retired-channel-is-off-air-again.md)
 - [A retired channel raises `off_air` at a relay that restarts](bugs/retired-channel-is-off-air-after-a-restart.md)
 - [A revoked or expired token goes on playing behind nginx](bugs/revoked-token-plays-on-behind-nginx.md)
 - [A rise in bitrate leaves a relay overfull for good](bugs/a-risen-bitrate-overfills-a-relay.md)
@@ -401,7 +429,6 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A second track got no room at a failover on a narrow link](bugs/second-track-gets-no-room-at-a-failover.md)
 - [A second upgrade undoes a later take](bugs/second-upgrade-undoes-a-later-take.md)
 - [A second upgrade undoes a manual failover](bugs/saved-take-undoes-a-manual-failover.md)
-- [An upgrade of all relays at once undoes a take that followed a rollback](bugs/upgrade-all-at-once-undoes-a-take.md)
 - [A sender that restarts within a minute darkens the channel for up to a minute](bugs/sender-that-restarts-soon-darkens-the-channel.md)
 - [A sender that returns replays a cue whose picture has passed](bugs/returning-sender-replays-a-cue-that-has-passed.md)
 - [A short budget skips a group when a kept source's picture stops](bugs/short-budget-skips-when-a-kept-sources-picture-stops.md)
@@ -411,6 +438,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A sign of life follows a request's signal](bugs/sign-of-life-follows-a-signal.md)
 - [A site's edges fail back 16 s apart (not reproduced)](bugs/edges-fail-back-apart.md)
 - [A slow host gives stock viewers stale groups](bugs/slow-host-gives-stock-viewers-stale-groups.md)
+- [A slow relay is left late, and the leaving fills its port](bugs/slow-relay-is-left-late-and-loudly.md)
 - [A slow source is left late after a link was narrow](bugs/slow-source-is-left-late-after-a-link-was-narrow.md)
 - [A slow source is left too late for a busy edge](bugs/a-slow-source-is-left-too-late.md)
 - [A slow source without timestamps is served however late it runs](bugs/slow-source-without-timestamps-is-served-stale.md)
@@ -427,10 +455,12 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A source of single frames that has slowed twice is dated ever earlier](bugs/single-frames-that-slowed-twice-are-dated-ahead.md)
 - [A source of two frames a group that drops out in its first groups is taken for late](bugs/source-of-few-frames-that-drops-out-early-is-taken-for-late.md)
 - [A source of whole groups seems silent at its second group](bugs/source-of-whole-groups-seems-silent-at-its-start.md)
+- [A source of whole groups that was late for good was served up to 4 s after its 20 s](bugs/whole-groups-are-pardoned-a-group-late.md)
 - [A source stays on an ingress that is cut off, and the channel is dark](bugs/source-stays-on-a-cut-off-ingress.md)
 - [A source stays on its side of a cut that its relay does not count](bugs/source-misses-a-cut-that-its-relay-does-not-count.md)
 - [A source takes a relay that wakes for another side of a cut](bugs/source-takes-a-relay-that-wakes-for-another-side.md)
 - [A source that changes its relay loses a long group](bugs/sources-move-loses-a-long-group.md)
+- [A source that had moved was level with itself, and lost its lag](bugs/source-that-moves-is-level-with-itself.md)
 - [A source that is late for good keeps its viewers beside a punctual one](bugs/late-source-is-always-about-to-finish.md)
 - [A source that is stalled when it is first heard opens with an old group, which passes for fresh (partly open)](bugs/stalled-source-opens-with-an-old-group.md)
 - [A source that leaves its groups open goes dark after 128](bugs/open-groups-end-a-track.md)
@@ -444,6 +474,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A source whose numbers rise by more than one loses most groups](bugs/numbers-that-rise-by-more-than-one.md)
 - [A source whose relay is cut off exits as refused, though that relay takes its token](bugs/rejections-add-up-at-a-relay-that-is-cut-off.md)
 - [A source with long frames is hedged 300 ms too soon](bugs/long-frames-are-not-waited-for.md)
+- [A source with no clock stayed dark after its ingress had paused](bugs/clockless-source-stays-dark-after-its-ingress-paused.md)
 - [A source without timestamps that slows in its first groups is left late](bugs/source-that-slows-in-its-first-groups-is-left-late.md)
 - [A source's name may be blank, or end in a space](bugs/blank-source-name-is-accepted.md)
 - [A source's next group holds up the standby's copy of one that it gave up](bugs/next-group-holds-up-the-one-that-is-fetched-again.md)
@@ -459,6 +490,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A standby that is ahead at a heal renumbers viewers](bugs/standby-that-is-ahead-at-a-heal-renumbers-viewers.md)
 - [A standby that is numbered a few groups ahead takes a healthy channel off the air (partly open)](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md)
 - [A standby that joins costs viewers a group that a scene cut shortened](bugs/joining-standby-holds-up-a-scene-cut.md)
+- [A standby that leads sets its players' pace, and they freeze at a later fault](bugs/a-leading-standby-sets-the-players-pace.md)
+- [A standby that restarted after its partner's death was served over the budget](bugs/restarted-survivor-is-served-over-the-budget.md)
 - [A standby that starts a moment sooner names the sound](bugs/standby-that-starts-a-moment-sooner-names-the-sound.md)
 - [A standby with a wrong timescale takes a sound source off the air for good](bugs/standby-with-a-wrong-timescale-darkens-the-channel.md)
 - [A standby with earlier keyframes takes the viewers](bugs/standby-with-earlier-keyframes-takes-the-viewers.md)
@@ -476,12 +509,15 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A starved relay's own pauses contradicted a declared period (fixed)](bugs/relays-own-pauses-contradict-a-period.md)
 - [A steered hls.js loops its last two seconds in an outage](bugs/steered-hls-js-loops-in-an-outage.md)
 - [A steered hls.js stops at a short outage if its own relay is dead](bugs/steered-hls-js-ends-on-its-dead-relay.md)
+- [A step ahead in a receiver's first seconds put its sound out for good](bugs/step-ahead-in-a-receivers-first-seconds.md)
 - [A step in the timestamps misplaces a subtitle that is waiting](bugs/step-misplaces-a-waiting-subtitle.md)
 - [A step in the timestamps, or a reconnect, loses or moves a cue](bugs/step-or-reconnect-loses-a-cue.md)
 - [A stock WebSocket session stops after some channel changes](bugs/a-stock-websocket-session-stops-after-some-channel-changes.md)
+- [A stock application on QUIC that reads late gets stale groups](bugs/lagging-stock-application-on-quic-reads-old-groups.md)
 - [A stock player stays dark when its source starts a new count within a few seconds](bugs/stock-player-stays-dark-after-a-quick-recount.md)
 - [A stock source changes its language before its catalog (open)](bugs/stock-source-changes-language-before-its-catalog.md)
 - [A stock viewer is disconnected when its round trip rises](bugs/stock-viewer-is-cut-off-when-its-round-trip-rises.md)
+- [A stock viewer on TCP learns of its relay's crash after 15 s](bugs/stock-viewer-learns-of-a-crash-late.md)
 - [A stock viewer on TLS seems to get groups out of order](bugs/stock-viewer-on-tls-seems-to-get-groups-out-of-order.md)
 - [A stock viewer on a slow line resumes late after a fault early in a group](bugs/stock-viewer-on-a-slow-line-resumes-late.md)
 - [A stock viewer on a tight line skips its first groups](bugs/stock-joiner-on-a-tight-line-skips.md)
@@ -493,6 +529,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A stock viewer with a long budget has no signal for 20 s when its line collapses](bugs/long-budget-puts-off-the-signal.md)
 - [A stock viewer's raised budget has no room for a failover](bugs/raised-budget-has-no-room-for-a-failover.md)
 - [A stream key or a passphrase is logged after a small slip](bugs/stream-key-is-logged-after-a-slip.md)
+- [A stream skips a second copy that would fit (fixed)](bugs/stream-skips-a-second-copy-that-would-fit.md)
 - [A streaming stock viewer loses a track's first group](bugs/streaming-stock-viewer-loses-a-tracks-first-group.md)
 - [A streaming viewer who resumes skips a group, if the main source has just returned](bugs/streaming-viewer-skips-when-the-main-source-has-just-returned.md)
 - [A subtitle that the feed keeps sending vanishes](bugs/repeated-subtitle-vanishes.md)
@@ -514,6 +551,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A track of single pictures changes its source twice with no fault](bugs/first-pictures-change-the-source.md)
 - [A track that a connected source finished once is `ended` for good](bugs/finished-track-is-ended-for-good.md)
 - [A track that comes or goes makes a relay raise an HLS player's numbers](bugs/new-track-makes-hls-players-leap.md)
+- [A transit's crash cuts a group that could go on](bugs/transits-crash-cuts-a-group-that-could-go-on.md)
 - [A viewer can freeze when a crowded relay drains](bugs/viewer-freezes-at-a-crowded-drain.md)
 - [A viewer finds the one good relay of a long list late](bugs/long-list-of-silent-relays-is-searched-late.md)
 - [A viewer is never told of its token's expiry while one relay is away](bugs/expiry-is-not-reported-while-a-relay-is-away.md)
@@ -541,6 +579,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A viewer who was waiting misses the first captions of a burst](bugs/a-waiting-viewer-misses-the-first-captions.md)
 - [A viewer whose relay dies as the channel ends is never told `ended`](bugs/mover-is-never-told-that-the-channel-ended.md)
 - [A viewer with a budget of 3 s lost a group 8 s after a backlog](bugs/backlog-after-a-stalled-opening-teaches-a-short-period.md)
+- [A viewer with a short budget missed a new pair's first two groups](bugs/short-budget-misses-a-new-pairs-first-groups.md)
 - [A viewer with a short budget resumes late at an edge that lacked its channel](bugs/short-budget-resumes-late-at-a-cold-edge.md)
 - [A viewer with a short budget stays dark on a source that the others can use (open in part)](bugs/short-budget-among-longer-ones-stays-dark.md)
 - [A viewer with a short budget stays dark on a source that trails, and no risk is shown](bugs/short-budget-stays-on-a-source-that-trails.md)
@@ -548,6 +587,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A whole group is reset as `cut`, and sent again, for a fault in the next](bugs/whole-group-is-cut-for-a-fault-in-the-next.md)
 - [A whole group was passed over until playback was late](bugs/whole-group-is-passed-over-until-playback-is-late.md)
 - [A woken edge says `ended` of a source that has come back](bugs/woken-edge-says-ended.md)
+- [A world does not repeat on a busy machine](bugs/world-does-not-repeat-on-a-busy-machine.md)
 - [A wrong guess outvotes a declared period, and makes groups stale](bugs/guess-outvotes-a-declared-period.md)
 - [A wrong track that a source adds later takes the channel off the air](bugs/late-misfit-takes-the-channel-off-the-air.md)
 - [A young track waits longer for a silent source (fixed but for its first group)](bugs/young-track-waits-longer-for-a-silent-source.md)
@@ -564,8 +604,9 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [After one track drops out, a stock player never gets it back](bugs/stock-player-never-gets-one-track-back.md)
 - [After three short cuts, a clean exit never ends the channel](bugs/clean-exit-after-three-cuts-never-ends.md)
 - [After two brief stalls, a silent failover was 0.8 s late](bugs/long-silence-is-taken-for-a-brief-stall.md)
-- [An HLS feed that ffmpeg reads without `-re` is `unavailable`](bugs/hls-feed-without-re-misses-the-budget.md)
+- [An HLS feed that ffmpeg reads without `-re` is `unavailable` (open in part)](bugs/hls-feed-without-re-misses-the-budget.md)
 - [An HLS player stops between a relay that saw a discontinuity and one that missed it](bugs/hls-player-stops-between-relays-that-count-differently.md)
+- [An HLS player that is behind gets 404 at a relay with other viewers](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md)
 - [An HLS playlist panics once its numbers wrap](bugs/hls-playlist-panics-when-its-numbers-wrap.md)
 - [An HLS viewer who chooses another language freezes](bugs/hls-viewer-freezes-at-a-change-of-language.md)
 - [An RTMP sender that doesn't read is cut off](bugs/rtmp-sender-that-does-not-read-is-cut-off.md)
@@ -573,8 +614,9 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An RTP sender that numbers afresh is ignored](bugs/rtp-restart-is-taken-for-old-packets.md)
 - [An age leaves out the time that the first frame covers](bugs/age-leaves-out-the-first-frame.md)
 - [An earlier programme's finish ends one that crashed](bugs/earlier-finish-ends-a-programme-that-crashed.md)
-- [An earlier source that returns late hides its lead](bugs/earlier-source-that-returns-late-hides-its-lead.md)
+- [An earlier source that returns late hides its lead (open in part)](bugs/earlier-source-that-returns-late-hides-its-lead.md)
 - [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
+- [An edge and an ingress echoed a flag back and forth](bugs/edge-and-ingress-echo-a-flag-for-ever.md)
 - [An edge forgot the lead of a source that had gone (open in part)](bugs/survivor-loses-groups-within-the-budget.md)
 - [An edge that is cut off goes on saying `ended` after the source has returned](bugs/cut-off-edge-repeats-ended.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)
@@ -587,6 +629,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An encoder that restarts behind the manual's pipeline darkens the channel](bugs/restart-behind-ffmpeg-darkens-the-channel.md)
 - [An encoder that restarts with later boundaries is taken for up to 2 s late](bugs/restart-with-later-boundaries-passes-for-late.md)
 - [An encoder whose timestamps lose a few seconds over a restart is dark for 28 s more](bugs/encoder-that-loses-time-is-dark.md)
+- [An encoder's restart costs 2 s more sound than picture (open)](bugs/restart-costs-more-sound-than-picture.md)
 - [An ended programme's state is served in the next](bugs/ended-programmes-state-is-served.md)
 - [An idle session that was once told `unavailable` never gives way](bugs/session-that-was-told-unavailable-never-gives-way.md)
 - [An ingress that pauses while it drains costs a group](bugs/relay-that-pauses-in-a-drain-costs-a-group.md)
@@ -597,20 +640,25 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An older viewer gets a cue twice when the channel ends](bugs/older-viewer-gets-a-cue-twice-at-the-end.md)
 - [An only path that is 5% short delivers nothing](bugs/only-path-slightly-too-narrow-delivers-nothing.md)
 - [An opening group of long frames is dated by a later partner](bugs/opening-group-of-long-frames-is-dated-by-a-later-partner.md)
+- [An outage gives away the room of HLS players](bugs/outage-gives-away-the-room-of-hls-players.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
 - [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
+- [An overloaded ingest drops groups (open)](bugs/overloaded-ingest-drops-groups.md)
 - [An undeclared channel goes dark if its groups change length soon after a failover](bugs/standby-goes-dark-when-groups-change-length.md)
 - [An undeclared source is misdated in three ways](bugs/undeclared-source-is-misdated-in-three-ways.md)
 - [An undeclared source that falls to one frame a group loses a group (open)](bugs/fall-to-one-frame-a-group-loses-a-group.md)
 - [An undeclared source that sent whole groups at once lost its first](bugs/source-of-whole-groups-loses-its-first.md)
 - [An undeclared source's short group passes for whole if no standby has more (partly open)](bugs/undeclared-short-group-passes-for-whole.md)
+- [An upgrade of all relays at once undoes a take that followed a rollback](bugs/upgrade-all-at-once-undoes-a-take.md)
 - [An upgrade step does not say that it takes a channel off the air](bugs/upgrade-step-hides-its-outage.md)
 - [An upgrade under manual failback can replace a take](bugs/upgrade-replaces-a-take.md)
 - [Any viewer passes by nginx's cache with a malformed preview](bugs/malformed-preview-passes-by-the-cache.md)
 - [At 60 frames a second, a source's first group lacks its last picture](bugs/first-group-lacks-its-last-picture.md)
+- [At a busy edge, a standby that leads still sets its players' pace (open)](bugs/leading-standby-sets-the-pace-at-a-busy-edge.md)
 - [Behind a balancer, a viewer is still locked out by its own dead connection](bugs/balancer-answers-for-a-vanished-viewer.md)
 - [Behind the nginx recipe, a short pause of the last relay ends players](bugs/nginx-answers-502-after-a-short-pause.md)
 - [Beside a source with a cover, one without is dated too late](bugs/source-without-a-cover-is-dated-too-late.md)
+- [Captions and cues stay at a relay that the video has left](bugs/captions-stay-at-a-relay-that-the-video-has-left.md)
 - [Captions are lost for 10 s and more after a source reconnects (open)](bugs/captions-are-lost-after-a-reconnect.md)
 - [Captions are lost or repeated when a pair's counts overlap](bugs/captions-are-lost-or-repeated-when-counts-overlap.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
@@ -623,17 +671,20 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Clients without a token run a relay out of memory](bugs/clients-without-a-token-run-a-relay-out-of-memory.md)
 - [Cues are lost or repeated while an edge waits for a taken source](bugs/tracks-pass-for-state-while-a-take-waits.md)
 - [Cues for one picture are lost, with no fault](bugs/cues-for-one-picture-are-lost.md)
+- [Cues stay behind a slow link that their pictures have left](bugs/cues-stay-behind-a-slow-link.md)
 - [Cues that have yet to begin are cut off by a hiccup](bugs/cues-that-have-yet-to-begin-are-cut-off.md)
 - [Draining an ingress freezes viewers, or costs them a group](bugs/draining-an-ingress-is-a-crash-to-the-edge.md)
 - [Draining an ingress skips groups when a source's uplink is narrow](bugs/drain-on-a-narrow-uplink-skips-groups.md)
 - [Dropping an old revocation blocks the new one in the same edit](bugs/dropped-revocation-blocks-a-new-one.md)
 - [Each change of state opens detours](bugs/each-change-of-state-opens-detours.md)
+- [Early frames overrun the pace, and delay a low-latency viewer](bugs/early-frames-overrun-the-pace.md)
 - [Events hide that the video is missing](bugs/events-hide-that-video-is-missing.md)
 - [Events stop with no signal after their numbers go back](bugs/events-stop-after-numbers-go-back.md)
 - [Every MPEG-TS receiver dies after 26.5 hours, and a pair dies together](bugs/receivers-die-together-after-26-hours.md)
 - [Failback takes over a minute when the feed of both sources turns bursty](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md)
 - [Finished streams and cancelled requests on HTTP/3 fill a relay's memory](bugs/finished-streams-fill-a-relays-memory.md)
 - [Firefox shows no code for a refusal (open)](bugs/firefox-shows-no-code-for-a-reset.md)
+- [Four seeds of the sweep with events break a promise (open in part)](bugs/four-seeds-of-the-sweep-with-events.md)
 - [Frame rates that fall or differ are misdated behind relays of version 3](bugs/frame-rates-are-misdated-behind-older-relays.md)
 - [Frequent captions stay on a source that has stalled](bugs/frequent-captions-stay-on-a-stalled-source.md)
 - [Go viewers get cues in the wrong timescale](bugs/go-viewers-get-cues-in-the-wrong-timescale.md)
@@ -642,26 +693,26 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Groups of 8 s or more bring a false `unavailable`](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
 - [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
-- [A line-up that lists `he-aac` refuses HE-AAC in ADTS](bugs/he-aac-in-adts-is-refused-by-the-line-up.md)
 - [HLS ends the wrong break](bugs/hls-ends-the-wrong-break.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)
 - [HLS lists the break of a standby that has another feed](bugs/hls-lists-the-break-of-another-feed.md)
+- [HLS players and other viewers who come together overfill a relay](bugs/hls-players-and-viewers-who-come-together-overfill-a-relay.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
-- [One HLS client keeps every newcomer and mover out](bugs/one-hls-client-takes-all-the-room.md)
-- [A client with one seat keeps newcomers out by reloading a playlist](bugs/playlist-loop-keeps-newcomers-out.md)
-- [HLS players who share a token with `seats` overfill a relay](bugs/seats-let-hls-players-overfill-a-relay.md)
-- [A client that keeps reconnecting for the index keeps HLS players out](bugs/index-requests-keep-players-out.md)
 - [HLS players count against no limit of the network](bugs/hls-players-count-against-no-limit.md)
+- [HLS players who share a token with `seats` overfill a relay](bugs/seats-let-hls-players-overfill-a-relay.md)
 - [HLS players with valid tokens stop when their channel ceases to be public](bugs/closing-a-public-channel-stops-players-with-tokens.md)
+- [HLS players' bursts make a relay's other viewers freeze at a failover](bugs/hls-bursts-harm-other-viewers.md)
 - [HLS playlists bend four rules of the specification](bugs/hls-playlists-bend-four-rules.md)
 - [HLS plays the wrong language of a radio channel](bugs/hls-plays-the-wrong-language-of-a-radio-channel.md)
+- [HLS subtitles vanish while the first rendition is dead](bugs/hls-subtitles-vanish-with-the-first-rendition.md)
 - [HLS viewers behind a cache stay dark while its relay is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md)
 - [Half a mesh file expels peers and lifts revocations](bugs/half-a-mesh-file-is-obeyed.md)
 - [Half a mesh file is obeyed if it was saved as UTF-16](bugs/half-a-mesh-file-in-utf-16-is-obeyed.md)
 - [Half a mesh file lifts a recent revocation](bugs/half-a-file-lifts-a-recent-revocation.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [Hellos that name the mesh darken a relay's viewers](bugs/hellos-that-name-the-mesh-darken-a-relay.md)
+- [Hiccups of its links make an empty relay refuse every newcomer as "full"](bugs/link-hiccups-keep-newcomers-out.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)
 - [Idle sessions that once watched never give way](bugs/sessions-that-once-watched-never-give-way.md)
 - [If its input stalls in the first group, `hitless publish` replays the backlog as fresh](bugs/stall-in-the-first-group-replays-a-backlog.md)
@@ -677,6 +728,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [New parameter sets are overwritten with the old ones](bugs/new-parameter-sets-are-overwritten.md)
 - [New viewers have no sound after a channel changes its language](bugs/new-viewers-have-no-sound-after-a-new-language.md)
 - [Newcomers who wait for a seat get in as movers](bugs/waiting-newcomers-get-in-as-movers.md)
+- [Nineteen tests of sessions failed together](bugs/race-in-a-test-rig-fails-nineteen-tests.md)
 - [No alert when the link to a relay without an address is down](bugs/no-alert-for-a-relay-that-only-dials.md)
 - [No revocation applies while the mesh file keeps changing](bugs/file-that-keeps-changing-revokes-nothing.md)
 - [Old cues pass for fresh after a reconnect](bugs/old-cues-pass-for-fresh.md)
@@ -687,21 +739,19 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [On a full port, other channels' stalls make untouched viewers skip](bugs/untouched-viewers-skip-on-a-full-port.md)
 - [On many cores a crowd slips past the slow start, and overfills the port](bugs/crowd-slips-past-the-slow-start-on-many-cores.md)
 - [Once the earlier source has gone, slow readers get groups up to 0.5 s over their budget](bugs/groups-over-budget-after-the-earlier-source-has-gone.md)
+- [One HLS client keeps every newcomer and mover out](bugs/one-hls-client-takes-all-the-room.md)
 - [One QUIC client can spend the probes that all share](bugs/one-quic-client-spends-every-probe.md)
 - [One address fills the handshake queue](bugs/one-address-fills-the-handshake-queue.md)
 - [One damaged fragment can exhaust a relay's memory](bugs/damaged-fragment-exhausts-memory.md)
 - [One feed too many closes a gateway's link, for every channel](bugs/one-feed-too-many-closes-a-link.md)
 - [One high group number crashes every edge that has a viewer of the channel](bugs/high-group-number-crashes-the-edge.md)
 - [One lost keyframe also costs the group before it, picture and sound](bugs/lost-keyframe-costs-the-group-before.md)
+- [One lost packet costs a stock viewer a group (fixed; two in a row still can)](bugs/one-lost-packet-costs-a-stock-viewer-a-group.md)
 - [One publisher's catalogs stall other channels](bugs/catalogs-stall-other-channels.md)
-- [A relay says `ended` while a source is live at a relay that its file lacks](bugs/unlisted-relays-source-is-called-ended.md)
-- [A restored relay accepts revoked tokens if a relay has been added since](bugs/added-relay-hides-revocations.md)
-- [A relay that starts during another's removal ignores that one's takes](bugs/take-of-a-removed-relay-is-lost.md)
-- [A relay with an old mesh file hides a take from one that starts behind it](bugs/old-file-in-transit-hides-a-take.md)
-- [One relay's old line-up clears `off_air` at every relay](bugs/one-relays-file-clears-every-alarm.md)
-- [Widening one relay's line-up entry clears `off_air` at every relay](bugs/widened-entry-clears-every-alarm.md)
+- [One receiver's loss at a splice within a group misplaces a cue and the sound](bugs/loss-at-a-splice-within-a-group-misplaces-a-cue.md)
 - [One relay with an old mesh file undoes a revocation for the rest](bugs/old-mesh-file-undoes-a-revocation.md)
 - [One relay with old keys stops a source, or a viewer, whose own relay restarts](bugs/one-relay-with-old-keys-stops-a-client.md)
+- [One relay's old line-up clears `off_air` at every relay](bugs/one-relays-file-clears-every-alarm.md)
 - [One relay's wrong wall clock makes HLS players replay](bugs/wrong-wall-clock-makes-hls-players-replay.md)
 - [One scrambled packet of teletext panics the publisher](bugs/scrambled-teletext-panics-the-publisher.md)
 - [One session that reads nothing takes every seat](bugs/session-that-reads-nothing-takes-every-seat.md)
@@ -723,9 +773,11 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [QUIC plays nothing behind a short queue, and is slow to recover from loss](bugs/quic-plays-nothing-behind-a-short-queue.md)
 - [QUIC viewers who go silent take a relay past its memory](bugs/silent-quic-viewers-hold-memory.md)
 - [RTMP senders that start a moment apart are no pair](bugs/rtmp-senders-that-start-a-moment-apart-are-no-pair.md)
+- [Rare seeds with stock sources lose or repeat an event](bugs/two-rare-seeds-lose-a-caption.md)
 - [Receivers that place a restart differently repeat a group](bugs/receivers-that-place-a-restart-differently-repeat-a-group.md)
 - [Refused movers ask again late (partly open)](bugs/refused-movers-ask-again-late.md)
 - [Refused newcomers make admitted viewers skip](bugs/refused-newcomers-make-admitted-viewers-skip.md)
+- [Refused stock viewers take the memory that is kept for movers](bugs/refused-stock-viewers-take-the-movers-memory.md)
 - [Relays disagree on one playlist](bugs/relays-disagree-on-a-playlist.md)
 - [Relays that have renewed their certificates lose all their links at once](bugs/renewed-relays-lose-all-their-links-at-once.md)
 - [Relays that play different sources of a pair answer 404 for each other's initialization segment](bugs/hls-relays-refuse-each-others-initialization-segment.md)
@@ -735,7 +787,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Second copies of streams can all pass the pace at once](bugs/second-copies-of-streams-can-pass-the-pace.md)
 - [Second copies pile up behind an outage, and a narrow link goes dark](bugs/second-copies-pile-up-behind-an-outage.md)
 - [Segments of several groups without timestamps never play (partly open)](bugs/segments-without-timestamps-never-play.md)
-- [Shaka stops for good at a long outage (open)](bugs/shaka-stops-at-a-long-outage.md)
+- [Shaka stops for good at a long outage](bugs/shaka-stops-at-a-long-outage.md)
+- [Shaka that joins in an outage never starts](bugs/shaka-that-joins-in-an-outage-never-starts.md)
 - [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
 - [Short groups never catch up after one is given up](bugs/short-groups-never-catch-up-after-one-is-given-up.md)
 - [Single frames without timestamps are dark for up to 20 s after their source reconnects (open if it had sent only a backlog)](bugs/single-frames-are-dark-after-a-reconnect.md)
@@ -757,8 +810,10 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [State goes back at a take of a source behind a slow link](bugs/state-goes-back-at-a-take-behind-a-slow-link.md)
 - [State goes back behind a slow link](bugs/state-goes-back-behind-a-slow-link.md)
 - [State stays on a stalled source's old value](bugs/state-stays-on-a-stalled-source.md)
+- [State that lay at a paused ingress passes for new](bugs/state-from-a-paused-ingress-passes-for-new.md)
 - [Stock newcomers take the room that is kept for a neighbour's viewers](bugs/stock-newcomers-take-the-reserve.md)
 - [Stock viewers are cut off without a refusal by a relay that is out of files](bugs/stock-viewers-are-cut-off-without-a-refusal.md)
+- [Teletext in another alphabet is misread](bugs/teletext-in-another-alphabet-is-misread.md)
 - [Teletext that comes after its group slips to the next (open)](bugs/late-teletext-slips-to-the-next-group.md)
 - [Tests in real time starve on a shared host](bugs/tests-starve-on-a-shared-host.md)
 - [Tests of overload hid breaches](bugs/tests-of-overload-hid-breaches.md)
@@ -775,6 +830,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The browser library keeps memory for each frame, until the tab crashes](bugs/browser-library-leaks-for-each-frame.md)
 - [The browser library loses a channel's last group, and says `ended`](bugs/browser-loses-the-last-group-at-the-end.md)
 - [The browser library never says `unauthorized` if its token expires during a pause](bugs/browser-is-not-told-of-a-refused-token.md)
+- [The browser library never withdraws a copy that goes stale unread](bugs/unread-copy-is-never-withdrawn.md)
 - [The browser library stays dark when nine of its ten relays are cut off](bugs/browser-misses-its-one-good-relay.md)
 - [The browser library's WebSocket gets nothing more after some changes of channel](bugs/browser-websocket-dies-after-channel-changes.md)
 - [The captions of a source that returns late pass for fresh (open)](bugs/captions-of-a-late-source-pass-for-fresh.md)
@@ -788,6 +844,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The example player never starts at time 0, and dies of a long pause](bugs/example-player-never-starts-or-dies-of-a-pause.md)
 - [The first HLS player of a channel with long groups is refused](bugs/first-hls-player-of-long-groups-is-refused.md)
 - [The first cue of a source that is forgiven is lost](bugs/first-cue-of-a-forgiven-source-is-lost.md)
+- [The first cues of a new count are lost](bugs/first-cues-of-a-new-count-are-lost.md)
 - [The first stock viewer of a pair's long groups is refused with `too long`](bugs/first-stock-viewer-of-a-pairs-long-groups-is-refused.md)
 - [The first viewer of a source with no period starts badly (open in part)](bugs/first-viewer-of-a-source-with-no-period.md)
 - [The judge of real processes accepts late resumptions](bugs/judge-accepts-a-late-resumption.md)
@@ -809,6 +866,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)
 - [The picture oscillates between sources when only the standby has captions](bugs/picture-oscillates-when-only-the-standby-has-captions.md)
 - [The player does not step down for a decoder that is too slow](bugs/player-stalls-on-a-slow-decoder.md)
+- [The player freezes for seconds when its rendition dies](bugs/player-freezes-when-its-rendition-dies.md)
 - [The player hides a missing token](bugs/player-hides-a-missing-token.md)
 - [The player is dark while only its lowest rendition is dead](bugs/player-is-dark-while-a-rendition-plays.md)
 - [The player says nothing if it has no relays](bugs/player-with-no-relays-says-nothing.md)
@@ -816,8 +874,6 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The receiver recipes lose a channel, or its sound, when the feed's streams change](bugs/receiver-loses-a-channel-when-streams-change.md)
 - [The recipe for two encoders starts them up to 2 s apart](bugs/encoder-recipe-starts-a-pair-2s-apart.md)
 - [The route to a damped source that is away is shown as `active`](bugs/dead-damped-route-is-shown-as-active.md)
-- [A restore drops a token key that was copied as `hitless certs` says](bugs/restore-drops-a-key-that-was-copied-alone.md)
-- [A restore brings a retired signing key back](bugs/restore-revives-a-retired-key.md)
 - [The runbook's restore gives every relay one relay's own token keys](bugs/restore-spreads-one-relays-keys.md)
 - [The runbook's restore puts back old certificates](bugs/restore-puts-back-old-certificates.md)
 - [The simulator fails seeds that break no promise](bugs/simulator-fails-seeds-that-break-no-promise.md)
@@ -825,12 +881,16 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [The simulator's slow link holds up a catalog's end (fixed)](bugs/simulated-link-holds-up-a-catalogs-end.md)
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
+- [The stock player's sound stays out of step after a skipped group](bugs/stock-players-sound-is-out-of-step-after-a-skip.md)
+- [The survivors of half a site take too many movers, and their own viewers skip](bugs/survivors-of-half-a-site-take-too-many-movers.md)
 - [The third clean finish in 40 s gives `unavailable` for ever](bugs/third-clean-finish-is-unavailable.md)
 - [Three breaches on links that are too slow for the channel](bugs/slow-links-lose-more-than-they-must.md)
+- [Two GStreamer encoders that start seconds apart pass for one feed](bugs/gstreamer-encoders-pass-for-one-feed.md)
 - [Two cuts in a row skip several short groups](bugs/two-cuts-in-a-row-skip-short-groups.md)
+- [Two edges fill a narrow link with a source each (open)](bugs/two-edges-fill-a-link-with-two-sources.md)
+- [Two encoders that differ in B-frames still pass for one feed](bugs/encoders-with-unlike-b-frames-pass-for-one-feed.md)
 - [Two encoders that restart within 30 s of each other leave the standby useless](bugs/encoders-that-restart-in-turn-pass-for-one-feed.md)
 - [Two encoders that start seconds apart pass for one feed](bugs/encoders-that-start-apart-pass-for-one-feed.md)
-- [Two GStreamer encoders that start seconds apart pass for one feed](bugs/gstreamer-encoders-pass-for-one-feed.md)
 - [Two equal runs of routing send different adverts](bugs/adverts-differ-between-equal-runs.md)
 - [Two keyframes off the grid within a minute make both publishers exit](bugs/advert-break-stops-both-sources.md)
 - [Two lost packets swap groups on QUIC](bugs/two-lost-packets-swap-groups-on-quic.md)
@@ -839,6 +899,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a 29.97 feed that start a moment apart repeat a group](bugs/receivers-that-start-a-moment-apart-repeat-a-group.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
+- [Two relays answer one segment URL with different bytes](bugs/one-segment-url-has-two-sources-bytes.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
 - [Under manual failback, a cut between two equal sites replaces the take](bugs/even-split-replaces-a-take.md)
@@ -846,6 +907,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Under manual failback, a main source that starts late takes over by itself](bugs/late-main-source-takes-over-under-manual-failback.md)
 - [Under manual failback, a stall of both sources replaces the take](bugs/shared-stall-replaces-a-take.md)
 - [Under manual failback, a stall on one edge's links moves the whole mesh](bugs/one-edges-stall-moves-the-mesh.md)
+- [Under manual failback, an edge went back by itself](bugs/manual-failover-after-a-cut-fails-back.md)
 - [Under manual failback, no source can be taken while a track is silent on both](bugs/silent-track-blocks-takes.md)
 - [Under manual failback, relays that wake from a pause replace the take](bugs/paused-relays-replace-a-take.md)
 - [Under manual failback, status reports a failover that never was](bugs/failover-that-never-was-is-reported.md)
@@ -866,6 +928,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Viewers pass through a third source on their way to the second](bugs/viewers-pass-through-a-third-source.md)
 - [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
 - [Viewers stay at an edge whose link has slowed, and lose every other group](bugs/viewers-stay-behind-a-slow-link.md)
+- [Viewers stayed off a taken source for minutes](bugs/taken-source-waits-minutes-to-return.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who left during a relay's pause keep their seats](bugs/viewers-who-left-during-a-pause-keep-their-seats.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
@@ -873,6 +936,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [When the video's clock restarts alone, the sound stays apart from the picture](bugs/video-clock-restarts-alone.md)
 - [While one relay is down, a source's move costs more groups and handshakes](bugs/moves-cost-more-while-a-relay-is-missing.md)
 - [While one track is dead, an HLS player that changes relay freezes](bugs/hls-player-freezes-at-a-new-relay-while-a-track-is-dead.md)
+- [Widening one relay's line-up entry clears `off_air` at every relay](bugs/widened-entry-clears-every-alarm.md)
 - [With `finish=1`, an RTMP sender that just closes gives `unavailable`](bugs/rtmp-close-ignores-finish.md)
 - [With channels of 500 kbit/s, a relay is full at 47% of its port](bugs/small-groups-fill-half-a-port.md)
 - [With content steering, hls.js stops for good at a rolling restart](bugs/steered-hls-js-stops-at-a-rolling-restart.md)
@@ -908,4 +972,5 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [hls.js stops when a source returns with slightly shorter groups](bugs/hls-js-stops-at-slightly-shorter-groups.md)
 - [hls.js stops when it moves to a relay that once played the standby](bugs/hls-js-stops-at-a-relay-that-once-played-the-standby.md)
 - [hls.js that joins near a gap never starts](bugs/hls-js-that-joins-near-a-gap-never-starts.md)
+- [hls.js with no steering gives up when its relay restarts](bugs/hls-js-gives-up-at-a-refused-connection.md)
 - [nginx answers with another source's picture, or another player's index](bugs/nginx-answers-with-another-requests-file.md)
