@@ -905,6 +905,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Under manual failback, a cut between two equal sites replaces the take](bugs/even-split-replaces-a-take.md)
 - [Under manual failback, a failed source comes back if its own relay has a viewer](bugs/failed-source-returns-if-its-relay-has-a-viewer.md)
 - [Under manual failback, a main source that starts late takes over by itself](bugs/late-main-source-takes-over-under-manual-failback.md)
+- [Under manual failback, a stall of both sources can leave an edge on the standby](bugs/shared-stall-leaves-an-edge-on-the-standby.md)
 - [Under manual failback, a stall of both sources replaces the take](bugs/shared-stall-replaces-a-take.md)
 - [Under manual failback, a stall on one edge's links moves the whole mesh](bugs/one-edges-stall-moves-the-mesh.md)
 - [Under manual failback, an edge went back by itself](bugs/manual-failover-after-a-cut-fails-back.md)
