@@ -1,0 +1,11 @@
+# The last edge of a site refuses movers who would fit
+
+**Found by** an independent test of the last changes to admission.
+
+**How it shows.** A site of three edges has 284 viewers, whom one edge would admit as newcomers. Two edges pause or die. Twenty viewers skip two to seven groups (P2), and newcomers can be admitted meanwhile. Before 08d8cbad nobody skipped more than one.
+
+**Cause.** In a full site, `Room.Left` gives movers nine tenths of the newcomers' room, even if the rest of them would fit.
+
+**Fix.** None yet.
+
+**Test.** None: seen on real processes.
