@@ -850,6 +850,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The judge of real processes accepts late resumptions](bugs/judge-accepts-a-late-resumption.md)
 - [The judge of recorded runs accepts slow failovers, and voids too much](bugs/recorded-check-accepts-slow-failovers.md)
 - [The judge passes a region that a starved gateway has darkened](bugs/judge-passes-a-dark-region.md)
+- [The last edge of a site refuses movers who would fit](bugs/full-site-refuses-movers-who-fit.md)
 - [The last group of a standby that has left gets the wrong timescale](bugs/departed-standby-has-the-wrong-timescale.md)
 - [The last groups before `Close` are lost, and it returns nil](bugs/last-groups-before-close-are-lost.md)
 - [The last programme's loss holds back the next one's end](bugs/last-programmes-loss-holds-back-the-next-end.md)
