@@ -6,8 +6,5 @@
 
 **Cause.** In a full site, `Room.Left` gives movers nine tenths of the newcomers' room, even if the rest of them would fit.
 
-**Fix.** The tenth is held back only at a relay that its own viewers had filled to half or more. Below that, the survivors can take half a site, and no refusals need follow. Undoing [the tenth](survivors-of-half-a-site-take-too-many-movers.md) would have brought that bug back.
-
-**Test.** `TestOnlyARelayThatWasHalfFullLeavesRoomForRefusals` in `internal/core/room`. On real processes nobody skipped more than one group in four runs, two with pauses and two with crashes.
-
-**Cost.** None was seen. At a relay that was fuller, a newcomer can still get a seat of that tenth, which a mover is refused.
+**Tried.** Holding the tenth back only at a relay that its own viewers had filled to half or more. That mended this case in four runs of four, but [not others](half-full-edge-refuses-movers-who-fit.md), where the fix, its tests and its cost are.
+Undoing [the tenth](survivors-of-half-a-site-take-too-many-movers.md) would have brought that bug back.

@@ -13,7 +13,8 @@ type alarms struct {
 	expectedAt time.Time
 	tooMany    bool // more have been told than fit
 	siteFull   bool
-	kept       int // those of the seats that were kept for movers, and are still to be offered
+	share      float64 // the bits of the viewers whom it must hold, while neighbours are silent
+	kept       int     // those of the seats that were kept for movers, and are still to be offered
 }
 
 // Expect takes so many movers who are about to be told, and returns how many of them may fit. Their
@@ -60,3 +61,6 @@ func (r *Room) Alarm(fits bool, now time.Time) (wait time.Duration) {
 	}
 	return wait
 }
+
+// SetShare says how many times its present viewers the relay must hold while some neighbours are silent, or 0 if none is.
+func (r *Room) SetShare(times float64) { r.share = times * r.mean.bits }
