@@ -618,6 +618,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An early word is believed for good](bugs/early-word-is-believed-for-good.md)
 - [An edge and an ingress echoed a flag back and forth](bugs/edge-and-ingress-echo-a-flag-for-ever.md)
 - [An edge forgot the lead of a source that had gone (open in part)](bugs/survivor-loses-groups-within-the-budget.md)
+- [An edge refuses movers who would fit if they are lighter than its own viewers](bugs/edge-refuses-lighter-movers-who-fit.md)
 - [An edge that counts as half full still refuses movers who would fit](bugs/half-full-edge-refuses-movers-who-fit.md)
 - [An edge that is cut off goes on saying `ended` after the source has returned](bugs/cut-off-edge-repeats-ended.md)
 - [An edge that is short of CPU has a group left out on a wide link](bugs/starved-edge-has-a-group-left-out.md)

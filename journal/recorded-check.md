@@ -135,6 +135,19 @@ The author of the last changes to HLS ran seeds 5401 to 5420 once each, with the
 
 Twenty earlier runs, on two older commits, were made at load averages of up to 190. Four were clean, and sixteen had breaches on a starved machine.
 
+### The last seeds
+
+The rules were unchanged, and each seed ran once, seven or ten side by side. Seeds 5100 to 5113 were clean at 30b9a990. Of 6200 to 6219, 17 were clean at f701e1cc. Of 7300 to 7319, 18 were clean at 9fececfd, which has every fix.
+
+| Seed | What happened |
+|---|---|
+| 6210 | A taken source was back 28 s after the last fault, where the rule allows 25. |
+| 6213 | Three lone sources had left a draining relay, and their only other one then paused. The first still ran, but refused them, so their channels were dark for 10 s. |
+| 6219, 7304 | An HLS player that joined had no playlist or signal for 11.3 and 11.7 s. In the first, the channel had just ended. |
+| 7308 | A library viewer got a catalog's older version after the newer. |
+
+Only 6213 was traced, and no fix was tried for any.
+
 ## A second reading of the changed tests
 
 This covers b1cbac16 to bfc4c379.

@@ -8,6 +8,6 @@
 
 **Fix.** The missing fact was how many would come. The site now remembers its audience from before anybody fell silent, and divides that among the survivors (`Site.divide`). The tenth is held back only if a relay's share will not fit. The test of half the room is deleted.
 
-**Tests.** `TestOnlyARelayWhoseShareWillNotFitLeavesRoomForRefusals` in `internal/core/room`, and `TestTheSurvivorsShareTheAudienceThatTheSiteHad` in `internal/core/site`. On real processes nobody skipped, in five runs of the four cases.
+**Tests.** `TestOnlyARelayWhoseShareWillNotFitLeavesRoomForRefusals` in `internal/core/room`, and `TestTheSurvivorsShareTheAudienceThatTheSiteHad` in `internal/core/site`. On real processes nobody skipped, in five runs of the four cases. That proves less than it seems: a survivor of under 200 viewers holds back the tenth only by a race. One of 205 also passed, with movers like its own viewers, but [not with lighter ones](edge-refuses-lighter-movers-who-fit.md).
 
 **Cost.** Where the share will not fit, a newcomer can still get a seat of that tenth, which a mover is refused.
