@@ -12,3 +12,7 @@ So they did after 2.1 and 3.65 s away, but not after 0.6 or 2.4 s. Without the e
 **Test.** `TestARestartKeepsThePardonOfAFeedThatBecameLate` and `TestAPardonOutlastsEachKindOfStep`.
 
 **Cost.** A backlog that drains just after a step is noticed only once it has gained 1.5 s more, plus the size of any move.
+
+**That left a race,** which failed the test's splices in about a third of runs on a few cores. A publisher may date the first group after the step before its frames have shown the gain. The ingress then excused nothing, and withdrew its own pardon.
+It now excuses up to 1 s, for two groups, at any break across which the publisher keeps its pardon. Before, 19 runs of 48 failed; after, none of 256. Excusing every smaller date, with or without a break, still failed 4 of 64.
+The cost is that after such a break, only the publisher notices a backlog that drains by under 1 s. No tester has tried this last change.
