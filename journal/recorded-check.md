@@ -137,7 +137,7 @@ Twenty earlier runs, on two older commits, were made at load averages of up to 1
 
 ### The last seeds
 
-The rules were unchanged, and each seed ran once, seven or ten side by side. Seeds 5100 to 5113 were clean at 30b9a990. Of 6200 to 6219, 17 were clean at f701e1cc. Of 7300 to 7319, 18 were clean at 9fececfd, which has every fix.
+The rules were unchanged, and each seed ran once, seven or ten side by side. Seeds 5100 to 5113 were clean at 30b9a990. Of 6200 to 6219, 17 were clean at f701e1cc. Of 7300 to 7319, 18 were clean at 9fececfd. One fix came after that, to [a pardon across a step](bugs/restart-after-a-pardoned-delay-is-dark.md).
 
 | Seed | What happened |
 |---|---|
