@@ -12,7 +12,6 @@ import (
 
 // Under "failback: manual" an ingress follows its own sources' dropouts, and states a route.Failure for one that was
 // out while another worked on. It states none for what may be a relay's or a link's fault, or one that both sources shared.
-// An ingress of protocol version 5 states none at all, so every relay follows its sources by what it says of them.
 
 const (
 	// apartBy is how much longer than a group a partner must have worked, both before and after a moment of a dropout.
@@ -41,7 +40,7 @@ type vigil struct {
 	entry    lineup.Entry
 	period   time.Duration
 	working  map[string]worker // by name, wherever it enters
-	local    []route.Presence  // or Older
+	local    []route.Presence
 	dropouts []*dropout
 }
 
@@ -54,13 +53,12 @@ type worker struct {
 type dropout struct {
 	source       string
 	ingress      string
-	older        bool // see route.Presence
 	cost         uint32
 	began, ended time.Time
 	under        uint64 // the version of the take when it began
 	// unseen: it ended as the source connected, so this relay does not know why the source was away.
 	unseen bool
-	// excused: this relay was draining or held up, or an older ingress was draining or out of reach.
+	// excused: this relay was draining or held up.
 	excused bool
 	alone   bool // another source worked on meanwhile
 }
@@ -108,7 +106,7 @@ func (r *Router) lookAt(now time.Time, channel string) {
 		r.Routes.Forgive(channel)
 		delete(r.outages.channels, channel)
 		return
-	case v == nil && (!stated || !r.Routes.HasLocal(channel) && !r.Routes.HasOlder(channel)):
+	case v == nil && (!stated || !r.Routes.HasLocal(channel)):
 		return
 	case v == nil:
 		v = &vigil{}
@@ -152,7 +150,7 @@ func (r *Router) noteDropouts(now time.Time, channel string, v *vigil, seen []si
 	begin := func(p route.Presence, unseen bool) {
 		if len(v.dropouts) < maxDropouts {
 			v.dropouts = append(v.dropouts, &dropout{
-				source: p.Source, ingress: p.Ingress, older: p.Older, cost: p.Cost, began: now, under: r.Routes.TakeOf(channel).Version,
+				source: p.Source, ingress: p.Ingress, cost: p.Cost, began: now, under: r.Routes.TakeOf(channel).Version,
 				unseen: unseen, excused: r.Routes.Draining() || now.Sub(r.outages.woke) < v.margin(),
 			})
 		}
@@ -165,11 +163,11 @@ func (r *Router) noteDropouts(now time.Time, channel string, v *vigil, seen []si
 	before := v.local
 	v.local = nil
 	for _, s := range seen {
-		if !s.Local && !s.Older {
+		if !s.Local {
 			continue
 		}
 		v.local = append(v.local, s.Presence)
-		if s.Local && !slices.ContainsFunc(before, same(s.Presence)) && now.Sub(s.Listed) < movesWithin {
+		if !slices.ContainsFunc(before, same(s.Presence)) && now.Sub(s.Listed) < movesWithin {
 			begin(s.Presence, true)
 		}
 		lasts := func(a *dropout) bool { return a.source == s.Source && a.ended.IsZero() }
@@ -224,7 +222,6 @@ func fallsShort(s sighting, seen []sighting, taken bool) bool {
 // judge states a failure if a dropout has proved to be one, and reports whether it is done with.
 func (r *Router) judge(now time.Time, channel string, v *vigil, a *dropout) (done bool) {
 	over := !a.ended.IsZero() && now.Sub(a.ended) > v.margin() || now.Sub(a.began) > dropoutFor && !v.has(a.source)
-	a.excused = a.excused || a.older && !r.Routes.WellSince(a.ingress, a.began)
 	// A source that an operator has taken keeps its place through a relay's crash or restart.
 	if a.excused || a.under != r.Routes.TakeOf(channel).Version || a.unseen && a.source == r.Routes.Taken(channel) {
 		return over

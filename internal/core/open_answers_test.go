@@ -57,27 +57,6 @@ func TestAStockSourceLeavesAnIngressThatIsCutOff(t *testing.T) {
 	wantCondition(t, port.Flowing, s)
 }
 
-// Relays of protocol version 5 keep no record of a source that has gone.
-func TestNamesOutlastARestartAmongOlderRelays(t *testing.T) {
-	knownbug.Always(t, `heard \["deu"\], want \["eng"\]`)
-	m := newMesh(t)
-	m.addWithOlderLinks("edge")
-	m.addWithOlderLinks("in2")
-	m.link("edge", "in2")
-	m.run(22 * time.Second)
-	main := m.speak("edge", "main", 0, "eng", "deu")
-	m.speak("in2", "backup", 100, "deu", "eng")
-	m.run(5 * time.Second)
-	main.leave(false)
-	m.removeRelay("in2")
-	m.addWithOlderLinks("in2")
-	m.link("edge", "in2")
-	m.speak("in2", "backup", 100, "deu", "eng")
-	s := m.watch("in2", "news", "audio")
-	m.run(10 * time.Second)
-	s.wantHeard(t, "eng")
-}
-
 func TestANewViewerOfANameGetsItsNewLanguageSoon(t *testing.T) {
 	knownbug.Always(t, `heard \[\], want \["deu"\]`)
 	m := pair(t)

@@ -58,7 +58,7 @@ func (r *Relay) RestoreTake(take status.Take) {
 
 // restore takes effect before anything that the router is told afterwards.
 func (r *Relay) restore(kept status.Choices) {
-	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Load(now, kept) })
+	r.engine.router.post(func(c *core.Router, now time.Time) { c.Routes.Restore(now, kept) })
 }
 
 // noteTakes returns the core's OnTake. report may be nil.

@@ -58,7 +58,7 @@ func (r *relay) boot() simnet.Node {
 			w.logf("%s %s: %s at group %d: %s %v to %s %v", r.Name, s.Track, s.Cause, s.Group, s.From.Source, s.From.Hops, s.To.Source, s.To.Hops)
 		},
 	})
-	r.node.Routes.Load(w.Now(), saved)
+	r.node.Routes.Restore(w.Now(), saved)
 	w.After(0, func() {
 		for _, c := range w.channels {
 			r.watch(c)

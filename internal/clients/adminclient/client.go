@@ -12,7 +12,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/status"
@@ -82,8 +81,7 @@ var errUnsure = errors.New("the take was sent, and may still come into force unl
 func (c Client) Take(ctx context.Context, token string, take report.TakeRequest) (result report.TakeResult, err error) {
 	asked := time.Now() // before any wait, in which a later take may be made elsewhere
 	latest, err := getJSON[status.Take](ctx, c, "/take?channel="+url.QueryEscape(take.Channel))
-	// A relay of protocol version 5 has no such page, and numbers the take itself.
-	if refusal, ok := errors.AsType[*Refusal](err); err != nil && (!ok || !strings.HasPrefix(refusal.Status, "404")) {
+	if err != nil {
 		return result, err
 	}
 	if made := time.UnixMilli(int64(latest.Version)); made.After(asked) && !made.After(time.Now()) {

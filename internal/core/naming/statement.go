@@ -33,7 +33,7 @@ func (f *facts) restate(now time.Time) table {
 	})
 	var rivals []table
 	for _, s := range f.sources {
-		// An ingress of protocol version 5 states nothing while all sources agree. A new source's first repeats what it found.
+		// A source may have no statement yet, and a new one's first repeats what it found.
 		own := f.withListed(table{})
 		if own.admit(s); s.Standing != Former && (statements[s] == nil || s.described() && now.Sub(own.began(now)) < together) {
 			rivals = append(rivals, own)
@@ -75,7 +75,6 @@ func (n *Names) Record(now time.Time) (names []health.Name) {
 	for _, track := range slices.Sorted(maps.Keys(n.stated)) {
 		b := n.stated[track]
 		name := health.Name{Track: track, Language: b.Language, Role: b.Role, Main: b.main, Age: now.Sub(b.since).Round(time.Millisecond)}
-		name.Ambiguous = len(n.bound.Named(b.Label)) > 1
 		if !b.lacked.IsZero() {
 			name.Lacked = max(now.Sub(b.lacked).Round(time.Millisecond), time.Millisecond)
 		}

@@ -12,7 +12,7 @@ import (
 // and the first of those with one digest states the revocations too, so that a relay with an older file can honour them.
 // That relay may shun the first, so its neighbours state them as well.
 //
-// Both travel as health records of no channel, which relays of protocol version 5 pass on as well.
+// Both travel as health records of no channel.
 type Charter struct {
 	Digest  string
 	Revoked string // the table doesn't read it

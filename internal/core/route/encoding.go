@@ -25,24 +25,24 @@ const (
 	kindFollow
 	kindUnfollow
 	kindRecords
-	kindRoster
-	kindHasHealth
+	_ // unused, as are the other blanks
+	_
 	kindFollowHealth
 	kindUnfollowHealth
-	_ // unused
+	_
 	kindHealth
-	kindStranded
+	_
 	kindUnseen
 	kindTake
 	kindReceipt
-	kindHasWords // this is wire.FirstItemOf6
+	kindHasWords
 	kindWord
 	kindWorded
 	kindParting
 	kindUnsaved
 	kindFailure
 	kindVouched
-	kindNumbered
+	kindNumbered // a take again, from a peer of protocol version 6; the next kind is wire.FirstItemOf7
 )
 
 const (
@@ -59,9 +59,6 @@ type item interface{ append(b []byte) []byte }
 
 // helloItem opens a session, and says which life of the relay is speaking.
 type helloItem struct{ incarnation uint64 }
-
-// hasHealthItem says nothing. A peer of protocol version 5 sends it before its hello.
-type hasHealthItem struct{}
 
 // syncedItem follows the offers that open a session.
 type syncedItem struct{}
@@ -98,20 +95,6 @@ type recordsItem struct {
 	seq, base uint64
 	more      bool
 	entries   []recordEntry
-}
-
-// rosterItem names all the sources of a channel that a relay knows of, present or gone.
-type rosterItem struct {
-	channel              string
-	idle                 time.Duration // how long it has had no source; whole ms, under forgetAfter
-	unfinished, finished []string
-}
-
-// strandedItem follows a roster, and says which ingress one of its sources went out of reach with.
-type strandedItem struct {
-	sourceKey
-	ingress  string // empty if it is not known
-	replaced bool
 }
 
 // healthItem is like recordsItem, for the health of an ingress's sources.
@@ -165,8 +148,6 @@ func (it helloItem) append(b []byte) []byte {
 	return binary.BigEndian.AppendUint64(append(b, kindHello), it.incarnation)
 }
 
-func (hasHealthItem) append(b []byte) []byte { return append(b, kindHasHealth) }
-
 func (syncedItem) append(b []byte) []byte { return append(b, kindSynced) }
 
 func (it requestItem) append(b []byte) []byte { return appendHead(b, it.kind, it.life, it.have) }
@@ -205,23 +186,6 @@ func (it healthItem) append(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(e.age.Milliseconds()))
 	}
 	return b
-}
-
-func (it rosterItem) append(b []byte) []byte {
-	b = appendString(append(b, kindRoster), it.channel)
-	b = binary.AppendUvarint(b, uint64(it.idle.Milliseconds()))
-	for _, names := range [][]string{it.unfinished, it.finished} {
-		b = binary.AppendUvarint(b, uint64(len(names)))
-		for _, name := range names {
-			b = appendString(b, name)
-		}
-	}
-	return b
-}
-
-func (it strandedItem) append(b []byte) []byte {
-	b = appendString(appendString(append(b, kindStranded), it.channel), it.source)
-	return append(appendString(b, it.ingress), bit(it.replaced))
 }
 
 func (it unseenItem) append(b []byte) []byte {
@@ -293,17 +257,11 @@ func (r *reader) item() (item, error) {
 		it = requestItem{kind, lifeID(r.fixed()), r.number("version", math.MaxInt64)}
 	case kindRecords:
 		it = r.records()
-	case kindRoster:
-		it = r.roster()
-	case kindHasHealth:
-		it = hasHealthItem{}
 	case kindHealth:
 		it = r.health()
-	case kindStranded:
-		it = r.stranded()
 	case kindUnseen:
 		it = unseenItem{lifeID(r.fixed()), r.text("length of a relay's name", media.MaxName)}
-	case kindTake:
+	case kindTake, kindNumbered:
 		it = r.takeItem()
 	case kindReceipt:
 		it = r.receipt()
@@ -319,8 +277,6 @@ func (r *reader) item() (item, error) {
 		it = unsavedItem(r.receipt())
 	case kindVouched:
 		it = vouchedItem(r.takeItem())
-	case kindNumbered:
-		it = numberedItem(r.takeItem())
 	case kindFailure:
 		it = r.failure()
 	default:
@@ -344,26 +300,6 @@ func (r *reader) health() healthItem {
 		it.entries, it.size = append(it.entries, e), it.size+e.size()
 	}
 	return it
-}
-
-func (r *reader) roster() rosterItem {
-	it := rosterItem{channel: r.text("length of a channel's path", media.MaxPath)}
-	it.idle = time.Duration(r.number("time without a source", uint64(forgetAfter.Milliseconds())-1)) * time.Millisecond
-	it.unfinished, it.finished = r.sources(), r.sources()
-	return it
-}
-
-func (r *reader) stranded() (it strandedItem) {
-	it.channel, it.source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
-	it.ingress, it.replaced = r.text("length of a relay's name", media.MaxName), r.number("flag", 1) == 1
-	return it
-}
-
-func (r *reader) sources() (names []string) {
-	for range r.number("count of sources", maxDepartures) {
-		names = append(names, r.text("length of a source's name", media.MaxName))
-	}
-	return names
 }
 
 func (r *reader) links() linksItem {

@@ -73,19 +73,6 @@ func TestAnUnknownWithdrawalIsNoError(t *testing.T) {
 	}
 }
 
-func TestARosterAddsNoRouteAndIsBounded(t *testing.T) {
-	table := linked(t)
-	for i := range 3 * maxDepartures {
-		receive(t, table, rosterItem{channel: "c", unfinished: append(table.roster("c").unfinished[:min(i+1, maxDepartures-1)], fmt.Sprint("s", i))})
-	}
-	if lost := new(table.Listing("c", false)).Absent(epoch); len(lost) < maxDepartures-2 || len(lost) > maxDepartures || len(table.Routes("c")) != 1 {
-		t.Errorf("lost %v, routes %v", lost, table.Routes("c"))
-	}
-	if err := table.Receive(epoch, "peer", encode(rosterItem{channel: "c", finished: make([]string, maxDepartures+1)})); err == nil {
-		t.Error("an overlong roster was taken")
-	}
-}
-
 func TestAnOlderSnapshotRevivesNothing(t *testing.T) {
 	table := linked(t)
 	receive(t, table, recordsItem{life: peerLife, seq: 6, base: 5, entries: []recordEntry{{sourceKey: mainSource}}}, published)
@@ -194,12 +181,10 @@ func FuzzReceive(f *testing.F) {
 	for _, it := range opening {
 		f.Add(encode(it, published))
 	}
-	f.Add(encode(rosterItem{"c", time.Second, []string{"main", "spare"}, []string{"third"}}))
-	f.Add(encode(strandedItem{mainSource, "far", true}))
 	f.Add(encode(unseenItem{1, "far"}))
-	f.Add(encode(takeItem{Take{Channel: "c", Source: "main", Holder: "alice", Relay: "far", Version: 2}, true, false}, receiptItem{"c", 2, "far"}))
+	f.Add(encode(takeItem{Take{Channel: "c", Source: "main", Holder: "alice", Relay: "far", Version: 2}, true}, receiptItem{"c", 2, "far"}))
 	f.Add(encode(failureItem{Channel: "c", Source: "main", Under: 2, Place: 1}, unsavedItem{"c", 2, "far"}))
-	f.Add(encode(hasHealthItem{}, requestItem{kindFollowHealth, selfLife, 0}, healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, "{}", time.Second}}}))
+	f.Add(encode(hasWordsItem{}, requestItem{kindFollowHealth, selfLife, 0}, healthItem{life: peerLife, seq: 1, entries: []healthEntry{{mainSource, "{}", time.Second}}}))
 	far := lifeOf("far", 3)
 	f.Add(encode(
 		linksItem{life: peerLife, seq: 3, base: 2, draining: true, entries: []linkEntry{{to: far}}},

@@ -25,7 +25,7 @@ func (t *Table) offerUnseen(p *peer) {
 		return cmp.Or(cmp.Compare(a.relay, b.relay), cmp.Compare(a.witness, b.witness))
 	})
 	for _, it := range items {
-		p.stranded.add(it.append(nil))
+		p.unseen.add(it.append(nil))
 	}
 }
 
@@ -40,7 +40,7 @@ func (t *Table) receiveUnseen(from *peer, it unseenItem) {
 	t.hearsay[it], t.pending = t.now, true
 	for _, p := range t.peers {
 		if p != from && p.offered {
-			p.stranded.add(it.append(nil))
+			p.unseen.add(it.append(nil))
 		}
 	}
 }

@@ -150,7 +150,6 @@ type Presence struct {
 	Cost    uint32 // its own
 	Ingress string
 	Local   bool
-	Older   bool      // its ingress, or a relay on the way, is of protocol version 5, so no Failure comes from there
 	Listed  time.Time // when this relay learnt of it
 	InReach time.Time // since when its ingress has been
 	Health  Health
@@ -160,19 +159,8 @@ type Presence struct {
 func (t *Table) Presences(channel string) (all []Presence) {
 	if c := t.channels[channel]; c != nil {
 		for _, r := range c.records {
-			all = append(all, Presence{r.source, r.cost, r.ingress.name, r.ingress == t.self, r.older, r.listed, r.ingress.since, r.ingress.health.all[r.sourceKey]})
+			all = append(all, Presence{r.source, r.cost, r.ingress.name, r.ingress == t.self, r.listed, r.ingress.since, r.ingress.health.all[r.sourceKey]})
 		}
 	}
 	return all
-}
-
-// HasOlder reports whether any of those is Older.
-func (t *Table) HasOlder(channel string) bool {
-	c := t.channels[channel]
-	return c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.older })
-}
-
-// WellSince reports whether a relay has been in reach since some time, and is not draining.
-func (t *Table) WellSince(relay string, since time.Time) bool {
-	return slices.ContainsFunc(t.byName[relay], func(n *node) bool { return n.reachable && !n.draining && n.since.Before(since) })
 }

@@ -40,7 +40,7 @@ func (t *Table) Admit(now time.Time, relays []string) {
 	for _, channel := range trusted {
 		for _, p := range t.peers {
 			if k := t.takes[channel].Take; p.offered && t.shuns(k.Relay) {
-				t.putOf6(p, vouchedItem{Take: k})
+				t.putTake(p, vouchedItem{Take: k})
 			}
 		}
 	}
@@ -103,8 +103,7 @@ func (t *Table) dropUnheeded(channel string, which func(unheededSource) bool) {
 
 // hearTake deals with a take from a peer, or from a publisher if that is nil.
 func (t *Table) hearTake(from *peer, it takeItem) {
-	// A peer of protocol version 5 cannot vouch, and may be all that a relay has to catch up from.
-	if !t.shuns(it.Relay) || from != nil && !from.hasWords && !t.ready && !it.awaited {
+	if !t.shuns(it.Relay) {
 		t.adoptTake(from, it)
 		return
 	}
@@ -116,15 +115,8 @@ func (t *Table) hearTake(from *peer, it takeItem) {
 	t.takeBytes += takeSize(it.Take) - takeSize(last)
 	for _, p := range t.peers {
 		if p != from && p.offered {
-			t.passShunned(p, it.Channel)
+			t.putTake(p, takeItem{Take: it.Take})
 		}
-	}
-}
-
-// passShunned spares a peer of protocol version 5, which would obey the take whatever its file says.
-func (t *Table) passShunned(p *peer, channel string) {
-	if p.hasWords {
-		t.putTake(p, takeItem{Take: t.shunnedTakes[channel].Take})
 	}
 }
 
@@ -138,12 +130,10 @@ func (t *Table) Recall(now time.Time, k Take) {
 
 // passTake gives a peer a take that is in force here.
 func (t *Table) passTake(p *peer, it takeItem) {
-	if t.putTake(p, it); t.shuns(it.Relay) {
-		t.putOf6(p, vouchedItem(it)) // it goes first
+	if t.shuns(it.Relay) {
+		t.putTake(p, vouchedItem(it))
 	}
-	if it.numbered {
-		t.putOf6(p, numberedItem(it))
-	}
+	t.putTake(p, it)
 }
 
 func (t *Table) receiveVouched(from *peer, it vouchedItem) {

@@ -14,7 +14,7 @@ import (
 // A word travels down its ingress's tree, just ahead of the change of record that it goes with. The words of sources that
 // have gone must outlive their ingress, so each link opens with them too, and a relay floods those that are news to it.
 
-// hasWordsItem comes before the hello. A peer that doesn't send it gets rosters.
+// hasWordsItem comes before the hello. A peer of protocol version 6 sends no words without it.
 type hasWordsItem struct{}
 
 // wordItem passes a word on. Its times are sent as ages, in whole ms.
@@ -71,13 +71,9 @@ func (t *Table) flood(from *peer, channel string, w Word) {
 	}
 	encoded := t.encodeWord(channel, w, true)
 	for _, p := range t.peers {
-		switch {
-		case p == from || p.node == nil:
-		case p.hasWords:
+		if p != from && p.node != nil {
 			t.pending = true
 			p.words.add(encoded)
-		case from != nil && p.offered && t.lost(w, t.idle(channel)):
-			t.putRoster(p, channel)
 		}
 	}
 }
@@ -168,7 +164,7 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 
 // redates reports whether w shows that another copy of it waited in a paused relay's socket, and so seems later than it is.
 func (w *Word) redates(o *Word) bool {
-	return w.Fate != Live && w.generation > 0 && o.At.Sub(w.At) >= pausedAfter
+	return w.Fate != Live && o.At.Sub(w.At) >= pausedAfter
 }
 
 // leftWith reports whether w tells of the same absence as another copy of it. A source can go out of reach again under one word.

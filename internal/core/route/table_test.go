@@ -28,13 +28,6 @@ func start(t *testing.T, links string, sources ...string) mesh {
 		t.Fatal(err)
 	}
 	m := mesh{routing.New(top, rand.New(rand.NewPCG(1, 1))), t}
-	for _, l := range m.Links {
-		if _, old, mixed := strings.Cut(t.Name(), "/version_5_at_"); mixed && slices.ContainsFunc(m.Hosts, func(h *simnet.Host) bool {
-			return strings.Contains(old, h.Name) && h.LinkTo(l.Other(h).Name) == l
-		}) {
-			l.Version = 5
-		}
-	}
 	for _, s := range sources {
 		m.Publish(m.source(s))
 	}

@@ -9,8 +9,7 @@ import (
 // This file is how an ingress writes its sources' words. A name may be connected at two ingresses, as when a source
 // moves, and its word then belongs to the later connection (namesake.go).
 //
-// A relay of protocol version 5 neither writes words nor passes them on. So where records come from or through
-// one, the relay that gets them writes what their ingress would have.
+// A relay passes on no words for an ingress that it shuns, so the relay that gets those records writes what their ingress would have.
 
 // write gives r's source a new word.
 func (t *Table) write(r *record, fate Fate) { t.adopt(r.channel, t.nextWord(r, fate)) }
@@ -167,10 +166,7 @@ func (t *Table) predecessor(channel string, newcomer *Word) *Word {
 	if len(gone) == 0 || t.listed(channel) {
 		return nil
 	}
-	if last := slices.MaxFunc(gone, func(a, b *Word) int { return a.At.Compare(b.At) }); last.generation > 0 {
-		return last
-	}
-	return slices.MinFunc(gone, func(a, b *Word) int { return cmp.Compare(a.Fate, b.Fate) }) // a roster doesn't say which went last
+	return slices.MaxFunc(gone, func(a, b *Word) int { return a.At.Compare(b.At) })
 }
 
 // precedes reports whether w is certainly from before the connection that a word written here tells of.

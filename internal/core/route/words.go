@@ -53,7 +53,7 @@ type Word struct {
 	Health      Health
 	HealthUntil time.Time
 
-	generation uint64    // one above any that its writer knew; 0 if it comes from a roster
+	generation uint64    // one above any that its writer knew
 	life       lifeID    // of its ingress
 	inferred   bool      // this relay wrote it from another's records, so its generation is a guess
 	newcomer   bool      // nobody knows of an earlier source of its name, and it has replaced none

@@ -187,17 +187,6 @@ func TestARelayThatRestartsLearnsTheLastHealthOfItsSource(t *testing.T) {
 	}
 }
 
-// start reads the relays whose links speak the older protocol from the test's name.
-func TestLossesAreKnownAcrossRelaysThatPassNoWordsOn(t *testing.T) {
-	for _, old := range []string{"a", "b", "t", "e"} {
-		t.Run("version 5 at "+old, func(t *testing.T) {
-			TestEveryRelayTellsALossFromAFinish(t)
-			TestARelayThatRestartsLearnsOfEarlierLosses(t)
-			TestASourceThatLeavesWhileATransitRelayIsSilentIsRightlyLostOrFinished(t)
-		})
-	}
-}
-
 func TestMoreWordsThanAChannelKeepsDoNotCircle(t *testing.T) {
 	m := start(t, "a-b-c-d-a x-a")
 	m.Host("x").LinkTo("a").Cut(m.Host("a"))
@@ -215,18 +204,4 @@ func TestMoreWordsThanAChannelKeepsDoNotCircle(t *testing.T) {
 	if m.Run(time.Second); m.at("c").Stats().Sent != sent || len(m.at("c").Words("c")) > 64 || !m.at("c").Lost("c") {
 		t.Errorf("it had sent %+v, then %+v, and has %d words", sent, m.at("c").Stats().Sent, len(m.at("c").Words("c")))
 	}
-}
-
-func TestAnOlderRelaysWordOfACrashBeyondACutOutranksAFinish(t *testing.T) {
-	t.Run("version 5 at b", func(t *testing.T) {
-		m := play(t, "finish spare@b")
-		m.Host("t").Pause()
-		m.Run(3 * time.Second)
-		m.Publish(m.source("spare@b"))
-		m.Withdraw(m.source("spare@b"))
-		m.Host("t").Wake()
-		if m.Run(5 * time.Second); !m.at("e").Lost("c") {
-			t.Errorf("the edge has %+v", m.at("e").Words("c"))
-		}
-	})
 }

@@ -112,12 +112,12 @@ type Counters struct {
 type Take struct {
 	Channel string `json:"channel"`
 	Source  string `json:"source"` // empty ends the take before it
-	// Holder is that of the operator's token. It is empty if a relay of protocol version 5 made the take, to keep a failover.
+	// Holder is that of the operator's token. An old file of takes may have none, for a take that kept a manual failover.
 	Holder string `json:"holder,omitempty"`
 	Relay  string `json:"relay"` // at which it was made
 	// Version is the take's stamp, and the highest wins. See Stamp.
 	Version uint64 `json:"version"`
-	// Series is the life of the relay that made the channel's first take, if that had protocol version 5.
+	// Series means nothing, but an old file's checksum covers it.
 	Series uint64 `json:"series,string,omitempty"`
 }
 

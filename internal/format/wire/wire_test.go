@@ -179,15 +179,6 @@ func TestHelloOfALaterVersionIsRead(t *testing.T) {
 	}
 }
 
-func TestVersion5IsNotToldWhatWasMeasured(t *testing.T) {
-	want := Want{Measured: true}
-	for _, m := range []Message{Subscribe{Want: want}, Update{Want: want}, Progress{Report: Report{Measured: true}}} {
-		if got := ForVersion(m, 5); !reflect.ValueOf(got).IsZero() {
-			t.Errorf("it would get %+v", got)
-		}
-	}
-}
-
 func TestMalformedInputIsRefused(t *testing.T) {
 	for name, b := range map[string][]byte{
 		"kind 0":             {0, 0},

@@ -19,9 +19,8 @@ type Sealer interface {
 // ShowCertificate gives every peer the proof that this relay holds its present certificate.
 func (m *Manager) ShowCertificate(s Sealer) {
 	for _, l := range m.allLinks() {
-		proof, err := s.Seal(l.claim(m.cfg.Name))
-		if shown := wire.ForVersion(wire.Certificate{Proof: []byte(proof)}, l.version); err == nil && shown != nil {
-			l.tell(shown)
+		if proof, err := s.Seal(l.claim(m.cfg.Name)); err == nil {
+			l.tell(wire.Certificate{Proof: []byte(proof)})
 			l.control.flush()
 		}
 	}
