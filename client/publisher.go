@@ -31,6 +31,7 @@ type Publisher struct {
 	lateness lateness
 
 	cfg     PublisherConfig
+	process uint64          // random: it tells relays which connections are this Publisher's
 	running context.Context // its cause is why the publisher stopped
 	stop    context.CancelCauseFunc
 	done    chan struct{} // closed once the connections are too
@@ -70,7 +71,7 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Publisher{cfg: cfg, tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
+	p := &Publisher{cfg: cfg, process: uint64(seed())<<32 | uint64(seed()), tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
 	p.keeper = newKeeper(p, relays)
 	go p.keeper.run()

@@ -20,6 +20,7 @@ const (
 func (r *Relay) Drain(ctx context.Context) {
 	r.draining.Store(true)
 	r.engine.router.do(func(c *core.Router, now time.Time) { c.Routes.SetDraining(now) })
+	defer r.sessions.Await(ctx) // a source may have come back meanwhile
 	var players sync.WaitGroup
 	defer players.Wait()
 	players.Go(func() { r.hls.Drain(ctx) })

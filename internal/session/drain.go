@@ -10,33 +10,44 @@ import (
 	"github.com/hitless/hitless/internal/transport"
 )
 
-// Drain refuses new sessions, and asks those that it has to move: sources at
-// once, and viewers a few at a time. It serves them until they have gone or ctx
-// ends, and then closes those that are left.
+// Drain refuses new sessions, but for sources with nowhere else, and asks those that it has
+// to move: sources at once, and viewers a few at a time. It then does as Await does.
 func (srv *Server) Drain(ctx context.Context) {
 	srv.mu.Lock()
-	if srv.emptied == nil {
-		srv.emptied = make(chan struct{})
-		if len(srv.sessions) == 0 {
-			close(srv.emptied)
-		}
-	}
-	emptied := srv.emptied
+	srv.draining = true
 	srv.mu.Unlock()
 
 	asking, stop := context.WithCancel(ctx)
 	defer stop()
 	go srv.askAllToMove(asking)
-	select {
-	case <-emptied:
-		return
-	case <-ctx.Done():
+	srv.Await(ctx)
+}
+
+// Await serves a draining relay's sessions until they have gone or ctx ends, and then closes those that are left.
+func (srv *Server) Await(ctx context.Context) {
+	for ctx.Err() == nil {
+		if !srv.occupied() {
+			return
+		}
+		time.Sleep(room.DrainEvery)
 	}
 	var closing sync.WaitGroup
 	for _, s := range srv.list() {
 		closing.Go(func() { s.dismiss(lite.CodeDraining, "this relay is shutting down") })
 	}
 	closing.Wait()
+}
+
+// occupied leaves out the sessions that have come during the drain, and have not been let in.
+func (srv *Server) occupied() bool {
+	srv.mu.Lock()
+	defer srv.mu.Unlock()
+	for s := range srv.sessions {
+		if !s.late || s.caller != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // askAllToMove leaves sessions at least half of the time until ctx's deadline.

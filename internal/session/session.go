@@ -33,6 +33,8 @@ type session struct {
 	version lite.Version
 	began   time.Time
 	account *ledger.Account
+	late    bool    // it came during the drain
+	caller  *caller // set if it is a named source's; guarded by the Server's lock
 
 	// ready is closed once the session is authorised, and the fields after it are set.
 	ready  chan struct{}
@@ -120,9 +122,18 @@ func (s *session) authorize(target string) bool {
 		s.fail(err)
 		return false
 	}
+	if s.late && (req.source == "" || req.yields) {
+		s.closeAsDraining()
+		return false
+	}
 	grant, err := srv.auth.Authorize(req.path, req.token)
 	if err != nil {
 		s.fail(err)
+		return false
+	}
+	named := grant.Publishes() && req.source != ""
+	if named && !srv.enter(s, req) || !named && s.late {
+		s.closeAsDraining()
 		return false
 	}
 	spare := req.purpose == transport.Spare.String()
@@ -147,7 +158,7 @@ func (s *session) authorize(target string) bool {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
 			Declared: req.declared, Epoch: srv.hub.Epoch(),
-			Name: req.source, Yields: req.yields, Paired: req.paired, First: req.first, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Publisher.Heard,
+			Name: req.source, Yields: req.yields, Paired: req.paired, First: req.first, Process: req.process, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Publisher.Heard,
 			Behind:   s.viewer.Publisher.TellBehind,
 			Departed: func(path string, told bool) { s.viewer.Publisher.TellWhether(lite.NoticeDeparted, path, told) },
 			Log:      srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),
@@ -157,7 +168,10 @@ func (s *session) authorize(target string) bool {
 	s.grant = grant
 	transport.Trust(s.conn, ledger.Viewer)
 	close(s.ready)
-	if s.source != nil && req.source != "" {
+	if s.late { // a stock source would take a GOAWAY for an order, and it has nowhere to go
+		time.AfterFunc(settling, s.viewer.Move)
+	}
+	if named {
 		go s.tellCounts(srv.origin)
 		go s.tellNeed(srv.origin, s.keepTake(req.take))
 		go s.tellPartner(srv.origin)

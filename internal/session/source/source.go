@@ -40,6 +40,7 @@ type Config struct {
 	Yields  bool   // it replaces no source of that name that is sending
 	Paired  bool   // it has, or has had, a partner
 	First   bool   // its process has no earlier connection
+	Process uint64 // random, and the same on all of one publisher's connections; 0 if it is not stated
 	Cost    uint32
 	Hop     uint64 // this relay's id in announcements
 	// Declared is what the URL says of the tracks. What the publisher itself says of one goes first.

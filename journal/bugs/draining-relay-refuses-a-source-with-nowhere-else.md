@@ -1,0 +1,19 @@
+# A draining relay refuses a source that has nowhere else
+
+**Found by** an independent recorded check, seed 6213.
+
+**How it showed.** Three lone sources had left a draining relay, and their only other one then paused. The first still ran for its HLS players, but refused them, so their channels were dark for 10 s (P2, P4).
+
+**Cause.** A drain refused every new session, before it knew whose that was.
+
+**Fix.** A named source is refused once, and let in if it asks again. The library is told to look further a second later, and the relay waits for it until `drain-timeout`.
+
+A first version let in any source that did not say `first=1`, at once, and then sent it a GOAWAY. It was dropped on reading, for three reasons:
+
+- A new source with nowhere else stayed refused.
+- A stock client that always tries its relays in order would never have left.
+- A publisher that knows only a balancer would have replaced its own connection each second. A source that has a session here is still refused.
+
+**Tests.** `client/last_resort_test.go`, `TestADrainingRelayLetsInOnlyANamedSourceThatAsksAgain` in `internal/session`, and `TestADrainWaitsForASourceThatCameDuringIt` in `internal/relay`.
+
+**Cost.** One more dial, after 25 to 300 ms. A source with no name is still refused, since it can't be told from a viewer.
