@@ -290,7 +290,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A legal duplicate packet costs a group](bugs/legal-duplicate-packet-costs-a-group.md)
 - [A library hands over a group just past its budget](bugs/group-handed-over-just-past-its-budget.md)
-- [A line that is just too slow, or too long for its budget, brings nothing (open)](bugs/line-that-is-just-too-slow-brings-nothing.md)
+- [A line that is just too slow, or too long for its budget, brings nothing](bugs/line-that-is-just-too-slow-brings-nothing.md)
 - [A line-up that lists `he-aac` refuses HE-AAC in ADTS](bugs/he-aac-in-adts-is-refused-by-the-line-up.md)
 - [A link of nine tenths carries too few groups of small frames](bugs/link-of-nine-tenths-carries-too-few-small-groups.md)
 - [A link that comes straight back counts as silent for 5 s](bugs/returning-link-counts-as-silent.md)

@@ -1,20 +1,34 @@
-# A line that is just too slow, or too long for its budget, brings nothing (open)
+# A line that is just too slow, or too long for its budget, brings nothing
 
-**Found by** runs in virtual time, with one relay, four viewers and no fault.
+**Found by** runs in virtual time, with one relay, four library viewers and no fault. Skipping a group now and then should let most through.
 
-**How it shows.** Skipping a group now and then should let most through.
+**The judge hid the facts.** It counted no groups on a line under the bitrate, so every such run showed none, and the test could never pass. It now counts them on every line.
 
-| The viewers | Groups that came |
-|---|---|
-| Libraries, 3 Mbit/s on lines of 2.7 or 2.9 Mbit/s and 40 ms | None, on TCP or QUIC |
-| On lines of 3.2 Mbit/s | 30 of 62 on one transport, and none on the other |
-| Two tracks of 100 kbit/s on 4 Mbit/s, with a budget of 2.6 s and 400 ms | None of 116, for libraries or stock viewers |
-| Stock viewers, 2.6 s and 300 ms | None |
-| 2.6 s and 200 ms | 108 |
-| 3 s and 400 ms | 82 |
+**Causes, and fixes.**
 
-dcde4000 gets 0, 0, 47 and 0 in the last four rows. The drill's judge owes nothing to a line that is slower than the bitrate, so it passes the first.
+| | Cause | Fix |
+|---|---|---|
+| A | A group was begun behind the last, too late for the line, and its bytes made the next late too. Only second copies were spared that. | No group is begun that a timed line can't bring in time, unless it has only just started. |
+| B | On QUIC such a line is often never timed, since no batch is confirmed. | After two failures the line rests until a group begins. |
+| C | A group's end waited for a confirmation that could not come in time. | A library checks ages itself, so it is not asked with under two round trips left. |
+| D | A group of under 124 KB was one write after its end, and TCP's slow start took the rest of the budget. | It goes ahead in batches if the budget leaves under three round trips. |
 
-**Likely cause.** On a slow line [each group starts late behind the last](quic-viewer-goes-dark-beside-a-download.md). The long lines were not traced. No fix was tried.
+Groups that came, on TCP and on QUIC, in one seed. A second seed was within five of the last column.
 
-**Tests.** `TestALineThatIsJustTooSlowBringsMostGroups` and `TestAShortBudgetOnALongLineBringsMostGroups`, in `internal/check/world`, are marked as expected to fail.
+| Viewers | Without A | B | C | D | With all |
+|---|---|---|---|---|---|
+| 3 Mbit/s on 2 Mbit/s, of 62 | 3, 12 | | | | 26, 28 |
+| On 2.5 Mbit/s | 20, 24 | | | | 20, 38 |
+| On 2.9 Mbit/s | 29, 37 | 47, 17 | | | 47, 37 |
+| On 3.2 Mbit/s | 35, 42 | 47, 0 | | | 47, 42 |
+| Two tracks of 100 kbit/s, a budget of 2.6 s, 300 ms, of 124 | | | 108, 108 | | 108, 124 |
+| 400 ms | | | 0, 0 | 54, 76 | 108, 117 |
+| 500 ms | | | 0, 0 | 0, 0 | 108, 108 |
+
+An empty cell is the same as the last. **A wrong guess:** B, and C with one round trip, passed the test at 400 ms, and brought nothing at 300 or 500.
+
+**What no relay can do.** A stock viewer checks no ages, so a group's end must wait for its word. That takes a round trip and a half after the group is whole, and the bytes' own time: 2.7 s at 400 ms.
+The test asked that of a budget of 2.6 s. It now asks for most groups where they fit, and for no stale one where they don't. At 2.6 s a stock viewer gets none from 300 ms on, and is told `unavailable`.
+Nor does it get any on a line under about 1.1 times the bitrate, since its groups start only when they are whole.
+
+**Tests.** `TestALineThatIsJustTooSlowBringsMostGroups` and `TestAShortBudgetOnALongLineBringsMostGroups`, in `internal/check/world`.

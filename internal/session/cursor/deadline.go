@@ -83,8 +83,8 @@ func (t *Turn) doubtAbout(g *media.Group) time.Duration {
 	return doubt
 }
 
-// tooLateForLine reports whether a slow line cannot bring a second copy of size bytes within the budget.
-// One that is too late has kept the line from the next group, which then breaks the promise to resume.
+// tooLateForLine reports whether a slow line cannot bring a group of size bytes within the budget.
+// One that is too late has kept the line from the next, which is then late too.
 func (t *Turn) tooLateForLine(born time.Time, size int) bool {
 	// The line's time includes the round trip, so only this is left to allow for: how far
 	// the viewer's reading of our clock can drift between two of its questions.

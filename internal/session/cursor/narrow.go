@@ -50,8 +50,10 @@ func (t *Turn) noteNarrowness() {
 	}
 }
 
+// hasOwnBatches also holds for a line so long that the budget has no time for TCP's slow start once a group is whole.
 func (c *Cursor) hasOwnBatches(v *fanout.View) bool {
-	return c.narrowness == narrowAfter && len(v.Open.Batches) == 0 && c.lacksBatches(v)
+	long := c.Terms.MaxLatency-v.Period < 3*c.Line.RTT
+	return (c.narrowness == narrowAfter || long) && len(v.Open.Batches) == 0 && c.lacksBatches(v)
 }
 
 // unsent returns the open group's frames that the viewer lacks.

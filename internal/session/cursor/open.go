@@ -88,7 +88,8 @@ func (t *Turn) planBatch() bool {
 	if b == nil || !t.lineTakes(b) {
 		return false
 	}
-	if !t.writing && !o.CutAt.IsZero() && t.tooLateForLine(o.Born, p.size) {
+	// A group that has just begun is always tried, since the line may have got faster.
+	if behind := !o.CutAt.IsZero() || t.now.Sub(o.Born) > t.View.Period/2; behind && !t.writing && t.tooLateForLine(o.Born, p.size) {
 		t.next, t.failedAt = o.Seq+1, o.CutAt
 		t.Result.Skipped++
 		return false

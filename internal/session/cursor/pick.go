@@ -66,8 +66,8 @@ func (t *Turn) pick() *media.Group {
 			return nil
 		}
 		t.doubt = t.doubtAbout(g)
-		lateCopy := t.joined && !v.FailedAt.IsZero() && t.tooLateForLine(g.Born, g.Size)
-		if t.left(g.Born) > t.needs(g, len(groups)-1-i) && !lateCopy && !t.crowdsOutNext(g) {
+		tooLate := t.joined && t.tooLateForLine(g.Born, g.Size)
+		if t.left(g.Born) > t.needs(g, len(groups)-1-i) && !tooLate && !t.crowdsOutNext(g) {
 			return g
 		}
 		t.next, t.failedAt = g.Seq+1, v.FailedAt

@@ -26,7 +26,6 @@ type outcome struct {
 
 // measure takes the join time, the lateness and the hits, and checks the skips.
 func (t *trial) measure() {
-	t.record.Groups += len(t.deliveries)
 	t.measureJoin()
 	outcomes := t.outcomes()
 	usual := usualLateness(outcomes)
