@@ -30,11 +30,30 @@ type stockPlayer struct {
 
 	subscribing sync.Mutex
 	lastID      uint64
-	byID        map[uint64]*record.Subscription
+	byID        map[uint64]*stockTrack
+}
+
+// stockTrack is one track's record, and the readers of its groups.
+type stockTrack struct {
+	*record.Subscription
+	readers sync.WaitGroup
+}
+
+// awaitReaders reports false if ctx ends first. A late reader's group would otherwise be recorded
+// among those of the next connection, and its place on the wire be compared with theirs.
+func (s *stockTrack) awaitReaders(ctx context.Context) bool {
+	done := make(chan struct{})
+	go func() { s.readers.Wait(); close(done) }()
+	select {
+	case <-done:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func newStockPlayer(v *viewer) (player, error) {
-	p := &stockPlayer{viewer: v, byID: map[uint64]*record.Subscription{}}
+	p := &stockPlayer{viewer: v, byID: map[uint64]*stockTrack{}}
 	p.dialer.TLS, p.dialer.StockWindows = v.TLS, true
 	p.dialer.NetDial, p.dialer.ListenPacket = v.line.from(v.Home, v.address), v.ListenPacket
 	if v.address != nil {
@@ -55,8 +74,9 @@ func (p *stockPlayer) event(kind record.Kind) record.Event {
 }
 
 func (p *stockPlayer) play(ctx context.Context, s *record.Subscription) error {
+	track := &stockTrack{Subscription: s}
 	for start := p.start(s); ; start = 0 {
-		err := p.subscribe(ctx, s, start)
+		err := p.subscribe(ctx, track, start)
 		kind := record.Disconnected
 		if errors.Is(err, io.EOF) {
 			kind = record.Ended
@@ -73,7 +93,7 @@ func (p *stockPlayer) play(ctx context.Context, s *record.Subscription) error {
 			kind = record.Refused
 		}
 		p.note(s, p.event(kind), "")
-		if !plan.SleepUntil(ctx, time.Now().Add(stockRetry)) {
+		if !plan.SleepUntil(ctx, time.Now().Add(stockRetry)) || !track.awaitReaders(ctx) {
 			return nil
 		}
 		p.note(s, p.event(record.Restarted), "")
@@ -112,7 +132,7 @@ func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
 }
 
 // subscribe returns what ended the subscription: io.EOF if the relay finished it.
-func (p *stockPlayer) subscribe(ctx context.Context, s *record.Subscription, start uint64) error {
+func (p *stockPlayer) subscribe(ctx context.Context, s *stockTrack, start uint64) error {
 	session, err := p.connect(ctx)
 	if err != nil {
 		if _, closed := errors.AsType[*transport.SessionError](err); closed {
@@ -129,12 +149,12 @@ func (p *stockPlayer) subscribe(ctx context.Context, s *record.Subscription, sta
 	defer context.AfterFunc(ctx, hangUp)()
 
 	request := lite.Subscribe{ID: p.register(s), Path: s.Channel.Path, Track: s.Channel.Tracks[s.Track]}
-	defer p.lookUp(request.ID, true)
+	defer p.forget(request.ID)
 	request.MaxLatency = p.Audience.Budget
 	if start > 0 {
 		request.Start = lite.At(media.Seq(start))
 	}
-	p.note(s, p.event(record.Asked), "")
+	p.note(s.Subscription, p.event(record.Asked), "")
 	_, err = stream.Write(request.Append(nil))
 	for replies := lite.NewReader(stream, lite.V05); err == nil; {
 		_, err = replies.Reply()
@@ -142,7 +162,7 @@ func (p *stockPlayer) subscribe(ctx context.Context, s *record.Subscription, sta
 	return err
 }
 
-func (p *stockPlayer) register(s *record.Subscription) uint64 {
+func (p *stockPlayer) register(s *stockTrack) uint64 {
 	p.subscribing.Lock()
 	defer p.subscribing.Unlock()
 	p.lastID++
@@ -150,12 +170,19 @@ func (p *stockPlayer) register(s *record.Subscription) uint64 {
 	return p.lastID
 }
 
-func (p *stockPlayer) lookUp(id uint64, forget bool) *record.Subscription {
+func (p *stockPlayer) forget(id uint64) {
+	p.subscribing.Lock()
+	defer p.subscribing.Unlock()
+	delete(p.byID, id)
+}
+
+// addReader returns the track of a subscription, or nil if that has ended.
+func (p *stockPlayer) addReader(id uint64) *stockTrack {
 	p.subscribing.Lock()
 	defer p.subscribing.Unlock()
 	s := p.byID[id]
-	if forget {
-		delete(p.byID, id)
+	if s != nil {
+		s.readers.Add(1)
 	}
 	return s
 }
@@ -171,10 +198,14 @@ func (p *stockPlayer) receive(stream transport.RecvStream) {
 		return
 	}
 	header, err := reader.GroupHeader()
-	s := p.lookUp(header.Subscription, false)
-	if err != nil || s == nil {
+	if err != nil {
 		return
 	}
+	s := p.addReader(header.Subscription)
+	if s == nil {
+		return
+	}
+	defer s.readers.Done()
 	check := probe.NewCheck(s.Channel, s.Track, uint64(header.Seq))
 	buffer := payloads.Get().(*[]byte)
 	defer payloads.Put(buffer)
@@ -190,6 +221,6 @@ func (p *stockPlayer) receive(stream transport.RecvStream) {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		e := p.event(record.Delivered)
 		e.Seq, e.Place = uint64(header.Seq), uint16(stream.FinishRank())
-		p.noteGroup(s, e, &check)
+		p.noteGroup(s.Subscription, e, &check)
 	}
 }
