@@ -8,13 +8,15 @@ import (
 	"net"
 
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/names"
 )
 
 // Mesh says how to reach a mesh. Only Relays is required.
 type Mesh struct {
 	// Relays are URLs such as "tls://relay1.example.com:4443". The scheme picks
 	// the transport: tls (QMux on TLS), wss or ws (WebSocket), moql (QUIC) or
-	// https (WebTransport).
+	// https (WebTransport). Each address of a name counts as a relay. Names are
+	// looked up ahead of need, and the last answer is kept while name servers are down.
 	Relays []string
 	// InOrder prefers relays in the order listed, and such a viewer is never shed to even
 	// a site's load. It is off because a random order spreads clients over the list. Turn
@@ -26,7 +28,8 @@ type Mesh struct {
 	// TLS verifies the relays. Nil means the system's roots. Many clients may
 	// share one.
 	TLS *tls.Config
-	// Dial, if set, opens the TCP connections.
+	// Dial, if set, opens the TCP connections. It is given names as they are, as a
+	// proxy needs, so each then counts as one relay.
 	Dial func(ctx context.Context, network, addr string) (net.Conn, error)
 	// ListenPacket, if set, opens the UDP socket of each QUIC or WebTransport connection.
 	ListenPacket func() (net.PacketConn, error)
@@ -38,8 +41,10 @@ type Mesh struct {
 	// Logger is told of moves between relays and why. Nil means silence.
 	Logger *slog.Logger
 
-	clocks clocks
-	ticket *transport.Ticket // a viewer's
+	clocks    clocks
+	ticket    *transport.Ticket // a viewer's
+	names     *names.Book       // nil for the system's
+	directory *directory
 }
 
 // Sockets is a few UDP sockets for many clients of one process to share.

@@ -127,7 +127,7 @@ func (p *Publisher) Relay() string {
 	if p.serving == nil {
 		return ""
 	}
-	return p.serving.relay
+	return urlOf(p.serving.relay)
 }
 
 // Accepted is closed when a relay has first taken the source: its token, its channel and its name.

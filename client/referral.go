@@ -15,29 +15,39 @@ import (
 func (c *conn) referral(text string) move.Event {
 	r := lite.ParseReferral(text)
 	e := move.Event{Kind: move.Referral, Name: r.From, Shed: r.Shed, Park: r.Park}
+	var expected []string
 	for _, n := range r.Near {
 		relay, listed := c.w.listed[strings.ToLower(n.Address)]
 		if !listed {
 			relay = withAddress(c.w.template(c), n.Address)
 		}
-		near := move.Neighbour{Relay: relay, Public: n.Public && !c.w.cfg.ListedOnly, Room: n.RoomOnTCP, Spare: n.SpareOnTCP}
+		near := move.Neighbour{Public: n.Public && !c.w.cfg.ListedOnly, Room: n.RoomOnTCP, Spare: n.SpareOnTCP}
 		if scheme, _, _ := strings.Cut(relay, ":"); overUDP(scheme) {
 			near.Room, near.Spare = n.RoomOnUDP, n.SpareOnUDP
 		} else {
 			near.Borrow = n.FewFiles && n.SpareOnUDP && scheme == "tls" && c.w.cfg.mayUseUDP()
 		}
-		if relay != "" {
+		if relay == "" {
+			continue
+		}
+		if near.Public || listed {
+			expected = append(expected, relay)
+		}
+		for _, near.Relay = range c.w.cfg.directory.relaysAt(relay) {
 			e.Near = append(e.Near, near)
 		}
 	}
+	c.w.cfg.directory.expect(expected)
 	return e
 }
 
 // alsoFull returns the listed relays for which a refusal holds too.
 func (w *Watcher) alsoFull(err error) (full []move.Neighbour) {
-	for address, relay := range w.listed {
+	for address, listed := range w.listed {
 		if transport.AlsoFull(err, address) {
-			full = append(full, move.Neighbour{Relay: relay})
+			for _, relay := range w.cfg.directory.relaysAt(listed) {
+				full = append(full, move.Neighbour{Relay: relay})
+			}
 		}
 	}
 	return full
@@ -45,7 +55,7 @@ func (w *Watcher) alsoFull(err error) (full []move.Neighbour) {
 
 // template returns the URL whose transport, path and query serve for c's unlisted neighbours.
 func (w *Watcher) template(c *conn) string {
-	u, _ := url.Parse(c.relay) // it has been dialled
+	u, _ := url.Parse(urlOf(c.relay)) // it has been dialled
 	return cmp.Or(w.listed[addressOf(u)], w.order[0])
 }
 

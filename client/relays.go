@@ -18,6 +18,13 @@ func (m Mesh) Check() error {
 	return err
 }
 
+// LookAhead keeps the relays' names looked up until stop is called. A Watcher or Publisher does that
+// itself, so this is for a server that makes them later, perhaps when its name server is down.
+func (m Mesh) LookAhead() (stop func()) {
+	relays, _ := m.prepare() // they will report a bad config
+	return newDirectory(&m, relays, nil).close
+}
+
 // prepare validates m and fills in its defaults. It returns the relays in the order in which to try them.
 func (m *Mesh) prepare() ([]string, error) {
 	if len(m.Relays) == 0 {
@@ -53,7 +60,7 @@ var (
 
 // withoutQuery makes a relay's URL fit for a log: its query may hold a token.
 func withoutQuery(relay string) string {
-	base, _, _ := strings.Cut(relay, "?")
+	base, _, _ := strings.Cut(urlOf(relay), "?")
 	return base
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"net/netip"
 	"net/url"
 	"sync/atomic"
 	"syscall"
@@ -45,9 +46,12 @@ type session struct {
 
 // connect opens a session. params add to the query of the relay's URL.
 func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params url.Values) (*session, error) {
-	u, err := url.Parse(relay)
+	u, err := url.Parse(urlOf(relay))
 	if err != nil {
 		return nil, err
+	}
+	if how.borrow {
+		u.Scheme = "moql"
 	}
 	query := u.Query()
 	maps.Copy(query, params)
@@ -66,7 +70,9 @@ func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params u
 	}
 	ctx, cancel := context.WithTimeout(transport.WithTicket(ctx, m.ticket), limit)
 	defer cancel()
-	conn, err := dialer.DialPaced(ctx, u.String(), how.purpose, how.repeat/4)
+	conn, err := m.directory.reach(ctx, relay, how.repeat, func(addrs []netip.Addr) (transport.Session, error) {
+		return dialer.DialPaced(transport.WithAddresses(ctx, addrs), u.String(), how.purpose, how.repeat/4)
+	})
 	if err != nil {
 		return nil, err
 	}

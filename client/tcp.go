@@ -17,6 +17,7 @@ type dialling struct {
 	purpose transport.Purpose
 	hurry   bool          // a second TCP connect follows the first after connectAgain
 	repeat  time.Duration // and others this far apart, since the kernel's own repeats grow too far apart to find a healed path
+	borrow  bool          // it is on QUIC, whatever the URL says
 }
 
 // dialTCP returns the function that opens a connection. The first connect is never given up for a later

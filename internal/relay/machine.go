@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/names"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
@@ -31,6 +32,7 @@ type Machine struct {
 	Bind   transport.BindFunc                               // for the relay's port
 	Listen func(network, addr string) (net.Listener, error) // for the admin port
 	Dial   func(ctx context.Context, network, addr string) (net.Conn, error)
+	Names  *names.Book // nil leaves names to Dial
 }
 
 // ThisMachine returns the machine that the process runs on, and suits its garbage collector to a relay.
@@ -41,6 +43,6 @@ func ThisMachine() *Machine {
 		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit,
 		CPU: cores.Spent, Stolen: new(cores.Steal).Ratio, Transmitted: cores.Transmitted,
 		Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
-		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext,
+		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext, Names: names.System,
 	}
 }

@@ -4,77 +4,61 @@ import (
 	"context"
 	"net"
 	"net/netip"
-	"time"
 
 	"github.com/quic-go/quic-go"
+
+	"github.com/hitless/hitless/internal/transport/names"
 )
 
-// headStart is how long one of a name's addresses has before the next is tried as well. On UDP a dead one says nothing.
-const headStart = 150 * time.Millisecond
+type addressesKey struct{}
 
-// resolve returns all the addresses of a HOST:PORT.
-func resolve(ctx context.Context, addr string) ([]net.Addr, error) {
-	host, service, err := net.SplitHostPort(addr)
-	if err != nil {
-		return nil, err
-	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
-	if err != nil {
-		return nil, err
-	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	var four, six []net.Addr // relays listen on IPv4 more often
-	for _, ip := range ips {
-		addr := net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip.Unmap(), uint16(port)))
-		if ip.Unmap().Is4() {
-			four = append(four, addr)
-		} else {
-			six = append(six, addr)
-		}
-	}
-	return append(four, six...), err
+// WithAddresses returns a context for a dial to the first of addrs that answers. The URL's host is then not looked up,
+// but it is still the name that the certificate must have.
+func WithAddresses(ctx context.Context, addrs []netip.Addr) context.Context {
+	return context.WithValue(ctx, addressesKey{}, addrs)
 }
 
-// dialFirst returns the first answer from any of some addresses, or else the first failure.
-func dialFirst(ctx context.Context, addrs []net.Addr, dial func(context.Context, net.Addr) (*quic.Conn, error)) (*quic.Conn, error) {
-	if len(addrs) == 1 {
-		return dial(ctx, addrs[0])
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		conn *quic.Conn
-		err  error
-	}
-	results, over := make(chan result), make(chan struct{})
-	defer close(over)
-	var first error
-	for running := 0; len(addrs)+running > 0; {
-		var next <-chan time.Time
-		if len(addrs) > 0 {
-			go func(addr net.Addr) {
-				conn, err := dial(ctx, addr)
-				select {
-				case results <- result{conn, err}:
-				case <-over:
-					if err == nil {
-						_ = conn.CloseWithError(0, "")
-					}
-				}
-			}(addrs[0])
-			addrs, running, next = addrs[1:], running+1, time.After(headStart)
+func addressesOf(ctx context.Context) []netip.Addr {
+	addrs, _ := ctx.Value(addressesKey{}).([]netip.Addr)
+	return addrs
+}
+
+// udpAddresses returns where a dial on UDP goes, each as IP:PORT. On TCP a name can be left to NetDial.
+func (t *target) udpAddresses(ctx context.Context) ([]string, error) {
+	addrs := addressesOf(ctx)
+	if addrs == nil {
+		found, err := net.DefaultResolver.LookupNetIP(ctx, "ip", t.url.Hostname())
+		if err != nil {
+			return nil, err
 		}
-		select {
-		case <-next:
-		case r := <-results:
-			// A relay that is busy has answered, and the caller decides when to ask again.
-			if running--; r.err == nil || refusedAsBusy(r.err) {
-				return r.conn, r.err
-			}
-			if first == nil {
-				first = r.err
-			}
-		}
+		addrs = names.NewAnswer(found).All(true, 0)
 	}
-	return nil, first
+	return names.At(t.addr, addrs), nil
+}
+
+// raceQUIC returns the first answer from any of addrs. A relay that is busy has answered, and the caller decides when to ask again.
+func raceQUIC(ctx context.Context, addrs []string, dial func(context.Context, net.Addr) (*quic.Conn, error)) (*quic.Conn, error) {
+	type answer struct {
+		conn    *quic.Conn
+		refusal error
+	}
+	first, err := names.Race(ctx, addrs, func(ctx context.Context, addr string) (answer, error) {
+		to, err := net.ResolveUDPAddr("udp", addr)
+		if err != nil {
+			return answer{}, err
+		}
+		conn, err := dial(ctx, to)
+		if refusedAsBusy(err) {
+			return answer{refusal: err}, nil
+		}
+		return answer{conn: conn}, err
+	}, func(late answer) {
+		if late.conn != nil {
+			_ = late.conn.CloseWithError(0, "")
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return first.conn, first.refusal
 }

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"net"
+	"strings"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -24,9 +26,9 @@ const (
 )
 
 // dialWhenThere calls dial, and once more on the relay's return if that failed while the relay was absent.
-func (d *Dialer) dialWhenThere(ctx context.Context, addr string, every time.Duration, dial func() (*quic.Conn, error)) (*quic.Conn, error) {
+func (d *Dialer) dialWhenThere(ctx context.Context, addrs []string, every time.Duration, dial func() (*quic.Conn, error)) (*quic.Conn, error) {
 	answered := make(chan bool, 1)
-	knock := time.AfterFunc(firstKnock, func() { answered <- d.knock(ctx, addr) })
+	knock := time.AfterFunc(firstKnock, func() { answered <- d.knock(ctx, addrs) })
 	conn, err := dial()
 	_, unanswered := errors.AsType[*quic.IdleTimeoutError](err)
 	if knock.Stop() || !unanswered || <-answered {
@@ -34,7 +36,7 @@ func (d *Dialer) dialWhenThere(ctx context.Context, addr string, every time.Dura
 	}
 	for {
 		next := time.After(every)
-		if d.knock(ctx, addr) {
+		if d.knock(ctx, addrs) {
 			return dial()
 		}
 		select {
@@ -45,23 +47,17 @@ func (d *Dialer) dialWhenThere(ctx context.Context, addr string, every time.Dura
 	}
 }
 
-// knock reports whether any of a HOST:PORT's addresses answers. The dials of a Dialer share their knocks, which take a socket.
-func (d *Dialer) knock(ctx context.Context, addr string) bool {
+// knock reports whether any of a relay's addresses answers. The dials of a Dialer share their knocks, which take a socket.
+func (d *Dialer) knock(ctx context.Context, addrs []string) bool {
 	select {
-	case r := <-d.knocks.DoChan(addr, func() (any, error) { return nil, d.awaitAnswer(addr) }):
+	case r := <-d.knocks.DoChan(strings.Join(addrs, " "), func() (any, error) { return nil, d.awaitAnswer(addrs) }):
 		return r.Err == nil
 	case <-ctx.Done():
 		return false
 	}
 }
 
-func (d *Dialer) awaitAnswer(addr string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-	defer cancel()
-	addrs, err := resolve(ctx, addr)
-	if err != nil {
-		return err
-	}
+func (d *Dialer) awaitAnswer(addrs []string) error {
 	sock, err := d.openSocket()
 	if err != nil {
 		return err
@@ -72,8 +68,10 @@ func (d *Dialer) awaitAnswer(addr string) error {
 	packet[0], packet[idAt-1] = longHeader, idLength
 	binary.BigEndian.PutUint32(packet[1:], knockVersion)
 	_, _ = rand.Read(packet[idAt:][:idLength])
-	for _, to := range addrs {
-		_, _ = sock.WriteTo(packet, to) // one that has no route is as good as silent
+	for _, addr := range addrs {
+		if to, err := net.ResolveUDPAddr("udp", addr); err == nil {
+			_, _ = sock.WriteTo(packet, to) // one that has no route is as good as silent
+		}
 	}
 	_ = sock.SetReadDeadline(time.Now().Add(knockWait))
 	_, _, err = sock.ReadFrom(packet)

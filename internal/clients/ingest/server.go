@@ -133,6 +133,7 @@ func (s *Server) closePorts() {
 func (s *Server) Serve(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
+	defer s.cfg.Mesh.LookAhead()()
 	for _, listener := range s.srt {
 		s.workers.Go(func() { stop(s.serveSRT(ctx, listener)) })
 	}

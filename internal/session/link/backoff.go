@@ -22,7 +22,7 @@ const (
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 
 func (d *dialer) resetBackOff() {
-	d.since, d.patience = time.Now(), handshakeTimeout
+	d.since, d.attempts, d.patience = time.Now(), 0, handshakeTimeout
 	d.reached.Store(0)
 }
 

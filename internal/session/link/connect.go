@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/names"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
@@ -24,9 +25,9 @@ func (d *dialer) race(ctx context.Context) *lane {
 	defer cancel()
 	won := make(chan *lane)
 	var queued atomic.Int32 // attempts that wait for the peer's side of the handshake
-	attempt := func() {
+	attempt := func(addrs []string) {
 		var reached int32
-		control, err := d.connect(ctx, &clock{epoch: d.m.epoch}, func() {
+		control, err := d.connect(ctx, addrs, &clock{epoch: d.m.epoch}, func() {
 			reached = 1
 			queued.Add(reached)
 			d.reached.Add(reached)
@@ -45,8 +46,12 @@ func (d *dialer) race(ctx context.Context) *lane {
 	for began := (time.Time{}); d.link() == nil; {
 		wait := time.Until(began.Add(redialLongest * 3 / 2))
 		if wait <= 0 || queued.Load() == 0 {
+			if addrs, err := d.addresses(ctx); err != nil {
+				d.report(ctx, err)
+			} else {
+				d.m.tasks.Go(func() { attempt(addrs) })
+			}
 			began, wait = time.Now(), d.interval()
-			d.m.tasks.Go(attempt)
 		}
 		select {
 		case control := <-won:
@@ -62,16 +67,35 @@ func (d *dialer) race(ctx context.Context) *lane {
 	return nil
 }
 
+// addresses returns where to look for the peer. It waits only for a name's first answer, and a look-up outlives the wait.
+func (d *dialer) addresses(ctx context.Context) ([]string, error) {
+	if d.host == nil {
+		return []string{d.addr}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	answer, err := d.host.ForDial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	d.attempts++
+	return names.At(d.addr, answer.All(false, d.attempts-1)), nil
+}
+
 // widen opens the media connections that go with a control connection.
 func (d *dialer) widen(ctx context.Context, control *lane) ([]*lane, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.patience)
 	defer cancel()
 	lanes := make([]*lane, 1+d.m.cfg.Lanes)
 	lanes[controlLane] = control
+	addr := d.addr
+	if d.host != nil {
+		addr = control.conn.RemoteAddr().String() // the name's other addresses may be other relays'
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for i := thinLane; i < len(lanes); i++ {
 		group.Go(func() (err error) {
-			lanes[i], err = d.connect(ctx, control.clock, func() {})
+			lanes[i], err = d.connect(ctx, []string{addr}, control.clock, func() {})
 			return err
 		})
 	}
@@ -83,10 +107,10 @@ func (d *dialer) widen(ctx context.Context, control *lane) ([]*lane, error) {
 }
 
 // connect opens one connection, as far as the end of TLS's handshake. It calls reached before that begins.
-func (d *dialer) connect(ctx context.Context, c *clock, reached func()) (*lane, error) {
+func (d *dialer) connect(ctx context.Context, addrs []string, c *clock, reached func()) (*lane, error) {
 	dialing, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn, err := d.m.cfg.Dial(dialing, "tcp", d.addr)
+	conn, err := names.DialTCP(dialing, addrs, d.m.cfg.Dial)
 	if err != nil {
 		return nil, err
 	}
@@ -130,10 +154,16 @@ func (m *Manager) answering(sure bool) (done func()) {
 	}
 }
 
-// Unanswered returns for how long no listed peer has answered an attempt at a link.
+// Unanswered returns for how long no listed peer has answered an attempt at a link. That time doesn't run
+// while no name server will say where some peer is, since that one has not been asked.
 func (m *Manager) Unanswered() time.Duration {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	for _, d := range m.dialers {
+		if d.host != nil && d.host.Unknown() {
+			m.answered = time.Now()
+		}
+	}
 	silence := time.Since(m.answered)
 	if m.settingUp > 0 || m.greeting > 0 && silence < hungAfter {
 		return 0

@@ -6,21 +6,25 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/wire"
+	"github.com/hitless/hitless/internal/transport/names"
 )
 
 // A dialer keeps a link with one listed peer.
 type dialer struct {
 	m        *Manager
 	addr     string
-	expected string // the name that the peer must have, if any
+	host     *names.Name // nil if addr has none to look up
+	expected string      // the name that the peer must have, if any
 	stop     context.CancelFunc
 
 	// The back-off, since the last link that lasted.
 	since    time.Time
+	attempts int
 	reached  atomic.Int32  // attempts that got as far as a TCP connection
 	patience time.Duration // for a peer that has answered to finish setting up
 
@@ -42,6 +46,9 @@ func (m *Manager) startDialer(p Peer) *dialer {
 	}
 	ctx, stop := context.WithCancel(m.ctx)
 	d.stop = stop
+	host, _, _ := net.SplitHostPort(p.Addr)
+	d.host = m.cfg.Names.Follow(host, nil)
+	context.AfterFunc(ctx, d.host.Close)
 	m.tasks.Go(func() { d.run(ctx) })
 	return d
 }
