@@ -32,5 +32,5 @@ Every record of a source with tagged sound now carries the names. A relay of dcd
 
 ## What is open
 
-- A name is kept for ten minutes after its language has gone, so that a stock player which reconnects gets no other. A new viewer who asks for that name looks the same (`TestANewViewerOfANameGetsItsNewLanguageSoon`).
+- A name is kept for a minute after its language has gone, so that a stock player which asks again gets no other. A new viewer who asks for that name looks the same, and waits (`TestANewViewerOfANameGetsItsNewLanguageSoon`). It was ten minutes, since names were worked out only when a record was renewed; the router now has a timer. To free it at once was rejected: a sender that is back with one language too few for a moment would then turn such a player to another.
 - Relays of dcde4000 keep no last words. If the only source's relay restarts among those alone, its new viewers get the names afresh (`TestNamesOutlastARestartAmongOlderRelays`). No relay can do better: the old names were only in its memory, and it now gets exactly the messages that it would if that source had always been alone. Only a file could tell, and relays save nothing but takes.

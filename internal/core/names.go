@@ -12,8 +12,19 @@ import (
 // namer holds the names of the channels whose sound tracks have a language or a role.
 type namer struct {
 	channels map[string]named
-	stale    []string  // the channels whose records have changed since the last updates
-	now      time.Time // of the latest tick
+	freeing  map[string]time.Time // when each of those that have a name to free is to
+	stale    []string             // the channels whose records have changed since the last updates
+	now      time.Time            // of the latest tick
+}
+
+func (n *namer) tick(now time.Time) {
+	n.now = now
+	for path, at := range n.freeing {
+		if !now.Before(at) {
+			n.stale, n.channels[path] = append(n.stale, path), named{names: n.channels[path].names}
+			delete(n.freeing, path)
+		}
+	}
 }
 
 type named struct {
@@ -66,7 +77,7 @@ func (r *Router) namingRecords(path string) (records []namingRecord) {
 func (r *Router) rename(path string) bool {
 	n := &r.namer
 	old, records := n.channels[path], r.namingRecords(path)
-	if slices.Equal(records, old.records) {
+	if slices.Equal(records, old.records) && (len(records) > 0 || old.names == nil) {
 		return false
 	}
 	sources := make([]*naming.Source, len(records))
@@ -77,6 +88,9 @@ func (r *Router) rename(path string) bool {
 	names := old.names.Update(n.now, sources)
 	if n.channels[path] = (named{names, records}); len(records) == 0 {
 		delete(n.channels, path)
+	}
+	if n.freeing[path] = names.FreesAt(n.now); n.freeing[path].IsZero() {
+		delete(n.freeing, path)
 	}
 	return names != old.names
 }

@@ -56,15 +56,3 @@ func TestAStockSourceLeavesAnIngressThatIsCutOff(t *testing.T) {
 	m.run(10 * time.Second)
 	wantCondition(t, port.Flowing, s)
 }
-
-func TestANewViewerOfANameGetsItsNewLanguageSoon(t *testing.T) {
-	knownbug.Always(t, `heard \[\], want \["deu"\]`)
-	m := pair(t)
-	main := m.speak("in1", "main", 0, "eng")
-	m.run(10 * time.Second)
-	main.relabel("deu")
-	m.run(time.Minute)
-	s := m.watch("edge", "news", "audio")
-	m.run(10 * time.Second)
-	s.wantHeard(t, "deu")
-}

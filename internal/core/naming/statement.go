@@ -12,10 +12,8 @@ import (
 const (
 	// together is how close two claims must be for neither to count as the older. Each relay dates them a little differently.
 	together = time.Second
-	// freedAfter is how long a name is kept for a label that no source has.
-	freedAfter = health.Renewal - together
-	// newProgrammeAfter is the outage after which a source inherits only the names that it has sound for.
-	newProgrammeAfter = time.Minute
+	// freedAfter is how long a name is kept for a label that no source has. A stock player that asks again meanwhile gets no other.
+	freedAfter = time.Minute
 )
 
 // restate returns the names that an ingress is to state for its own sources. They are the ones that viewers are
@@ -23,7 +21,7 @@ const (
 func (f *facts) restate(now time.Time) table {
 	statements := map[*Source]table{}
 	f.claims(func(s *Source, name string, b binding) {
-		overdue := !b.lacked.IsZero() && now.Sub(b.lacked) >= freedAfter || s.Standing != Present && now.Sub(s.Until) > newProgrammeAfter
+		overdue := !b.lacked.IsZero() && now.Sub(b.lacked) >= freedAfter || s.Standing != Present && now.Sub(s.Until) > freedAfter
 		if statements[s] == nil {
 			statements[s] = table{}
 		}
@@ -83,6 +81,19 @@ func (n *Names) Record(now time.Time) (names []health.Name) {
 		}
 	}
 	return names
+}
+
+// FreesAt returns when the next name is to be freed, though no record may change. That is zero if none is.
+func (n *Names) FreesAt(now time.Time) (at time.Time) {
+	if n == nil {
+		return at
+	}
+	for _, b := range n.stated {
+		if due := b.lacked.Add(freedAfter + together); !b.lacked.IsZero() && due.After(now) && (at.IsZero() || due.Before(at)) {
+			at = due
+		}
+	}
+	return at
 }
 
 // Inherited reports whether some ingress has stated names for the channel.
