@@ -960,6 +960,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [`hitless status MATCH --json` exits with 0 when nothing matches](bugs/status-json-hides-no-match.md)
 - [`hitless status` shows no risk for a standby that has sent nothing](bugs/status-shows-no-risk-for-a-standby-with-no-input.md)
 - [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
+- [Two sounds with one label change places when their sender reconnects](bugs/sounds-with-one-label-swap-at-a-reconnect.md)
+- [`hitless watch` records one language, and says nothing](bugs/watch-records-one-language.md)
 - [`hitless watch --track` writes text into its pipe if a named track is missing at the start](bugs/watch-writes-text-for-a-missing-track.md)
 - [`hitless watch` leaves sound out in silence, or waits for ever for cues](bugs/watch-leaves-sound-out-in-silence.md)
 - [`off_air` clears at each restart of a source that never makes a group](bugs/restarting-source-clears-off-air.md)

@@ -27,7 +27,7 @@ const catalogWait = time.Second
 type Player struct {
 	Watcher *client.Watcher
 	Channel string
-	Tracks  []string // none: the catalog's first video and its main sound, or else "video"
+	Tracks  []string // none: the catalog's first video and all its sound, or else "video"
 	Budget  time.Duration
 	Lines   bool // even for an MP4 channel
 	Out     io.Writer
@@ -36,9 +36,10 @@ type Player struct {
 	arrivals chan arrival
 	subs     map[string]*client.Subscription
 	ended    map[string]bool
-	held     []arrival // groups that came before the output was chosen
-	hasKind  [2]bool   // a catalog has listed video, and audio
-	output   output    // nil until then
+	held     []arrival       // groups that came before the output was chosen
+	output   output          // nil until then
+	offered  map[string]bool // the default tracks of the catalogs so far
+	hasVideo bool            // one of those is a picture
 }
 
 type output interface {
@@ -211,7 +212,13 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	if len(tracks) == 0 {
 		return nil // a later catalog may list some
 	}
-	p.hasKind = [...]bool{len(list.Video.Renditions) > 0, len(list.Audio.Renditions) > 0}
+	p.offered, p.hasVideo = map[string]bool{}, len(list.Video.Renditions) > 0
+	for _, track := range tracks {
+		p.offered[track] = true
+	}
+	if first, _ := list.Rendition(tracks[0]); len(p.Tracks) == 0 && !p.Lines && first.Container.Kind == catalog.CMAF {
+		tracks = slices.DeleteFunc(tracks, func(track string) bool { return p.leavesOut(list, track) })
+	}
 	cmaf, missing := !p.Lines, ""
 	for _, track := range tracks {
 		if r, listed := list.Rendition(track); listed {
@@ -237,26 +244,37 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	return p.start(ctx, out, append(slices.Clone(tracks), catalog.Track))
 }
 
+// leavesOut reports whether a track is a further sound that an MP4 cannot carry, and says so.
+func (p *Player) leavesOut(list *catalog.Catalog, track string) bool {
+	r, isSound := list.Audio.Renditions[track]
+	if _, err := r.MP4(); isSound && track != list.Audio.MainTrack() && err != nil {
+		p.Log.Warn("leaving out a track that an MP4 cannot carry", "track", track, "why", err)
+		return true
+	}
+	return false
+}
+
 // addLateTracks follows a picture or a sound that the first catalog lacked, or says why it can't.
 func (p *Player) addLateTracks(ctx context.Context, list *catalog.Catalog) error {
-	for kind, section := range []catalog.Section{list.Video, list.Audio} {
-		names := section.Names()
-		if len(p.Tracks) > 0 || p.hasKind[kind] || len(names) == 0 {
+	if len(p.Tracks) > 0 {
+		return nil
+	}
+	for _, track := range defaultTracks(list) {
+		_, isVideo := list.Video.Renditions[track]
+		if p.offered[track] || isVideo && p.hasVideo {
 			continue
 		}
-		if p.hasKind[kind] = true; kind > 0 {
-			names[0] = section.MainTrack()
-		}
+		p.offered[track], p.hasVideo = true, p.hasVideo || isVideo
 		if _, printed := p.output.(lines); !printed {
-			p.Log.Warn("the channel has gained a track, which an MP4 that has begun cannot; start again to get it, or name it with --track to wait for it", "track", names[0])
-		} else if err := p.follow(ctx, append(slices.Collect(maps.Keys(p.subs)), names[0])); err != nil {
+			p.Log.Warn("the channel has gained a track, which an MP4 that has begun cannot; start again to get it, or name it with --track to wait for it", "track", track)
+		} else if err := p.follow(ctx, append(slices.Collect(maps.Keys(p.subs)), track)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// defaultTracks returns the first video and the main sound. If no source has that sound just now,
+// defaultTracks returns the first video, the main sound and then every other. If no source has the main sound just now,
 // it is added to the list, so that the picture plays meanwhile.
 func defaultTracks(list *catalog.Catalog) []string {
 	tracks := list.Video.Names()
@@ -265,10 +283,11 @@ func defaultTracks(list *catalog.Catalog) []string {
 	if main == "" {
 		return tracks
 	}
-	if _, listed := list.Rendition(main); !listed {
+	others := slices.DeleteFunc(list.Audio.Names(), func(name string) bool { return name == main })
+	if _, listed := list.Rendition(main); !listed && len(others) > 0 {
 		list.Audio.Renditions[main], _ = list.Audio.StandIn(catalog.Label{Language: list.Audio.Main.Language})
 	}
-	return append(tracks, main)
+	return slices.Concat(tracks, []string{main}, others)
 }
 
 func (p *Player) start(ctx context.Context, out output, tracks []string) error {

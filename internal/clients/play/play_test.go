@@ -12,7 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
-func TestTheDefaultSoundIsTheMainOneEvenWhileNoSourceHasIt(t *testing.T) {
+func TestTheMainSoundComesFirstEvenWhileNoSourceHasIt(t *testing.T) {
 	for _, languages := range [][]string{{"deu", "eng"}, {"deu"}} {
 		list := &catalog.Catalog{Audio: catalog.Section{Main: catalog.Main{Track: "audio-eng", Language: "eng"}}}
 		for _, language := range languages {
@@ -25,7 +25,7 @@ func TestTheDefaultSoundIsTheMainOneEvenWhileNoSourceHasIt(t *testing.T) {
 			}
 		}
 		tracks := defaultTracks(list)
-		if !slices.Equal(tracks, []string{"audio-eng"}) || list.Audio.Renditions["audio-eng"].Language != "eng" {
+		if !slices.Equal(tracks, []string{"audio-eng", "audio-deu"}) || list.Audio.Renditions["audio-eng"].Language != "eng" {
 			t.Errorf("with %v it plays %v of %+v", languages, tracks, list.Audio)
 		}
 		if _, err := newMovie(io.Discard, list, tracks, slog.Default()); err != nil {

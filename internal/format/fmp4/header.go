@@ -141,10 +141,17 @@ func editShift(body []byte, movieTimescale, timescale uint32) (int64, error) {
 func Init(tracks ...*Track) ([]byte, error) {
 	var traks, extends []byte
 	var lastID uint32
+	hasSound := false
 	for _, t := range tracks {
 		trak, err := t.box()
 		if err != nil {
 			return nil, fmt.Errorf("building the MP4 header: %w", err)
+		}
+		if !t.Codec.IsVideo() {
+			if hasSound {
+				trak = rewriteBoxes(trak, notByDefault, "trak", "tkhd")
+			}
+			hasSound = true
 		}
 		traks, lastID = append(traks, trak...), max(lastID, t.ID)
 		extends = append(extends, encodeBox(&mp4.Trex{TrackID: t.ID, DefaultSampleDescriptionIndex: 1})...)
@@ -152,6 +159,11 @@ func Init(tracks ...*Track) ([]byte, error) {
 	movie := encodeBox(&mp4.Mvhd{Timescale: 1000, Rate: 1 << 16, Volume: 1 << 8, Matrix: [9]int32{0: 1 << 16, 4: 1 << 16, 8: 1 << 30}, NextTrackID: lastID + 1})
 	brands := makeBox("ftyp", []byte("mp42\x00\x00\x00\x01mp41mp42isomiso6hlsf"))
 	return append(brands, makeBox("moov", movie, traks, makeBox("mvex", extends))...), nil
+}
+
+// notByDefault returns a tkhd box that is not enabled. Players then offer its track, and start with another.
+func notByDefault(body []byte) []byte {
+	return makeBox("tkhd", body[:3], []byte{trackInUse &^ 1}, body[4:])
 }
 
 // box returns the track's trak box. It has no dates and no duration, so like encoders give equal bytes.
