@@ -902,6 +902,9 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Two receivers of a 29.97 feed number it differently](bugs/receivers-of-a-29.97-feed-number-it-differently.md)
 - [Two receivers of a 29.97 feed that start a moment apart repeat a group](bugs/receivers-that-start-a-moment-apart-repeat-a-group.md)
 - [Two receivers of a phone's feed number its groups differently](bugs/jittery-keyframes-are-taken-for-29.97.md)
+- [A cache that ignores the query leaks a private channel](bugs/cache-leaks-a-private-channel.md)
+- [An HLS player that joins just after the end gets no picture](bugs/hls-joiner-after-the-end-gets-no-picture.md)
+- [The HLS index understates the bitrate after a still picture](bugs/hls-index-understates-the-bitrate.md)
 - [Two relays answer one segment URL with different bytes](bugs/one-segment-url-has-two-sources-bytes.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)

@@ -13,8 +13,8 @@ two relays may hold group 981 from different encoders, and a relay that a load b
 | A hash of the bytes in the URL | The same, and playlists would differ between relays. |
 | **Number alone** | Either copy is a valid answer: each starts with a keyframe that carries its parameter sets, on the same timeline. |
 
-The number alone leaves one hazard, a cache or a resumed download that joins half of each copy. So `Range` is ignored and the entity tag is a
-hash of the bytes. Segments are cacheable only for as long as the relay keeps them, because a channel that restarts may reuse a number.
+The number alone leaves one hazard, a cache or a resumed download that joins half of each copy. So `Range` is ignored, the entity tag is a
+hash of the bytes, and [all copies but one are behind a redirect](bugs/one-segment-url-has-two-sources-bytes.md). Segments are cacheable only for as long as the relay keeps them, because a channel that restarts may reuse a number.
 
 The length of a playlist depends only on the segments' durations, so relays with the same groups write the same bytes. Apple's rules
 want `EXT-X-PROGRAM-DATE-TIME`, which is the one exception: unless timestamps are Unix time, each relay dates the first group by its own clock and the rest by their timestamps.
@@ -208,7 +208,7 @@ If its end shares a number with the next group, the two are joined, which keeps 
 ## Rates
 
 A player reads `BANDWIDTH` once. Measured over the first seconds of a ladder that opened on black, 3,000 and 600 kbit/s were advertised as 135 and 133. They are now 3,111 and 711 with
-sound when the encoder declares its rates, and 2,415 and 687 from the picture's size when it doesn't. The estimate gives way to measurement after two segments above an eighth of it.
+sound when the encoder declares its rates, and 2,415 and 687 from the picture's size when it doesn't. The estimate gives way to measurement after two segments above an eighth of it, unless they are [of a still picture](bugs/hls-index-understates-the-bitrate.md).
 
 ## A token for each viewer
 

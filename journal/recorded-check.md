@@ -146,7 +146,7 @@ The rules were unchanged, and each seed ran once, seven or ten side by side. See
 | 6219, 7304 | An HLS player that joined had no playlist or signal for 11.3 and 11.7 s. In the first, the channel had just ended. |
 | 7308 | A library viewer got a catalog's older version after the newer. |
 
-Only 6213 was traced, and no fix was tried for any.
+Only 6213 was traced then. The HLS joiner has [since been mended](bugs/hls-joiner-after-the-end-gets-no-picture.md).
 
 ## A second reading of the changed tests
 

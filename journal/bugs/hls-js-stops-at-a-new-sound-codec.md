@@ -18,8 +18,8 @@ or it is one of the two above, and is wrong in the second.
 **Narrowed since.** A line-up that names the codec refuses such a standby. Without one the playlists ended, though the channel was live, and the player stopped there.
 
 **Fix.** To a player, such a standby is one without sound. Its playlists go on, with silence in its own codec, and its sound returns at the failback. A new index has the standby's sound.
-The playlists still end if a source changes its own codec, which no failback will undo, if there is no picture, or if the codec has no silent frame. `TestAPlaylistOfAC3GoesOnAtAStandbyWithAnotherCodec` shows the last, and is expected to fail.
+Where the codec has no silent frame, as AC-3 has none here, or there is no picture, they list gaps. They used to end then, which told a player that a live channel was over. Only a source that changes its own codec ends them, since no failback will undo that.
 
-**Tests.** `TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound`, `TestAStandbysSoundInAnotherCodecIsSilenceUntilTheFailback`, and "with a standby whose sound is Opus" in `test/interop/hls-trouble.test.ts`.
+**Tests.** `TestAPlaylistOfAC3GoesOnAtAStandbyWithAnotherCodec`, `TestAStandbysSoundThatSilenceCannotReplaceIsGapsUntilTheFailback`, `TestAPlaylistGoesOnAtAStandbyWithAnotherCodecOfSound`, `TestAStandbysSoundInAnotherCodecIsSilenceUntilTheFailback`, and "with a standby whose sound is Opus" in `test/interop/hls-trouble.test.ts`.
 
 **Cost.** A page that reloaded the index at the end had sound again within seconds. It now has the picture without a break, and no sound until the failback or a reload.

@@ -111,6 +111,28 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
   const fetched = segments.filter((line) => !line.includes(" HIT ")).map((line) => line.split(" ").at(-1));
   t.diagnostic(`${segments.length} segments were served, and ${fetched.length} fetched`);
   assert.deepEqual(fetched.sort(), [...new Set(segments.map((line) => line.split(" ").at(-1)))].sort());
+  // The source is not the line-up's first, so each segment is behind a redirect, which the crowd shares too.
+  const redirects = log.split("\n").filter((line) => line.includes(" 307 ") && line.endsWith(`/${segment.split("?")[0] ?? ""}`));
+  assert.ok(redirects.filter((line) => line.includes(" HIT ")).length >= crowd.length / 2, redirects.join("\n"));
+});
+
+test("a cache that ignores the query gives nothing of a private channel to a viewer without a token", { skip }, async (t) => {
+  const { dir, relay, token } = await startCache(t);
+  const [careless, own] = [await freeAddress(), mkdtempSync(join(tmpdir(), "hitless-cdn-"))];
+  startNginx(t, own, careless, [relay, relay], () => `proxy_cache_path ${own}/cache keys_zone=all:1m;
+    server { listen ${careless}; location / { proxy_cache all; proxy_cache_key $uri; proxy_ssl_trusted_certificate ${dir}/ca.crt; proxy_pass https://${relay}; } }`);
+  const get = (file: string): Promise<Response> => fetch(new URL(file, `http://${careless}/hls/${channel}/`), { redirect: "manual" });
+  const jwt = token();
+  await until("the channel to play", () => get(`index.m3u8?jwt=${jwt}`).then((r) => r.ok, () => false));
+  const playlist = await (await get(`video.list.m3u8?jwt=${jwt}`)).text();
+  const segment = playlist.trim().split("\n").at(-1) ?? "";
+  const copy = (await get(segment)).headers.get("location") ?? segment;
+  for (const file of [`video.list.m3u8?jwt=${jwt}`, /MAP:URI="([^"]+)"/.exec(playlist)?.[1] ?? "", segment, copy]) {
+    const answer = await get(file);
+    await answer.arrayBuffer();
+    assert.ok(answer.status < 400, file);
+    assert.equal((await get(file.split("?")[0] ?? "")).status, 401, file);
+  }
 });
 
 test("nginx asks the backup when its relay is cut off or paused, and insists if that does no better", { skip }, async (t) => {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
@@ -78,4 +79,30 @@ func TestAStandbysSoundInAnotherCodecIsSilenceUntilTheFailback(t *testing.T) {
 		broadcast(108, 109, r)
 		equal(t, r.hears(t, list), "mp4a.40.2 silence silence silence silence sound sound")
 	})
+}
+
+func TestAStandbysSoundThatSilenceCannotReplaceIsGapsUntilTheFailback(t *testing.T) {
+	for _, radio := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, own, tracks := newRelay(), soundIn(&codecs.AC3{SampleRate: 48000, ChannelCount: 2, Bsid: 8, Acmod: 2}), []string{"audio", "video"}
+			if radio {
+				own, tracks = soundIn(testTrack.Codec), tracks[:1]
+				clear(r.catalog.Video.Renditions)
+			}
+			own(r.catalog)
+			r.source, r.stated = "main", runFrom(1, 100)
+			go r.run(100, 103, tracks...)
+			list := r.join(t, "audio")
+			time.Sleep(period)
+			synctest.Wait()
+			r.outlineAt(t, list)
+			r.source = "backup"
+			r.recatalog(soundIn(&codecs.Opus{ChannelCount: 2}))
+			r.run(104, 105, tracks...)
+			r.source = "main"
+			r.recatalog(own)
+			r.run(106, 107, tracks...)
+			equal(t, r.outlineAt(t, list), "102 103 gap gap 106 107")
+		})
+	}
 }

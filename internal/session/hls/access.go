@@ -83,14 +83,13 @@ func (h *Handler) allowOrigin(answer http.Header, r *http.Request) {
 	answer["Access-Control-Allow-Origin"], answer["Access-Control-Expose-Headers"] = origin, anything
 }
 
-// cacheControl lets shared caches keep only what is public, and media whose URL has the
-// token. A playlist holds the token itself, which a cache that ignores queries would hand out.
+// cacheControl lets shared caches keep nothing that took a token, since one that ignores queries would hand it to anybody.
 func (p permit) cacheControl(f file) string {
 	if f.substitute || p.source != "" {
 		return "no-store"
 	}
 	audience, lifetime := "public", f.lifetime
-	if p.bearer || p.folders != "" || p.token != "" && f.etag == "" {
+	if p.bearer || p.folders != "" || p.token != "" {
 		audience = "private"
 	}
 	if !p.expires.IsZero() {

@@ -34,6 +34,8 @@ type channel struct {
 	began  time.Time  // the birth of the group that began the present edition
 	size   int        // bytes counted in memory
 
+	finished time.Time // when the edge last said that a track had ended, before the programme was closed
+
 	sourceless bool      // the mesh had no source,
 	looked     time.Time // when an overdue group last raised that question
 }

@@ -4,7 +4,7 @@
 // its media sequence number is the group's number, and holes are gaps. A URL therefore means the
 // same on every relay, and a relay needs no history of a player to answer it. Two relays may hold
 // the same group from different sources. Either copy plays, but a mix of them would
-// not, so segments are served only whole, and their entity tags come from their bytes.
+// not, so each is served under a URL of its own; see copy.go.
 package hls
 
 import (
@@ -71,6 +71,8 @@ type file struct {
 	parts       [][]byte
 	gzipped     func() []byte // of a playlist
 	etag        string        // of media
+	listed      bool          // of a segment: its bytes are those of the URL that playlists give
+	location    string        // where to find it instead
 	lifetime    time.Duration // in caches
 	outageTag   string        // of a playlist that ends in a gap
 	rate        float64       // of an index: the bit/s of a player that takes the best of it
@@ -102,6 +104,8 @@ type refusal struct {
 	reason string
 }
 
+var errNoPast = refusal{http.StatusBadRequest, "a relay serves only the live edge, and keeps no recording: leave out start and window"}
+
 func (r refusal) Error() string { return r.reason }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -129,6 +133,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil && strings.Contains("&"+r.URL.RawQuery, "&source=") { // a cache has taken it for a preview
 		return refusal{http.StatusBadRequest, "the query is malformed"}
+	}
+	if query.Has("start") || query.Has("window") {
+		return errNoPast
 	}
 	n.readFrom(query)
 	p, err := h.permit(r, query, n)
@@ -184,8 +191,16 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return errOverloaded
 	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
-	if f.substitute {
-		w.Header().Set("X-Accel-Expires", "0") // for nginx, whose recipe ignores Cache-Control
+	switch { // for nginx, whose recipe ignores Cache-Control
+	case f.substitute:
+		w.Header().Set("X-Accel-Expires", "0")
+	case f.location != "" && p.token == "":
+		w.Header().Set("X-Accel-Expires", "1")
+	}
+	if f.location != "" {
+		w.Header().Set("Location", f.location)
+		w.WriteHeader(http.StatusTemporaryRedirect)
+		return nil
 	}
 	if sent := send(w, r, f); sent > 0 {
 		if !f.surplus && n.kind != indexFile { // admit has booked a whole player for an index

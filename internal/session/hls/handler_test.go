@@ -318,7 +318,7 @@ func TestTokens(t *testing.T) {
 		}
 		equal(t, strings.Count(r.get("index.m3u8?jwt="+good).Body.String(), "?jwt="+good), 2)
 		equal(t, strings.Count(r.get("video.list.m3u8?jwt="+good).Body.String(), "?jwt="+good), 4)
-		expect(t, r.get("video.101.m4s?jwt="+good), http.StatusOK, "Cache-Control", "public, max-age=5")
+		expect(t, r.get("video.101.m4s?jwt="+good), http.StatusOK, "Cache-Control", "private, max-age=5")
 		expect(t, r.get("video.101.m4s", "Authorization", "Bearer "+good), http.StatusOK, "Cache-Control", "private, max-age=5")
 		for _, file := range []string{"index.m3u8", "video.list.m3u8"} {
 			expect(t, r.get(file+"?jwt="+good), http.StatusOK, "Cache-Control", "private, max-age=1")
@@ -349,7 +349,7 @@ func FuzzNames(f *testing.F) {
 		got, ok := parseName(Prefix + "news/one/" + l.segment(track, &segment{number: media.Seq(seq), header: &header{mp4: testTrack}}))
 		equal(t, ok, track != "" && len(track) <= media.MaxName)
 		if ok {
-			equal(t, got, name{"news/one", segmentSuffix, track, "", media.Seq(seq), "", false, l.variant})
+			equal(t, got, name{"news/one", segmentSuffix, track, "", media.Seq(seq), "", false, 0, l.variant})
 		}
 	})
 }

@@ -10,19 +10,18 @@ const (
 	usualBitsPerPixel   = 0.1
 	usualBitsPerChannel = 64_000
 	usualFramerate      = 30
-	// A segment under this share of the usual rate is black, still or silent.
-	blankShare = 1.0 / 8
+	// A segment under this share of the usual rate is black or silent, and one whose keyframe takes over that share of it is still.
+	blankShare, stillShare = 1.0 / 8, 2.0 / 3
 )
 
 // meter finds the rates that the index advertises for a track. A player reads them once,
-// so they must hold for the programme, and not only for the black that it opens on.
+// so they must hold for the programme, and not only for the black or the still picture that it shows just then.
 type meter struct {
 	header    *header
 	framerate float64
-	peak      float64 // bits a second
-	// These count only the segments that are not blank.
-	segments      int
-	bits, seconds float64
+	peak      float64   // bits a second
+	recent    []float64 // the same, of the latest segments that are not blank
+	busiest   float64   // the highest mean of a playlist's worth of those
 }
 
 func (m *meter) add(s *segment, period time.Duration) {
@@ -36,11 +35,21 @@ func (m *meter) add(s *segment, period time.Duration) {
 		samples, _ := s.samples() // without any, the rate stays unknown
 		m.framerate = float64(len(samples)) / s.duration.Seconds()
 	}
-	bits := float64(8 * s.size)
-	rate := bits / s.duration.Seconds()
-	if m.peak = max(m.peak, rate); rate > blankShare*m.usual(s.header) {
-		m.segments, m.bits, m.seconds = m.segments+1, m.bits+bits, m.seconds+s.duration.Seconds()
+	rate, usual := float64(8*s.size)/s.duration.Seconds(), m.usual(s.header)
+	still := len(s.parts) > 1 && float64(len(s.parts[0])) > stillShare*float64(s.size)
+	if m.peak = max(m.peak, rate); rate <= blankShare*usual || still && rate < usual {
+		return
 	}
+	if m.recent = append(m.recent, rate); len(m.recent) > listedTargets {
+		m.busiest, m.recent = max(m.busiest, m.mean()), m.recent[1:]
+	}
+}
+
+func (m *meter) mean() (rate float64) {
+	for _, r := range m.recent {
+		rate += r / float64(len(m.recent))
+	}
+	return rate
 }
 
 // usual is the rate that the encoder declares, or else what such a rendition tends to take.
@@ -51,9 +60,9 @@ func (m *meter) usual(h *header) float64 {
 
 // rates returns the peak and the average, in bits a second.
 func (m *meter) rates(h *header) (peak, average int64) {
-	mean := m.usual(h)
-	if m.segments > 1 { // the first may be mostly blank
-		mean = m.bits / m.seconds
+	mean := max(m.busiest, m.mean())
+	if len(m.recent) < 2 { // the first may be mostly blank
+		mean = max(mean, m.usual(h))
 	}
 	return int64(max(m.peak, mean, float64(h.Bitrate))), int64(mean)
 }

@@ -119,6 +119,7 @@ type name struct {
 	number    media.Seq
 	subtitles string // those within the track are wanted, and not its own media
 	packed    bool
+	copy      copyName
 	variant
 }
 
@@ -181,7 +182,7 @@ func parseName(path string) (name, bool) {
 			digits, rest, _ := strings.Cut(last, "_")
 			number, err := strconv.ParseUint(digits, 10, 63)
 			n.variant, ok = parseVariant(rest)
-			n.number, ok = media.Seq(number), ok && err == nil
+			n.number, n.copy, n.floor, ok = media.Seq(number), copyName(n.floor), 0, ok && err == nil
 		}
 	}
 	return n, ok && n.track != "" && len(n.track) <= media.MaxName

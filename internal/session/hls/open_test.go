@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -65,7 +64,6 @@ func TestAChannelWithOnlyAC3HasAVariantForPlayersThatLackIt(t *testing.T) {
 }
 
 func TestAPlaylistOfAC3GoesOnAtAStandbyWithAnotherCodec(t *testing.T) {
-	knownbug.Always(t, "the live channel's playlist is .* end")
 	synctest.Test(t, func(t *testing.T) {
 		r := carrying("main", runFrom(1, 100))
 		r.recatalog(soundIn(&codecs.AC3{SampleRate: 48000, ChannelCount: 2, Bsid: 8, Acmod: 2}))
@@ -77,18 +75,6 @@ func TestAPlaylistOfAC3GoesOnAtAStandbyWithAnotherCodec(t *testing.T) {
 		broadcast(104, 107, r)
 		if got := r.outlineAt(t, list); strings.HasSuffix(got, "end") {
 			t.Errorf("the live channel's playlist is %s", got)
-		}
-	})
-}
-
-func TestASegmentsURLHasTheSameBytesAtEveryRelay(t *testing.T) {
-	knownbug.Always(t, "the bytes differ")
-	onAir(t, func(t *testing.T, r *relay) {
-		other := newRelay()
-		play(100, 102, "b", other)
-		here, there := r.get("video.102.m4s"), other.get("video.102.m4s")
-		if expect(t, there, http.StatusOK); here.Body.String() != there.Body.String() {
-			t.Error("the bytes differ")
 		}
 	})
 }

@@ -52,17 +52,17 @@ func (e *edition) carryOn(t *track) {
 	}
 }
 
-// playableAs returns s, or silence if it is a standby's sound in another codec: hls.js can change only the picture's.
-// It returns nil if the playlist had better end: the change is the source's own, so it will last, or silence would be all of the programme.
+// playableAs returns s, unless it is a standby's sound in another codec: hls.js can change only the picture's. That becomes silence, or a
+// gap if the codec has none or it would be all of the programme. It returns nil if the change is the source's own, which no failback will undo.
 func (q *sequel) playableAs(s *segment, t *track) *segment {
 	if t.video || q.empty() || s.header.family == q.newest().header.family {
 		return s
 	}
 	h := q.newest().header
-	if _, length := h.silentFrame(nil); length == 0 || s.own() && s.source == q.source || len(t.channel.catalog.Video.Renditions) == 0 {
+	if s.own() && s.source == q.source {
 		return nil
 	}
-	if quiet := s.silenceIn(h); quiet != nil && !s.gap() {
+	if quiet := s.silenceIn(h); quiet != nil && !s.gap() && len(t.channel.catalog.Video.Renditions) > 0 {
 		quiet.copied, quiet.source = true, q.source
 		return quiet
 	}

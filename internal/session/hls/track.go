@@ -63,6 +63,9 @@ func (t *track) signal(c port.Condition, detail string) {
 		t.listRest()
 	}
 	t.condition, t.detail, t.signalled = c, detail, time.Now()
+	if c == port.Ended && !t.channel.closed {
+		t.channel.finished = t.signalled
+	}
 }
 
 // sequenceOf returns a group's media sequence number. That is its own, unless the numbers rise too fast for those between to be
@@ -83,7 +86,12 @@ func (t *track) add(s *segment, now time.Time) error {
 	if s.period < minPeriod || s.period > budget {
 		s.period = 0
 	}
-	if c.closed || !t.follows(s) {
+	// A track that is first asked for after the end brings the programme's past, and not its return.
+	past := c.closed && s.born.Before(c.finished)
+	if past && t.served {
+		return nil
+	}
+	if c.closed && !past || !t.follows(s) {
 		c.startEdition(now)
 		c.began = s.born
 	}
