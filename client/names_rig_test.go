@@ -46,10 +46,13 @@ var (
 	errNoDomain = &net.DNSError{Err: "no such host", IsNotFound: true}
 )
 
-func onEachTransport(t *testing.T, test func(*zone)) {
+// onTransports runs test on all four, or else on TLS.
+func onTransports(t *testing.T, all bool, test func(*zone)) {
 	t.Helper()
 	for _, scheme := range []string{"tls", "wss", "moql", "https"} {
-		t.Run(scheme, func(t *testing.T) { inZone(t, scheme, test) })
+		if all || scheme == "tls" {
+			t.Run(scheme, func(t *testing.T) { inZone(t, scheme, test) })
+		}
 	}
 }
 

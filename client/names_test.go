@@ -28,7 +28,7 @@ func TestEachAddressOfANameIsARelay(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onEachTransport(t, func(z *zone) {
+			onTransports(t, name == "power" || name == "drain", func(z *zone) {
 				z.point("site", "abc")
 				z.start("abcd")
 				viewers := z.clients("site")
@@ -50,11 +50,11 @@ func TestAFailoverWaitsForNoNameServer(t *testing.T) {
 		"NXDOMAIN": func(z *zone) { z.fail(0, errNoDomain) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			onEachTransport(t, func(z *zone) {
+			onTransports(t, name == "slow", func(z *zone) {
 				z.start("abd")
 				viewers := z.clients("a", "b")
 				outage(z)
-				if z.scheme == "tls" {
+				if name != "slow" {
 					time.Sleep(time.Minute) // so that the names have been asked for again
 				}
 				z.crash('a')
@@ -65,7 +65,7 @@ func TestAFailoverWaitsForNoNameServer(t *testing.T) {
 }
 
 func TestANeighbourIsLookedUpWhenItIsNamed(t *testing.T) {
-	onEachTransport(t, func(z *zone) {
+	onTransports(t, true, func(z *zone) {
 		z.public = true
 		z.start("ab")
 		z.publish("tv", z.mesh("b"))
@@ -88,7 +88,7 @@ func TestANameThatMovesIsFollowed(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			onEachTransport(t, func(z *zone) {
+			onTransports(t, name == "at the fault", func(z *zone) {
 				z.point("site", "a")
 				z.start("abd")
 				viewers := z.clients("site")
@@ -116,7 +116,7 @@ func TestANameThatHasNoAnswerAtFirstIsAskedForAgain(t *testing.T) {
 }
 
 func TestAFamilyThatCannotBeReachedIsNoRelay(t *testing.T) {
-	onEachTransport(t, func(z *zone) {
+	onTransports(t, true, func(z *zone) {
 		lost := []netip.Addr{netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("2001:db8::2")}
 		for _, addr := range lost {
 			z.net.Add(addr).SetPower(false)

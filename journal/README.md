@@ -88,6 +88,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [successors](successors.md) | Parking every viewer, so that a move needs no handshake |
 | [spares](spares.md) | Spare connections, and the density at which they lose |
 | [crowded-pause](crowded-pause.md) | Why a crowded relay's pause still freezes some of its viewers |
+| [names](names.md) | Each address of a name is a relay, and when a relay with no link is ready |
 | [site](site.md) | Near relays refer viewers, warn them and even their load |
 
 ## Sources and operators
@@ -736,7 +737,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Old cues pass for fresh after a reconnect](bugs/old-cues-pass-for-fresh.md)
 - [Old word of a backlog kept a good detour idle](bugs/old-word-of-a-backlog-keeps-a-detour-idle.md)
 - [Older viewers are refused for the sake of an ingress that they never use](bugs/older-viewers-are-refused-for-an-ingress.md)
-- [On QUIC only a name's first address is dialled](bugs/on-quic-only-a-names-first-address-is-dialled.md)
+- [A name counts as one relay, and each dial looks it up](bugs/a-name-counts-as-one-relay.md)
 - [On QUIC, a source's clean exit becomes a loss](bugs/clean-exit-on-quic-becomes-a-loss.md)
 - [On a full port, other channels' stalls make untouched viewers skip](bugs/untouched-viewers-skip-on-a-full-port.md)
 - [On many cores a crowd slips past the slow start, and overfills the port](bugs/crowd-slips-past-the-slow-start-on-many-cores.md)
