@@ -87,6 +87,11 @@ func (e *engine) Preceded(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Preceded(channel, source) })
 }
 
+// Namesake implements port.Namesakes.
+func (e *engine) Namesake(channel, source string) string {
+	return readRouter(e.router, func(c *core.Router) string { return c.Routes.Namesake(channel, source) })
+}
+
 // Partnered implements port.Partners.
 func (e *engine) Partnered(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Partnered(channel, source) })

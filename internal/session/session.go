@@ -175,6 +175,7 @@ func (s *session) authorize(target string) bool {
 		go s.tellCounts(srv.origin)
 		go s.tellNeed(srv.origin, s.keepTake(req.take))
 		go s.tellPartner(srv.origin)
+		go s.warnOfNamesakes(srv.origin)
 		go s.viewer.Publisher.TellCuts(s.conn.Context())
 	}
 	s.closeIfRevoked() // by a reload since it was authorised
@@ -228,9 +229,15 @@ func (s *session) publishes() bool { return s.isReady() && s.source != nil && s.
 func (s *session) fail(err error) {
 	srv := s.server
 	code, counter := lite.CodeProtocol, &srv.malformed
-	switch {
+	switch clash, shared := errors.AsType[source.SharedName](err); {
 	case errors.Is(err, port.ErrNameInUse): // it asked for this, and will ask again
 		s.conn.Close(transport.Code(lite.CodeNameInUse), port.ErrNameInUse.Error())
+		return
+	case shared:
+		if srv.clashes.Allow() {
+			s.source.Log.Warn("refusing a source", "channel", clash.Channel, "source", s.source.Name, "reason", clash.Error())
+		}
+		s.conn.Close(transport.Code(lite.CodeNameInUse), clash.Error())
 		return
 	case errors.Is(err, auth.ErrUnauthorized):
 		code, counter = lite.CodeUnauthorized, &srv.unauthorized

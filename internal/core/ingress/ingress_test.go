@@ -46,7 +46,7 @@ func newBench(t *testing.T) *bench {
 	b.table = ingress.NewTable(ingress.Config{
 		Finish: func(time.Time, string, string) {}, Lost: func(string) bool { return false },
 		Name:     "a",
-		Publish:  func(time.Time, string, string, uint32) {},
+		Publish:  func(time.Time, string, string, uint32, uint64) {},
 		Withdraw: func(time.Time, string, string) {},
 	})
 	b.feeds = feed.NewTable(feed.Config{Name: "a", Open: b.table.Open, Close: b.table.Close})

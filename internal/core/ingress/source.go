@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contest"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
@@ -17,7 +18,9 @@ type Source struct {
 	table     *Table
 	key       sourceKey
 	cost      uint32
-	unnamed   bool // its name is this relay's choice
+	process   uint64 // see port.Identified
+	outlasted uint64 // the last process that was refused its name
+	unnamed   bool   // its name is this relay's choice
 	puller    port.Puller
 	came      time.Time // zero once it has taken a lost source's place
 	connected time.Time
@@ -158,7 +161,7 @@ func (s *Source) TrackOver(now time.Time, track string, clean bool) {
 
 // Leave ends this life and withdraws the source. Its session alone judges whether that is clean.
 func (s *Source) Leave(now time.Time, clean bool) {
-	if s.trial != nil && clean && s.rival(now) == nil {
+	if s.trial != nil && clean && s.rival(now) == nil && s.verdict(now) == contest.Admit {
 		s.pass(now) // its finish is news
 	}
 	if s.trial != nil {

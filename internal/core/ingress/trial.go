@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contest"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
@@ -62,6 +63,9 @@ func (s *Source) evidence(now time.Time) []string {
 	}
 	return slices.DeleteFunc(names, func(name string) bool {
 		k := track{table: s.table, name: name, source: s}
+		if known := s.table.tracks[s.key][name]; known != nil { // it is asked for as soon as it would be with no trial
+			k.dater, k.listed = known.dater, known.listed
+		}
 		return name != catalog.Track && k.needsCatalog(now, entry)
 	})
 }
@@ -71,10 +75,13 @@ func (s *Source) try(now time.Time) {
 	if err := s.readCatalog(now); err != nil {
 		s.refuse(err)
 	}
-	switch {
+	switch verdict := s.verdict(now); {
 	case s.refused:
 		s.dismiss()
-	case s.hasPassed(now):
+	case verdict == contest.Refuse:
+		s.refuse(contest.ErrShared)
+		s.dismiss()
+	case verdict == contest.Admit && s.hasPassed(now):
 		s.pass(now)
 	default:
 		for _, name := range s.evidence(now) {

@@ -36,9 +36,16 @@ type Pairer interface {
 	HadPartner() bool
 }
 
-// Soloist is a Puller that may know its source's process to have no earlier connection.
-type Soloist interface {
-	Sole() bool
+// Identified is a Puller that may know which process its source is.
+type Identified interface {
+	// Process is random, and the same for all of one process's connections. It is 0 if those can't be told from others'.
+	Process() uint64
+}
+
+// Namesakes is an Origin that knows of senders which share a name at two relays.
+type Namesakes interface {
+	// Namesake returns the relay at which another process has a local source's name, or "".
+	Namesake(channel, source string) (relay string)
 }
 
 // Recounter is a Puller that may know, as it leaves, that its source's times have gone back.

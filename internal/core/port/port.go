@@ -19,7 +19,7 @@ import (
 // Origin admits sources.
 type Origin interface {
 	// Attach starts one life of a source. An earlier one with the same channel
-	// and name is told Replaced. An empty name gets one that is not in use.
+	// and name is told Replaced, unless package contest says otherwise. An empty name gets one that is not in use.
 	Attach(channel, name string, cost uint32, p Puller) (Ingest, error)
 	// IsState is Edge's.
 	IsState(track string) bool

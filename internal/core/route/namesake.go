@@ -6,13 +6,17 @@ import (
 )
 
 // A name may be connected at two ingresses: a source has moved or sends two copies, or two processes share it.
-// This file decides whether the finish of one connection stands for the other, by when that last brought frames.
+// This file decides whether the finish of one connection stands for the other.
 
 const (
 	// HeardEvery is the least time between two calls of Heard for one connection.
 	HeardEvery = time.Second
 	// deadConnection is longer than an ingress takes to find that a silent connection is gone.
 	deadConnection = 40 * time.Second
+	// handover is longer than a stock source sends to both relays when it moves.
+	handover = 5 * time.Second
+	// someProcess stands for one whose word has passed a relay of protocol version 6, which says only that it had an id.
+	someProcess = 1
 )
 
 // Heard notes that a local source has brought a frame. That shows it to have been alive at the
@@ -28,11 +32,32 @@ func (t *Table) Heard(now time.Time, channel, source string) {
 	}
 }
 
-// Sole notes that a local source's process has no earlier connection, so that one which brings frames beside it is another's.
-func (t *Table) Sole(channel, source string) {
-	if r := t.self.records.all[sourceKey{channel, source}]; r != nil {
-		r.sole = true
+// Identify names the process of the source that is published next under a name. See port.Identified.
+func (t *Table) Identify(channel, source string, process uint64) {
+	t.identified = identity{sourceKey{channel, source}, process}
+}
+
+type identity struct {
+	sourceKey
+	process uint64
+}
+
+// identify gives a local record the process that is being published.
+func (t *Table) identify(r *record) {
+	if r.process = 0; r.ingress == t.self && t.identified.sourceKey == r.sourceKey {
+		r.process, t.identified = t.identified.process, identity{}
 	}
+}
+
+// Namesake returns the ingress at which another process has taken up the name of a local source that still sends, or "".
+func (t *Table) Namesake(channel, source string) string {
+	key := sourceKey{channel, source}
+	r := t.self.records.all[key]
+	if w, _ := t.words.of(key); r != nil && r.process != 0 && w.process > someProcess && w.process != r.process &&
+		t.holds(w.life, key) && r.alive.Sub(w.connected) > handover {
+		return w.Ingress
+	}
+	return ""
 }
 
 // silent returns a time since which r has brought no frame, or the zero time if none is known.
@@ -43,17 +68,22 @@ func (r *record) silent() time.Time {
 	return r.left
 }
 
-// covers reports whether w is a finish that also stands for the connection of another word. That
-// must have shown no life since. If it is the later connection, or another process's, it must have been silent by then.
+// finishes reports whether w is the finish of the process that another word is of.
+func (w *Word) finishes(o *Word) bool {
+	return w.Fate == Finished && w.process > someProcess && w.process == o.process
+}
+
+// covers reports whether w is a finish that also stands for the connection of another word: one of its own process, or one
+// that had fallen silent. A finish that names no process is taken for that of any earlier connection with no sign of life since.
 func (w *Word) covers(o *Word) bool {
-	rival := w.sole && o.alive.After(w.connected)
-	dead := o.connected.Before(w.connected) && !rival || !o.silent.IsZero() && o.silent.Before(w.At)
-	return w.Fate == Finished && dead && cmp.Or(o.alive, o.connected).Before(w.At) && o.At.Sub(w.At) < deadConnection
+	silent := !o.silent.IsZero() && o.silent.Before(w.At)
+	moved := w.process == 0 && o.connected.Before(w.connected) && o.alive.Before(w.At)
+	return w.finishes(o) || w.Fate == Finished && (silent || moved) && o.At.Sub(w.At) < deadConnection
 }
 
 // outlived reports whether r may be the dead connection of a source that has since finished elsewhere.
 func (t *Table) outlived(r *record, w *Word) bool {
-	return w.covers(&Word{At: cmp.Or(r.left, t.now), connected: r.connected, alive: r.alive, silent: r.silent()})
+	return w.covers(&Word{At: cmp.Or(r.left, t.now), connected: r.connected, alive: r.alive, process: r.process, silent: r.silent()})
 }
 
 // ownLast returns the finish or loss at this ingress that w tells of or holds back, if any.
@@ -85,12 +115,14 @@ func (t *Table) insist(channel string, own Word, theirs *Word) bool {
 // only err towards later, so two ingresses cannot both find that of their words.
 func (t *Table) outlasts(channel string, own, theirs *Word) bool {
 	switch {
+	case theirs.finishes(own):
+		return false
 	case (!theirs.Present || theirs.Fate != Live) && t.precedes(theirs, own):
 		return true
 	case own.Fate == Finished:
 		return theirs.Fate != Finished && own.covers(theirs)
 	case own.Fate == Lost:
-		return theirs.Fate == Finished && own.alive.After(theirs.At)
+		return theirs.Fate == Finished && (own.alive.After(theirs.At) || theirs.process != 0 && own.silent.After(theirs.At))
 	}
 	r := t.self.records.all[sourceKey{channel, own.Source}]
 	return theirs.connected.Before(own.connected) && (r == nil || !t.outlived(r, theirs))

@@ -24,10 +24,10 @@ func (s *story) send(source routing.Source) (stop func()) {
 
 // playNamesakes connects one name at two relays, while one of them is cut off or another fails. One
 // connection finishes. The other, which may have flapped, is lost. It reports whether that had stopped before the finish.
-func (s *story) playNamesakes() (finished bool) {
+func (s *story) playNamesakes(processes [2]uint64) (finished bool) {
 	var both [2]routing.Source
 	for i, at := range s.rng.Perm(len(s.Hosts))[:2] {
-		both[i] = routing.Source{Host: s.Hosts[at], Channel: "c", Name: "main"}
+		both[i] = routing.Source{Host: s.Hosts[at], Channel: "c", Name: "main", Process: processes[i]}
 	}
 	finisher, other := both[0], both[1]
 	var stopFinisher, stopOther func()
@@ -76,5 +76,15 @@ func (s *story) playNamesakes() (finished bool) {
 }
 
 func TestAFinishStandsForANamesakeOnlyIfThatHadStopped(t *testing.T) {
-	playStories(t, (*story).playNamesakes, 612, 21656, 40382, 61846, 61950) // a word waits at a paused relay, or a loss for damping
+	for _, processes := range [][2]uint64{{0, 0}, {7, 8}, {7, 0}, {0, 8}} {
+		play := func(s *story) bool { return s.playNamesakes(processes) }
+		playStories(t, play, 612, 21656, 40382, 61846, 61950) // a word waits at a paused relay, or a loss for damping
+	}
+}
+
+func TestAFinishStandsForEveryConnectionOfItsProcess(t *testing.T) {
+	playStories(t, func(s *story) bool {
+		s.playNamesakes([2]uint64{7, 7})
+		return true
+	})
 }

@@ -32,17 +32,40 @@ type wordedItem struct {
 	seq  uint64
 }
 
-func (t *Table) encodeWord(channel string, w Word, flooded bool) []byte {
+// processItem comes just ahead of a word, and names its process. Protocol version 7 added it.
+type processItem struct {
+	wordID
+	process uint64
+}
+
+type wordID struct {
+	sourceKey
+	life       lifeID
+	generation uint64
+}
+
+// encodedWord is a wordItem, and any processItem.
+type encodedWord struct{ word, process []byte }
+
+func (p *peer) putWord(e encodedWord) {
+	if p.words.add(e.word); e.process != nil {
+		p.processes.add(e.process)
+	}
+}
+
+func (t *Table) encodeWord(channel string, w Word, flooded bool) (e encodedWord) {
+	if w.process > someProcess {
+		e.process = processItem{wordID{sourceKey{channel, w.Source}, w.life, w.generation}, w.process}.append(nil)
+	}
 	it := wordItem{channel: channel, Word: w, flooded: flooded, span: max(t.now.Sub(cmp.Or(w.connected, w.At)), 0)}
 	it.aliveAfter, it.silentAfter = sinceConnected(&w, w.alive), sinceConnected(&w, w.silent)
 	if w.Present && w.Fate == Live {
 		it.Health = Health{}
-		return it.append(nil)
-	}
-	if it.age = max(t.now.Sub(w.At), 0); w.Health.Record != "" {
+	} else if it.age = max(t.now.Sub(w.At), 0); w.Health.Record != "" {
 		it.healthAge, it.healthIdle = max(t.now.Sub(w.Health.Made), 0), max(t.now.Sub(w.HealthUntil), 0)
 	}
-	return it.append(nil)
+	e.word = it.append(nil)
+	return e
 }
 
 // sinceConnected rounds up, so that the time errs towards later as ages do.
@@ -58,7 +81,7 @@ func (t *Table) offerWords(p *peer) {
 	for _, channel := range slices.Sorted(maps.Keys(t.words.bereft)) {
 		for _, w := range t.words.byChannel[channel] {
 			if !w.Present {
-				p.words.add(t.encodeWord(channel, *w, true))
+				p.putWord(t.encodeWord(channel, *w, true))
 			}
 		}
 	}
@@ -73,13 +96,13 @@ func (t *Table) flood(from *peer, channel string, w Word) {
 	for _, p := range t.peers {
 		if p != from && p.node != nil {
 			t.pending = true
-			p.words.add(encoded)
+			p.putWord(encoded)
 		}
 	}
 }
 
 // wordsWith returns the items that go ahead of an update of n's records, which tells the state of keys.
-func (t *Table) wordsWith(n *node, keys []sourceKey) (items [][]byte) {
+func (t *Table) wordsWith(n *node, keys []sourceKey) (items []encodedWord) {
 	if n.shunned {
 		return nil // the follower writes them
 	}
@@ -88,7 +111,7 @@ func (t *Table) wordsWith(n *node, keys []sourceKey) (items [][]byte) {
 			items = append(items, t.encodeWord(key.channel, w, false))
 		}
 	}
-	return append(items, wordedItem{n.id, n.records.seq}.append(nil))
+	return append(items, encodedWord{word: wordedItem{n.id, n.records.seq}.append(nil)})
 }
 
 // lastWordsOf returns, sorted, the sources that have gone from one life of an ingress.
@@ -106,10 +129,12 @@ func (t *Table) spreadLastWords(n *node) {
 }
 
 func (t *Table) receiveWord(from *peer, it wordItem) {
-	if t.shuns(it.Ingress) {
+	key, theirs := sourceKey{it.channel, it.Source}, it.Word
+	id := wordID{key, it.life, it.generation}
+	theirs.process = cmp.Or(from.identified[id], theirs.process)
+	if delete(from.identified, id); t.shuns(it.Ingress) {
 		return
 	}
-	key, theirs := sourceKey{it.channel, it.Source}, it.Word
 	theirs.At, theirs.Health.Made, theirs.HealthUntil = t.now.Add(-it.age), t.now.Add(-it.healthAge), t.now.Add(-it.healthIdle)
 	if theirs.connected = t.now.Add(-it.span); it.aliveAfter > 0 {
 		theirs.alive = theirs.connected.Add(it.aliveAfter)
@@ -130,6 +155,10 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	if t.hasBetterHealth(&theirs, &ours) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}
+	if known && order == 0 && min(ours.process, theirs.process) <= someProcess { // one copy has come without it
+		merged.process = max(ours.process, theirs.process)
+		theirs.process = merged.process
+	}
 	if known && order == 0 && theirs.redates(&ours) {
 		order, theirs.Replaced, theirs.dismissed = 1, theirs.Replaced || ours.Replaced, max(theirs.dismissed, ours.dismissed)
 		it.flooded = true
@@ -142,7 +171,7 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	case known && order < 0:
 		if ours.life != theirs.life { // its writer may never have been told of ours
 			t.pending = true
-			from.words.add(t.encodeWord(it.channel, merged, true))
+			from.putWord(t.encodeWord(it.channel, merged, true))
 		}
 	case known && t.insist(it.channel, merged, &theirs):
 		return
@@ -202,7 +231,7 @@ func (it wordedItem) append(b []byte) []byte { return appendHead(b, kindWorded, 
 
 func (it wordItem) append(b []byte) []byte {
 	b = appendHead(b, kindWord, it.life, it.generation)
-	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.sole)<<5|bit(it.dismissed != 0)<<6)
+	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.process != 0)<<5|bit(it.dismissed != 0)<<6)
 	if it.dismissed != 0 {
 		b = binary.BigEndian.AppendUint64(b, it.dismissed)
 	}
@@ -222,11 +251,26 @@ func (r *reader) word() (it wordItem) {
 	if flags&64 != 0 {
 		it.dismissed = r.fixed()
 	}
-	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered, it.sole = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0, flags&32 != 0
+	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
+	if flags&32 != 0 {
+		it.process = someProcess
+	}
 	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
 	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)
 	it.age, it.healthAge, it.healthIdle = r.age("age of a word"), r.age("age of a health record"), r.age("time since a health record")
 	it.span, it.aliveAfter, it.silentAfter = r.age("age of a connection"), r.age("time to a sign of life"), r.age("time to a silence")
 	it.Cost = uint32(r.number("cost of a source", math.MaxUint32))
+	return it
+}
+
+func (it processItem) append(b []byte) []byte {
+	b = appendString(appendString(appendHead(b, kindProcess, it.life, it.generation), it.channel), it.source)
+	return binary.BigEndian.AppendUint64(b, it.process)
+}
+
+func (r *reader) process() (it processItem) {
+	it.life, it.generation = lifeID(r.fixed()), r.number("generation", math.MaxInt64)
+	it.channel, it.source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
+	it.process = r.fixed()
 	return it
 }

@@ -18,7 +18,7 @@ func (t *Table) nextWord(r *record, fate Fate) Word {
 	old, known := t.words.of(r.sourceKey)
 	w := Word{
 		Source: r.source, Ingress: r.ingress.name, Fate: fate, Cost: r.cost, Present: t.present(r.sourceKey), At: t.now,
-		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, sole: r.sole, Replaced: r.void && fate == Lost,
+		Health: old.Health, HealthUntil: old.HealthUntil, partnered: r.partnered, process: r.process, Replaced: r.void && fate == Lost,
 		inferred:   r.ingress != t.self,
 		generation: old.generation + 1, life: r.ingress.id, newcomer: !known || old.newcomer && old.life == r.ingress.id && fate != Live, connected: r.connected,
 	}
@@ -55,8 +55,9 @@ func (c *channel) has(source string) bool {
 // arrive notes that a source has just been listed, after its channel had none for some time. If its word has come too, it is worded.
 func (t *Table) arrive(r *record, idle time.Duration, worded bool) {
 	delete(t.coming, r.sourceKey)
+	t.identify(r)
 	w, known := t.words.of(r.sourceKey)
-	if known && (worded || w.life == r.ingress.id && w.Fate == Live && !w.Replaced) {
+	if known && (worded || w.finishes(&Word{process: r.process}) || w.life == r.ingress.id && w.Fate == Live && !w.Replaced) {
 		if w.Present = true; w.life == r.ingress.id && r.ingress != t.self {
 			r.connected = w.connected // it may only have been out of reach
 		}
@@ -208,12 +209,13 @@ func (t *Table) reviewWords() {
 
 // reconnect notes that a new connection has taken a local source's record, and with that its word.
 func (t *Table) reconnect(r *record) {
-	r.connected, r.heir, r.void, r.sole = t.now, true, false, false
+	r.connected, r.heir, r.void = t.now, true, false
+	t.identify(r)
 	r.heard, r.alive, r.left = time.Time{}, time.Time{}, time.Time{}
 	if w, _ := t.words.of(r.sourceKey); w.life != t.self.id {
 		t.reclaim(r)
 	} else {
-		w.connected = t.now
+		w.connected, w.process = t.now, r.process
 		t.store(r.channel, w)
 	}
 }

@@ -14,6 +14,16 @@ func (m mesh) exitCleanly(source string) {
 	m.Withdraw(s)
 }
 
+// publishAs connects a source that states its process.
+func (m mesh) publishAs(process uint64, source string) {
+	s := m.source(source)
+	m.at(s.Host.Name).Identify(s.Channel, s.Name, process)
+	if err := m.at(s.Host.Name).Publish(m.Now(), s.Channel, s.Name, s.Cost); err != nil {
+		m.t.Fatal(err)
+	}
+	m.Run(time.Second)
+}
+
 // whileApart does something while the link between two relays is down.
 func (m mesh) whileApart(a, b string, do func()) {
 	link := m.Host(a).LinkTo(b)
@@ -95,8 +105,8 @@ func TestADampedRecordDoesNotDelayAFinishElsewhere(t *testing.T) {
 }
 
 func TestACrashJustAfterANamesakesFinishIsALoss(t *testing.T) {
-	m := play(t, "finish spare@b, publish main@b")
-	m.at("b").Sole("c", "main")
+	m := play(t, "finish spare@b")
+	m.publishAs(8, "main@b")
 	for range 2 {
 		m.at("a").Heard(m.Now(), "c", "main")
 		m.Run(time.Second)
@@ -110,14 +120,58 @@ func TestACrashJustAfterANamesakesFinishIsALoss(t *testing.T) {
 	}
 }
 
-// To the relays, this is one process that has moved, and whose last frames were slow to reach its first relay.
 func TestACrashJustAfterTheFinishOfANamesakeThatHasMovedIsALoss(t *testing.T) {
-	knownbug.Always(t, "the crash passes for a finish")
-	m := play(t, "finish spare@b, publish main@b, finish main@b")
+	m := play(t, "finish spare@b")
+	m.publishAs(8, "main@t")
+	m.publishAs(8, "main@b")
+	m.Withdraw(m.source("main@t"))
+	m.exitCleanly("main@b")
+	m.Run(time.Second)
 	m.at("a").Heard(m.Now(), "c", "main")
 	m.Withdraw(m.source("main@a"))
 	if m.Run(time.Second); !m.at("e").FinishedAt("c").IsZero() {
 		t.Errorf("the crash passes for a finish: %+v", m.at("e").Words("c"))
+	}
+}
+
+// The second relay was paused. It wakes to a connection that has been given up, before or after it hears of the finish.
+func TestACopyThatIsAnnouncedAfterItsProcessHasFinishedIsNoLoss(t *testing.T) {
+	for _, hasHeard := range []bool{true, false} {
+		m := start(t, "a-e-b")
+		m.publishAs(7, "main@a")
+		late := func() {
+			m.exitCleanly("main@a")
+			m.Run(12 * time.Second)
+			m.publishAs(7, "main@b")
+			m.at("b").Heard(m.Now(), "c", "main")
+			m.Withdraw(m.source("main@b"))
+		}
+		if hasHeard {
+			late()
+		} else {
+			m.whileApart("e", "b", late)
+		}
+		m.Run(time.Second)
+		for _, relay := range []string{"a", "e", "b"} {
+			if m.at(relay).FinishedAt("c").IsZero() {
+				t.Errorf("the copy's loss stands at %s: %+v", relay, m.at(relay).Words("c"))
+			}
+		}
+	}
+}
+
+func TestAnIngressKnowsOfAnotherProcessWithItsSourcesName(t *testing.T) {
+	for process, want := range map[uint64]string{7: "", 0: "", 8: "b"} {
+		m := start(t, "a-e-b")
+		m.publishAs(7, "main@a")
+		m.publishAs(process, "main@b")
+		for range 8 {
+			m.at("a").Heard(m.Now(), "c", "main")
+			m.Run(time.Second)
+		}
+		if got := m.at("a").Namesake("c", "main"); got != want {
+			t.Errorf("beside process %d, the namesake is at %q", process, got)
+		}
 	}
 }
 

@@ -58,7 +58,7 @@ type Word struct {
 	inferred   bool      // this relay wrote it from another's records, so its generation is a guess
 	newcomer   bool      // nobody knows of an earlier source of its name, and it has replaced none
 	partnered  bool      // see Table.HadPartner
-	sole       bool      // see Table.Sole
+	process    uint64    // see Table.Identify
 	connected  time.Time // later than the truth, as At is
 	alive      time.Time // likewise: when it is last known to have sent frames, if ever
 	silent     time.Time // likewise: if it was lost, since when it is known to have sent none

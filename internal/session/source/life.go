@@ -165,8 +165,15 @@ func (l *life) Behind(link string, all bool) {
 // HadPartner implements port.Pairer.
 func (l *life) HadPartner() bool { return l.session.Paired }
 
-// Sole implements port.Soloist. Only our library sends two copies at once.
-func (l *life) Sole() bool { return l.session.First || !l.session.library.Load() }
+// Process implements port.Identified. Only our library sends two copies at once, so any other
+// connection is a process of its own. So is the first of a library that states no process.
+func (l *life) Process() uint64 {
+	s := l.session
+	if s.Process == 0 && (s.First || !s.library.Load()) {
+		return s.id
+	}
+	return s.Process
+}
 
 // CountOver implements port.Recounter.
 func (l *life) CountOver() bool {

@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/contest"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -60,6 +62,7 @@ type Config struct {
 // Session is the publishing half of a session.
 type Session struct {
 	Config
+	id      uint64    // random
 	owner   string    // what it takes of the relay is counted against this
 	started time.Time // zero of the timestamps given to lite-04 frames
 
@@ -81,7 +84,7 @@ type Session struct {
 
 // New returns a Session that does nothing until Discover.
 func New(cfg Config) *Session {
-	s := &Session{Config: cfg, started: time.Now(), opening: make(chan struct{}, 1)}
+	s := &Session{Config: cfg, id: rand.Uint64(), started: time.Now(), opening: make(chan struct{}, 1)}
 	if s.owner = fmt.Sprint(cfg.Grant.Identity()...); s.owner == "" {
 		s.owner = fmt.Sprintf("session %p", s)
 	}
@@ -200,6 +203,8 @@ func (s *Session) attach(path string) error {
 	switch err := l.attach(); {
 	case err == nil:
 		return nil
+	case errors.Is(err, contest.ErrShared):
+		return fmt.Errorf("%w: %w", ErrLimit, SharedName{channel})
 	case errors.Is(err, lineup.ErrWrongName): // publishers give up at this, and try their other relays after a limit
 		return fmt.Errorf("%w: channel %s: %w", auth.ErrUnauthorized, channel, err)
 	default:

@@ -15,7 +15,7 @@ func Spread(rng *rand.Rand, hosts []*simnet.Host, channels int) []Source {
 		a := rng.IntN(len(hosts))
 		b := (a + 1 + rng.IntN(len(hosts)-1)) % len(hosts)
 		channel := fmt.Sprintf("broadcaster/channel-%d", c)
-		sources = append(sources, Source{hosts[a], channel, "main", 0}, Source{hosts[b], channel, "spare", 1})
+		sources = append(sources, Source{Host: hosts[a], Channel: channel, Name: "main"}, Source{Host: hosts[b], Channel: channel, Name: "spare", Cost: 1})
 	}
 	return sources
 }

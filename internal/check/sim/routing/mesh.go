@@ -18,6 +18,7 @@ type Source struct {
 	Host          *simnet.Host
 	Channel, Name string
 	Cost          uint32
+	Process       uint64 // see route.Table.Identify
 }
 
 // Mesh is a network with a route table on each host.
@@ -72,6 +73,7 @@ func (m *Mesh) Publish(s Source) {
 }
 
 func (m *Mesh) publish(t *route.Table, s Source) {
+	t.Identify(s.Channel, s.Name, s.Process)
 	if err := t.Publish(m.Now(), s.Channel, s.Name, s.Cost); err != nil && m.Err == nil {
 		m.Err = err
 	}
