@@ -55,5 +55,6 @@ Never being ready without a link would keep a first relay, and a restarted survi
 
 - A survivor that restarts while every name server is down stays `starting` until one answers. Answers are not kept on disk.
 - A name whose only IPv4 address is one relay's, and whose only IPv6 address is another's, counts as one relay.
+- A server that gives only one of several addresses at a time offers one relay at a time. An answer replaces the last, even if it has lost a family to a timeout.
 - Two names of one relay count as two relays, as before.
 - A browser has no way to look a name up, or to dial one address of it.
