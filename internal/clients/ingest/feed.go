@@ -38,6 +38,14 @@ type sender interface {
 type line struct {
 	bytes atomic.Int64
 	lost  atomic.Int64 // packets that SRT could not repair
+	heard atomic.Int64 // when the latest bytes came, as a time since epoch
+}
+
+var epoch = time.Now()
+
+func (l *line) count(bytes int) {
+	l.bytes.Add(int64(bytes))
+	l.heard.Store(int64(time.Since(epoch)))
 }
 
 // A feed is one sender's time on the air.
@@ -46,7 +54,13 @@ type feed struct {
 	line   line
 	counts transmux.Counts
 	cause  atomic.Pointer[error]
+
+	connected time.Time
+	// secret is its token, and ousted that of the feed that it replaced.
+	secret, ousted string
 }
+
+func newFeed(s sender) *feed { return &feed{sender: s, connected: time.Now()} }
 
 // stop ends run at once, with that error.
 func (f *feed) stop(cause error) {

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
@@ -28,7 +28,7 @@ type Input struct{ port port }
 
 type port interface {
 	// next waits for a sender.
-	next(context.Context) (sender, error)
+	next(context.Context) (*feed, error)
 	shut()
 }
 
@@ -62,13 +62,13 @@ func Open(rawURL string, log *slog.Logger) (*Input, error) {
 // Publish waits for a sender and publishes its feed. It returns ErrSenderGone when that ends, and the caller may then
 // call it again with a new publisher. After ctx ends it returns nil, at a group boundary if there is a sender.
 func (in *Input) Publish(ctx context.Context, cfg transmux.Config, timeout time.Duration) error {
-	conn, err := in.port.next(ctx)
+	f, err := in.port.next(ctx)
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return (&feed{sender: conn}).run(ctx, cfg, timeout)
+	return f.run(ctx, cfg, timeout)
 }
 
 // Close closes the input's socket.
@@ -98,7 +98,8 @@ func openSRT(address string, query url.Values, log *slog.Logger) (port, error) {
 		if err != nil {
 			return nil, err
 		}
-		l := &srtListener{listener: listener, passphrase: passphrase, streamID: streamID, log: log, senders: make(chan sender, 1)}
+		l := &srtListener{listener: listener, passphrase: passphrase, streamID: streamID, log: log, complaints: rate.NewLimiter(1, 10)}
+		l.senders, l.failed = make(chan *feed, 1), make(chan error, 1)
 		go l.run()
 		return l, nil
 	}
@@ -113,7 +114,7 @@ type srtCaller struct {
 	dialled time.Time
 }
 
-func (c *srtCaller) next(ctx context.Context) (sender, error) {
+func (c *srtCaller) next(ctx context.Context) (*feed, error) {
 	for complaint := ""; ; {
 		select {
 		case <-ctx.Done():
@@ -124,7 +125,7 @@ func (c *srtCaller) next(ctx context.Context) (sender, error) {
 		conn, err := srt.DialWithContext(ctx, "srt", c.address, c.cfg)
 		if err == nil {
 			c.log.Info("connected to the sender", "remote", c.address)
-			return srtSender{conn}, nil
+			return newFeed(srtSender{conn}), nil
 		}
 		if ctx.Err() == nil && err.Error() != complaint {
 			complaint = err.Error()
@@ -135,22 +136,25 @@ func (c *srtCaller) next(ctx context.Context) (sender, error) {
 
 func (*srtCaller) shut() {}
 
-// An srtListener takes the newest sender that has its passphrase and its stream id.
+// An srtListener takes the newest sender that has its passphrase and its stream id, unless two take turns.
 type srtListener struct {
 	listener             srt.Listener
 	passphrase, streamID string
 	log                  *slog.Logger
-	senders              chan sender // closed when the listener has failed
-	failure              atomic.Pointer[error]
+	complaints           *rate.Limiter
+	referee              referee
+	senders              chan *feed
+	failed               chan error
+
+	mu      sync.Mutex
+	current *feed
 }
 
 func (l *srtListener) run() {
-	defer close(l.senders)
-	complaints := rate.NewLimiter(1, 10)
-	for current := sender(nil); ; {
+	for {
 		req, err := l.listener.Accept2()
 		if err != nil {
-			l.failure.Store(&err)
+			l.failed <- err
 			return
 		}
 		no := checkSRT(req, l.passphrase)
@@ -158,35 +162,52 @@ func (l *srtListener) run() {
 			no = refuse(unauthorized, errors.New("its stream id is not this input's"))
 		}
 		if no != nil {
-			if req.Reject(no.code); complaints.Allow() {
-				l.log.Warn("refusing a sender", "remote", req.RemoteAddr().String(), "reason", no.err.Error())
-			}
-			continue
+			l.turnAway(req, no)
+		} else {
+			go l.take(req) // a hearing takes time, and the caller repeats its handshake meanwhile
 		}
-		conn, err := req.Accept()
-		if err != nil {
-			continue
-		}
-		l.log.Info("a sender has connected", "remote", req.RemoteAddr().String())
-		select {
-		case <-l.senders: // it never began
-		default:
-		}
-		if current != nil {
-			current.close()
-		}
-		current = srtSender{conn}
-		l.senders <- current
 	}
 }
 
-func (l *srtListener) next(ctx context.Context) (sender, error) {
+func (l *srtListener) turnAway(req srt.ConnRequest, no *refusal) {
+	if req.Reject(no.code); l.complaints.Allow() {
+		l.log.Warn("refusing a sender", "remote", req.RemoteAddr().String(), "reason", no.err.Error())
+	}
+}
+
+func (l *srtListener) take(req srt.ConnRequest) {
+	l.mu.Lock()
+	old := l.current
+	l.mu.Unlock()
+	took, no := l.referee.hear(sourceName{}, old, true)
+	if no != nil {
+		l.turnAway(req, no)
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	conn, err := req.Accept()
+	if err != nil {
+		return
+	}
+	l.log.Info("a sender has connected", "remote", req.RemoteAddr().String())
 	select {
-	case conn, ok := <-l.senders:
-		if !ok {
-			return nil, *l.failure.Load()
-		}
-		return conn, nil
+	case <-l.senders: // it never began
+	default:
+	}
+	if took(); l.current != nil {
+		l.current.stop(errReplaced)
+	}
+	l.current = newFeed(srtSender{conn})
+	l.senders <- l.current
+}
+
+func (l *srtListener) next(ctx context.Context) (*feed, error) {
+	select {
+	case f := <-l.senders:
+		return f, nil
+	case err := <-l.failed:
+		return nil, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

@@ -10,12 +10,16 @@ const (
 	malformed    reason = "malformed"
 	unauthorized reason = "unauthorized"
 	overloaded   reason = "overloaded"
+	nameInUse    reason = "name_in_use"
 	unreachable  reason = "no_relay"
 )
 
+// srtConflict is SRT's code for a resource that is in use. The library has another number for it.
+const srtConflict srt.RejectionReason = 1409
+
 var srtCodes = map[reason]srt.RejectionReason{
 	empty: srt.REJX_BAD_REQUEST, malformed: srt.REJX_BAD_REQUEST, unauthorized: srt.REJX_UNAUTHORIZED,
-	overloaded: srt.REJX_OVERLOAD, unreachable: srt.REJX_GW,
+	overloaded: srt.REJX_OVERLOAD, unreachable: srt.REJX_GW, nameInUse: srtConflict,
 }
 
 // A refusal says why a sender is not let in.

@@ -74,6 +74,7 @@ type Server struct {
 	rtmp       net.Listener
 	workers    sync.WaitGroup
 	cues       grouping.CueMemory
+	referee    referee
 
 	mu    sync.Mutex
 	feeds map[sourceName]*feed
@@ -188,7 +189,7 @@ func (s *Server) take(ctx context.Context, req request) {
 		}
 		defer p.Abort()
 		if conn, err := req.accept(o); err == nil {
-			s.publish(ctx, &feed{sender: conn}, o, p, req.remote())
+			s.publish(ctx, newFeed(conn), o, p, req.remote())
 		}
 	})
 }
@@ -219,6 +220,15 @@ func (s *Server) check(ctx context.Context, o *order, from *caller) (_ *client.P
 	case !from.checks.Allow():
 		return nil, refuse(overloaded, errors.New("its address connects too often"))
 	}
+	// This comes first, as the relays would give the name to any sender that they accept.
+	name := sourceName{o.channel, o.source}
+	old := s.feedOf(name)
+	took, no := s.referee.hear(name, old, old != nil && (o.secret == old.secret || o.secret == old.ousted))
+	if o.ousts = o.secret; no != nil {
+		return nil, no
+	} else if old != nil {
+		o.ousts = old.secret
+	}
 	// Until it is known to be a source, its log would be a stranger's to fill.
 	var level slog.LevelVar
 	level.Set(slog.LevelError)
@@ -231,6 +241,7 @@ func (s *Server) check(ctx context.Context, o *order, from *caller) (_ *client.P
 	}
 	select {
 	case <-p.Accepted():
+		took()
 		level.Set(slog.LevelDebug)
 		return p, nil
 	case <-p.Done():
@@ -265,11 +276,18 @@ func (s *Server) hasRoomFor(name sourceName) bool {
 	return len(s.feeds) < maxFeeds || s.feeds[name] != nil
 }
 
+func (s *Server) feedOf(name sourceName) *feed {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.feeds[name]
+}
+
 // publish runs a feed in the place of any other of its name.
 func (s *Server) publish(ctx context.Context, f *feed, o order, p *client.Publisher, remote net.Addr) {
 	name := sourceName{o.channel, o.source}
 	s.mu.Lock()
 	old := s.feeds[name]
+	f.secret, f.ousted = o.secret, o.ousts
 	s.feeds[name] = f
 	s.mu.Unlock()
 	defer func() {

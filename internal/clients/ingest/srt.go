@@ -117,7 +117,7 @@ func (s srtSender) pump(out *transmux.Feed, l *line) error {
 			out.Lost(int(next.Distance(number)))
 		}
 		next = number.Inc()
-		l.bytes.Add(int64(len(p.Data())))
+		l.count(len(p.Data()))
 		err = out.Datagram(p.Data())
 		if p.Decommission(); err != nil {
 			return err

@@ -35,8 +35,8 @@ func TestASenderThatReturnsFromAnotherPortKeepsItsFirstDatagram(t *testing.T) {
 	}
 	_, _ = senders[0].Write([]byte("old"))
 	_, _ = senders[1].Write([]byte("early"))
-	old := new(feed)
-	if old.sender, err = port.next(t.Context()); err != nil {
+	old, err := port.next(t.Context())
+	if err != nil {
 		t.Fatal(err)
 	}
 	go func() {
