@@ -2,8 +2,6 @@
 
 **Found by** an independent recorded check of the core.
 
-**Partly open:** the browser's library has only the second half of the fix.
-
 **How it shows.** A main source has recovered, and an edge has yet to fail back. Its Go viewers of early frames move to an edge that plays the main source, at a drain or as they return to their first relay.
 Each gets 4 to 10 frames of the standby's next group, a `Cut`, and then the main source's copy (P5). All six viewers did in each of two runs, and two random schedules showed it. No whole group is lost.
 If both edges play one source, the `Cut` comes too, but the source stays.
@@ -17,4 +15,4 @@ A viewer of early frames now moves only between groups, in both libraries.
 
 **Cost.** If the new relay takes the request and sends nothing, early frames pause for that long.
 
-**Test.** `TestADrainCutsNoEarlyFrames`, in `client`. The browser's "a drain withdraws no early frames" is marked as expected to fail.
+**Tests.** `TestADrainCutsNoEarlyFrames`, in `client`, and the browser's "a drain withdraws no early frames". The browser's library got `Policy.succeeded` later than Go's.

@@ -9,7 +9,6 @@ import type { Event } from "../src/event.ts";
 import { Code, Kind, parseNotice } from "../src/notice.ts";
 import { referral } from "../src/referral.ts";
 import type { WatchOptions } from "../src/watch.ts";
-import { knownBug } from "./known-bug.ts";
 import { ahead, blank, encode, type FakeRelay, fakeRelay } from "./relay.ts";
 import { box } from "./theatre.ts";
 
@@ -436,7 +435,7 @@ for (const fault of ["its relay dies", "its count is wrong", "it is stale"]) {
   });
 }
 
-test("a drain withdraws no early frames", knownBug(/\b8 withdrawn/, "always", async (t) => {
+test("a drain withdraws no early frames", async (t) => {
   const told: string[] = [];
   const { state, relay, send, say, begin, wait, welcome, story } = await scene(t, "x y", { onEarly: ({ sequence, withdrawn }) => told.push(`${sequence}${withdrawn ? " withdrawn" : ""}`) });
   await send("x", 6);
@@ -451,7 +450,7 @@ test("a drain withdraws no early frames", knownBug(/\b8 withdrawn/, "always", as
   await send("y", 8);
   assert.equal(story(), "6@x 7@x 8@y");
   assert.ok(!told.some((copy) => copy.endsWith("withdrawn")), told.join(", "));
-}));
+});
 
 test("no early frame is given of a group that another relay has delivered", async (t) => {
   const told: number[] = [];

@@ -32,7 +32,7 @@ export function lineFreeAt(sub: Subscription): Time {
 }
 
 /** Until when the first copy from a leg's relay may be on its way, though none of it has come. */
-function awaited({ sub, conn, request, proven, failing }: Leg): Time {
+export function awaited({ sub, conn, request, proven, failing }: Leg): Time {
   const answer = Math.min(sub.p.handshake, lineGap);
   if (proven || failing || request.fed !== longAgo) return longAgo;
   const queued = conn.fed > request.sent ? Math.min(conn.fed + Math.max(answer, contest), request.sent + longestQueue) : longAgo;

@@ -4,7 +4,7 @@
 import { Conn, silenceGrace } from "./conn.ts";
 import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";
 import { Gate } from "./gate.ts";
-import { Jam, offTheLine } from "./line.ts";
+import { awaited, Jam, offTheLine } from "./line.ts";
 import { followPlans, Plans } from "./plan.ts";
 import { Random, Roster, without } from "./roster.ts";
 import { awaitsSpare, keepSpare, Spares } from "./spare.ts";
@@ -76,6 +76,17 @@ export class Policy {
       if (leg?.request.asking) leg.handle(event);
     }
     return this.#actions;
+  }
+
+  /** Whether a request is being left by plan, and the next group is about to come from another relay. */
+  succeeded(id: number, conn: number, now: Time): boolean {
+    const lag = 500; // of that relay's source, at most
+    const sub = this.subs.find((sub) => sub.id === id);
+    if (!sub?.legs.find((leg) => leg.conn.id === conn)?.leaving) return false;
+    return sub.legs.some((leg) => {
+      const { asking, sent } = leg.request;
+      return leg.standing === 2 && (asking ? now < Math.max(awaited(leg), sent + leg.conn.roundTrip + lag) : sub.between && leg.conn.answers > 0);
+    });
   }
 
   act(action: Action): void {
