@@ -936,6 +936,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Viewers pass through a third source on their way to the second](bugs/viewers-pass-through-a-third-source.md)
 - [Viewers recover late behind a slow link that drops packets](bugs/slow-link-that-drops-packets.md)
 - [Viewers stay at an edge whose link has slowed, and lose every other group](bugs/viewers-stay-behind-a-slow-link.md)
+- [Viewers stay on a costlier source that has another clock](bugs/viewers-stay-on-a-costlier-source-with-another-clock.md)
 - [Viewers stayed off a taken source for minutes](bugs/taken-source-waits-minutes-to-return.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who left during a relay's pause keep their seats](bugs/viewers-who-left-during-a-pause-keep-their-seats.md)

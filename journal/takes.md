@@ -41,3 +41,20 @@ Edges allow 1.45 s, since that estimate is rough. The table counts 1,500 seeds o
 | **The lesser of its last two delays, measured once** | 0 | 0 |
 
 The first two took a source that was slowing down for one that trailed.
+
+## When viewers return
+
+The other source may be black, so every group of it counts. But a failback must not oscillate. The table counts changes of source in five minutes, if a taken source stalls for 2 s at these intervals.
+
+| Wait before a return | 13 s | 16 s | 19 s | 25 s | 40 s | Why not |
+|---|---|---|---|---|---|---|
+| A hold that doubles to five minutes, and a trial | 1 | 1 | 3 | 5 | 7 | Minutes of black. |
+| One that doubles to 12 s, and a trial | 1 | 1 | 3 | 24 | 14 | [Up to 28 s of black](bugs/taken-source-waits-minutes-to-return.md), and for good where the table has 1. |
+| 3 s, and a trial | 24 | 36 | 30 | 24 | 14 | 7 to 9 s of black after each fault, and more while the source's frames count as jerky. |
+
+**Chosen: no wait.** Each fault of the source then costs one change away and one back, and there is no change without a fault. A source that fails within 6 s of a return, twice in a row, must be on time for 6 s.
+That is longer than the slowest flap that [routing damps](damping.md) works. With 20 stalls or crashes, 1 to 7 s apart, viewers go back at most twice. No wait can both keep viewers off a source that stalls every 16 s and return within a group or two, so the test that demanded the first has gone.
+
+Reports don't show that a link has room, so a path that was too narrow keeps its hold and trial. Under manual failback a source that failed alone is about to lose its place, so viewers don't hurry back to it.
+
+For the first group after an outage we first held the track back, and changed the active route by hand. The ordinary rules undid that, since a source that has just returned looks late beside the last group delivered. Leaving the other source's groups out for that time is shorter, and works.

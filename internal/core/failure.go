@@ -31,7 +31,8 @@ const (
 // outages is what a router needs to state failures.
 type outages struct {
 	changed              []string          // the channels whose sources have changed since it last looked
-	channels             map[string]*vigil // those with manual failback that have, or lately had, a source here
+	channels             map[string]*vigil // those with manual failback that are watched here, or have or lately had a source here
+	stays                []stay            // oldest first
 	ticked, woke, judged time.Time
 }
 
@@ -81,11 +82,12 @@ func (r *Router) followOutages(now time.Time) {
 	if o.ticked, o.changed = now, nil; now.Sub(o.judged) < judgeEvery {
 		return
 	}
+	r.settleStays(now)
 	var open []string
 	for channel, v := range o.channels {
 		if len(v.dropouts) > 0 {
 			open = append(open, channel)
-		} else if len(v.local) == 0 {
+		} else if len(v.local) == 0 && !r.watched[channel] {
 			delete(o.channels, channel)
 		}
 	}
@@ -106,7 +108,7 @@ func (r *Router) lookAt(now time.Time, channel string) {
 		r.Routes.Forgive(channel)
 		delete(r.outages.channels, channel)
 		return
-	case v == nil && (!stated || !r.Routes.HasLocal(channel)):
+	case v == nil && (!stated || !r.Routes.HasLocal(channel) && !r.watched[channel]):
 		return
 	case v == nil:
 		v = &vigil{}
@@ -139,6 +141,12 @@ func (v *vigil) noteWorkers(seen []sighting) {
 		}
 	}
 	v.working = working
+}
+
+// workedAt reports whether a source has sent without a break from a group before some time until now.
+func (v *vigil) workedAt(source string, at time.Time) bool {
+	w, works := v.working[source]
+	return works && at.Sub(w.since) > v.margin()-apartBy
 }
 
 func (v *vigil) margin() time.Duration {
@@ -229,6 +237,9 @@ func (r *Router) judge(now time.Time, channel string, v *vigil, a *dropout) (don
 	moment := now.Add(-v.margin())
 	if !a.ended.IsZero() && a.ended.Before(moment) {
 		moment = a.ended
+	}
+	if a.source == r.Routes.Taken(channel) && a.began.Before(moment) {
+		moment = a.began // it keeps its place through an outage of both, whichever is back first
 	}
 	for name, w := range v.working {
 		if name == a.source || moment.Before(a.began) || moment.Sub(w.since) < v.margin() {

@@ -4,12 +4,9 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestAStallOfBothSourcesLeavesNoEdgeOnTheStandby(t *testing.T) {
-	knownbug.Always(t, "the viewer stays on the standby")
 	for _, stall := range []time.Duration{time.Second, 2 * time.Second, 5 * time.Second, 9 * time.Second} {
 		for at := time.Duration(0); at < 2*time.Second; at += 400 * time.Millisecond {
 			m, main, backup, viewer := onAir(t, manual)
@@ -21,6 +18,21 @@ func TestAStallOfBothSourcesLeavesNoEdgeOnTheStandby(t *testing.T) {
 			if m.run(time.Minute); !strings.HasSuffix(viewer.sources(), "main") {
 				t.Errorf("after a stall of %v at %v, the viewer stays on the standby", stall, at)
 			}
+		}
+	}
+}
+
+func TestAnOutageOfBothSourcesLeavesNoEdgeOnTheStandby(t *testing.T) {
+	for _, later := range []time.Duration{400 * time.Millisecond, 2 * time.Second} {
+		m, main, backup, viewer := onAir(t, manual)
+		main.leave(false)
+		backup.leave(false)
+		m.run(10 * time.Second)
+		m.encodeNews("in2", "backup", 5)
+		m.run(later)
+		m.encodeNews("in1", "main", 0)
+		if m.run(time.Minute); !strings.HasSuffix(viewer.sources(), "main") {
+			t.Errorf("main was back %v after the standby, and the viewer has seen %q", later, viewer.sources())
 		}
 	}
 }

@@ -31,16 +31,36 @@ func (r *Router) steering(channel string) (prefer string, manual bool) {
 	return entry.Prefer, entry.Manual || !stated
 }
 
-// noteSwitch makes a failover last at this relay, which tells nobody: the fault may be its own link's. It does return
-// to a source that an operator has taken, unless that has really failed, since the standby may show the wrong thing.
+// A stay is a failover that is to last at this relay, which tells nobody: the fault may be its own link's.
+type stay struct {
+	channel, source string
+	at              time.Time
+	under           uint64 // the version of the take
+}
+
+// staysAfter is how long an ingress's word may take, that the standby had been out too.
+const staysAfter = 2 * time.Second
+
+// noteSwitch proposes a stay after a failover. A relay does return to a source that an
+// operator has taken, unless that has really failed, since the standby may show the wrong thing.
 func (s *Shard) noteSwitch(sw status.Switch) {
 	s.cfg.OnSwitch(sw)
 	if sw.From.Source == sw.To.Source || sw.Planned() || !s.Entry(sw.Channel).Manual {
 		return
 	}
-	s.ask(func(r *Router, _ time.Time) {
-		if r.Routes.Taken(sw.Channel) == "" { // after a cut, the group may be here before its source's route is
-			r.Routes.Stay(sw.Channel, sw.To.Source)
+	s.ask(func(r *Router, now time.Time) {
+		if r.Routes.Taken(sw.Channel) == "" {
+			r.outages.stays = append(r.outages.stays, stay{sw.Channel, sw.To.Source, now, r.Routes.TakeOf(sw.Channel).Version})
 		}
 	})
+}
+
+// settleStays makes a failover last if the standby had been working, and was not merely the first to be back.
+func (r *Router) settleStays(now time.Time) {
+	for o := &r.outages; len(o.stays) > 0 && now.Sub(o.stays[0].at) >= staysAfter; o.stays = o.stays[1:] {
+		s := o.stays[0]
+		if v := o.channels[s.channel]; v != nil && v.workedAt(s.source, s.at) && r.Routes.TakeOf(s.channel).Version == s.under {
+			r.Routes.Stay(s.channel, s.source)
+		}
+	}
 }

@@ -10,6 +10,6 @@
 
 **Test.** `TestAnEncoderThatRestartsAtOnceCostsOnlyTheGroupThatItCut` and `TestNumbersGoOnWhenARestartedEncoderReachesOnlyOneReceiverAtFirst` in `test/feeds`.
 
-**Cost.** A source with an unrelated feed now has numbers near the channel's, so edges can play it without `renumbered`. The `misaligned` alarm is still raised. Edges no longer fail back between sources with unlike shifts, so a main encoder that has restarted alone waits for a failure or a take (`TestViewersDoNotFailBackToAnotherFeed`).
+**Cost.** A source with an unrelated feed now has numbers near the channel's, so edges can play it without `renumbered`. The `misaligned` alarm is still raised. Edges fail back between sources with unlike shifts [only where an operator has ranked them](viewers-stay-on-a-costlier-source-with-another-clock.md) (`TestViewersDoNotFailBackToAnotherFeedThatIsNoCheaper`).
 
 **Tried.** Clearing the marks alone does nothing for a partner that is silent and still connected.

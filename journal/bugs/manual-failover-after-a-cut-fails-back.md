@@ -12,5 +12,5 @@
 
 **Cost.** None was seen.
 
-**Still open: a slow link that both sources are behind.** The edge fails over to the standby by a detour. That makes the standby first, so it is given its cheapest path, which is the slow link. The next group is late there, and comes from the main source's detour.
-No fix was tried. `TestAFailoverPastASlowLinkLastsUnderManualFailback` is marked.
+**A slow link that both sources are behind.** The edge fails over to the standby by a detour. That makes the standby first, so it is given its cheapest path, which is the slow link. The next group is late there, and comes from the main source's detour.
+A stay now changes the order of the sources, and no path (`Table.plan`). The test is `TestAFailoverPastASlowLinkLastsUnderManualFailback`.

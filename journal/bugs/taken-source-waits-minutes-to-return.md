@@ -1,21 +1,18 @@
 # Viewers stayed off a taken source for minutes
 
-**Found by** an independent recorded check, in two seeds of eight.
+**Found by** an independent recorded check, in two seeds of eight, and again by an operator's trial of the live page.
 
-**How it showed.** A source that an operator had taken, or its path, failed four or five times. After 25 s of calm, viewers still had the other source, which may be the black one that the take was for.
+**How it showed.** A source that an operator had taken failed, alone or with its partner. Viewers kept the other source, which may be the black one that the take was for.
+On five secured relays with ffmpeg, after an outage of both, that lasted up to 24 s. If the taken source came back on a clock of its own, four or five relays had not returned after 26 s. Picture and sound returned up to 22 s apart.
 
-**Cause.** The wait before a failback doubled with each failure, up to five minutes, for a taken source as for any other.
+**Causes.**
 
-**Fix.** For a source that an operator has taken, it stops at 12 s (`hold` in `splice/failback.go`).
+- A take was obeyed at once only the first time. After that the source had an ordinary failback's hold and trial, for each track apart.
+- An outage of both sources counted as its failure, and doubled the hold.
+- No trial began while its ingress remembered a long gap between frames.
+- A trial allowed it to finish a group 0.6 s after the other source, so an encoder with later keyframes never passed.
+- Under manual failback it lost its place if its partner was back 10 s sooner.
 
-The table counts changes of source in five minutes, if a taken source stalls for 2 s at these intervals:
+**Fix.** Viewers return at the first boundary after it works. [Takes](../takes.md#when-viewers-return) has the options. A track puts a planned move off for one group if a sibling can't go with it. After an outage, the other source's first group gives way if the taken source opens within the allowed skew.
 
-| Wait | 13 s | 16 s | 19 s | 25 s | 40 s |
-|---|---|---|---|---|---|
-| Doubling to five minutes, as before | 1 | 1 | 3 | 5 | 7 |
-| None beyond the first 3 s, which is simpler | 24 | 36 | 30 | 24 | 14 |
-| Doubling to 12 s | 1 | 1 | 3 | 24 | 14 |
-
-**Tests.** `TestATakenSourceIsBackSoonHoweverOftenItHasFailed` and `TestATakenSourceThatKeepsStallingDoesNotOscillate` in `internal/core`.
-
-**Cost.** Viewers leave a taken source at each of its stalls and return, if those are over about 20 s apart. No wait can avoid that and also return within 25 s. `hitless take --auto` brings the longer waits back.
+**Tests.** `TestATakenSourceIsServedAsSoonAsItWorksAfterEachOutage` in `test/feeds`, and `take_wait_test.go` and `take_numbers_test.go` in `internal/core`.

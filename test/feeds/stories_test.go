@@ -275,10 +275,14 @@ func (st *station) restartAlone(first time.Duration) {
 	st.main.encoder.start(first)
 }
 
-func TestViewersDoNotFailBackToAnotherFeed(t *testing.T) {
+// The two cost the same, and routing happens to rank the main source first.
+func TestViewersDoNotFailBackToAnotherFeedThatIsNoCheaper(t *testing.T) {
 	each(t, []time.Duration{fromStart, 9000 * s}, func(st *station, first time.Duration) {
+		st.main.cost = st.backup.cost
 		st.restartAlone(first)
-		st.play(40 * s)
+		if st.play(40 * s); st.sites[2].relay.Routes("tv")[0].Source != "main" {
+			st.t.Error("the main source does not rank first")
+		}
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/scenario"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 )
 
@@ -47,7 +46,6 @@ faults:
 }
 
 func TestAFailoverPastASlowLinkLastsUnderManualFailback(t *testing.T) {
-	knownbug.Always(t, "1 subscriptions failed back")
 	mustStay(t, `
 mesh:
   links:

@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/record"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestAGroupGoesOnOverAnotherPathWhenItsTransitFails(t *testing.T) {
 	for _, fault := range []string{"pause", "kill"} {
 		t.Run(fault, func(t *testing.T) {
-			if fault == "kill" {
-				knownbug.Always(t, `the open group was withdrawn at 15\.0`)
-			}
 			events := pass(t, `
 mesh:
   links:

@@ -14,7 +14,7 @@ type Route struct {
 	Cost            uint64   // the source's own plus the links'
 	Hops            []string // from this relay to the ingress, both included; read-only
 	Unstable        bool     // the source is flapping, and may be away just now
-	Reserve         bool     // the source has a cost of its own, which is given to rank it behind another
+	OwnCost         uint32   // the source's, which is given to rank it behind another
 	Draining        bool     // its ingress is
 	// Place ranks it ahead of all that, by takes, the line-up and manual failback. The lowest is best.
 	Place uint64
@@ -26,6 +26,11 @@ type Route struct {
 
 // Ingress returns the relay that the source publishes to.
 func (r Route) Ingress() string { return r.Hops[len(r.Hops)-1] }
+
+// StatedBefore reports whether an operator has ranked r's source before another's, and not only their paths or their faults.
+func (r Route) StatedBefore(other Route) bool {
+	return cmp.Or(cmp.Compare(r.Place, other.Place), cmp.Compare(r.OwnCost, other.OwnCost)) < 0
+}
 
 // path is a Route in terms of the graph.
 type path struct {
@@ -101,11 +106,16 @@ func measure(r *record, nodes []*node) path {
 	return p
 }
 
-// compare ranks paths. The hash spreads channels whose sources tie over their
-// ingresses, and is the same on every relay; the rest only makes the order total.
+// compare ranks paths.
 func (p path) compare(o path) int {
+	return cmp.Or(cmp.Compare(p.record.place, o.record.place), p.compareCosts(o))
+}
+
+// compareCosts ranks those of one place. The hash spreads channels whose sources tie over their
+// ingresses, and is the same on every relay; the rest only makes the order total.
+func (p path) compareCosts(o path) int {
 	a, b := p.record, o.record
-	if c := cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(p.tier, o.tier), cmp.Compare(p.cost, o.cost), cmp.Compare(len(p.nodes), len(o.nodes))); c != 0 {
+	if c := cmp.Or(cmp.Compare(p.tier, o.tier), cmp.Compare(p.cost, o.cost), cmp.Compare(len(p.nodes), len(o.nodes))); c != 0 {
 		return c
 	}
 	return cmp.Or(
@@ -151,7 +161,7 @@ func (p path) route() Route {
 	}
 	r := p.record
 	return Route{
-		Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, Reserve: r.cost > 0, Draining: r.ingress.draining,
+		Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, OwnCost: r.cost, Draining: r.ingress.draining,
 		Place: r.place, Taken: r.taken, ByOperator: r.byOperator,
 	}
 }

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -237,15 +238,22 @@ func (t *Table) plan(c *channel) []path {
 	if len(paths) == 0 {
 		return paths
 	}
-	best, lone := paths[0], len(paths) == 1
-	if lone {
-		paths = append(paths, best)
+	best := paths[0]
+	if len(paths) == 1 {
+		if second := t.steer(best, best); !slices.Equal(second.nodes, best.nodes) {
+			paths = append(paths, second)
+		}
+		return paths
 	}
-	for i := 1; i < len(paths); i++ {
-		paths[i] = t.steer(paths[i], best)
+	if c.preferred.stays != "" { // a Stay changes no path: the standby's cheapest may be the one that failed
+		best = slices.MinFunc(paths, func(a, b path) int {
+			return cmp.Or(cmp.Compare(t.Place(c.name, a.record.source), t.Place(c.name, b.record.source)), a.compareCosts(b))
+		})
 	}
-	if lone && slices.Equal(paths[1].nodes, best.nodes) {
-		return paths[:1]
+	for i, p := range paths {
+		if p.record != best.record {
+			paths[i] = t.steer(p, best)
+		}
 	}
 	slices.SortFunc(paths[1:], path.compare)
 	return paths

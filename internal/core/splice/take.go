@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,19 +10,23 @@ import (
 
 const (
 	causeTake = "take"
-	// takeTries is how often the track goes to it at once, if it supplies nothing.
-	takeTries = 2
+	// A track goes to a taken source at once takeTries times in a row, if it fails again within takeProved. It must then be on time for that long.
+	takeTries  = 2
+	takeProved = 6 * time.Second
 )
 
-// take is the source that routing ranks first whatever it costs. The track goes to it at the next
-// boundary, with no hold and no trial. If it then fails here, it comes back as any source does, but see rejoins.
+// take is the source that routing ranks first whatever it costs. The track goes to it at the next boundary, with no hold
+// and no trial, and so again whenever it works after a failure, since the other source may show the wrong thing.
+// Only one that keeps failing within seconds has to wait, so that viewers don't go to and fro.
 type take struct {
 	source     string
 	turn       uint64 // see route.Route.Taken
 	routed     bool   // it is in force, and the source is in the plan
 	byOperator bool
 	tries      int
-	obeyed     bool // it has supplied a group, and not only from a cache
+	obeyed     bool      // it has supplied a group, and not only from a cache
+	since      time.Time // from when it has supplied every group; zero if it did not supply the last
+	outage     bool      // no source has supplied the track for a time, since this one last did
 	// trail is what its source is allowed. onAir is that of the last group's source, which keeps it until a planned move.
 	trail, onAir trail
 }
@@ -45,25 +50,53 @@ func (c *candidate) taken() bool {
 	return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.role != detour
 }
 
-// toTake returns the route to go on with from the next group, if the track has yet to obey a take and can.
+// toTake returns the route to go on with from the next group, if the track is not on the taken source and can be.
 func (s *Splicer) toTake(now time.Time) *candidate {
-	k := &s.take
-	if !k.routed || s.active.route.Source == k.source {
+	c := s.takeable(now)
+	if c == nil || s.offered(now, s.active, true) != nil || s.awaitsSiblings(now, c) { // the next group may be here already, as at a join
 		return nil
 	}
-	if s.offered(now, s.active, true) != nil {
-		return nil // the next group is here already, as at a join
+	s.take.tries++
+	return c
+}
+
+// takeable returns the route by which the track could go to the taken source at once, or nil.
+func (s *Splicer) takeable(now time.Time) *candidate {
+	k := &s.take
+	if s.active.route.Source == k.source {
+		return nil
 	}
 	for _, c := range s.candidates {
-		if k.obeyed && s.rejoins(now, c) {
-			return c
+		if !c.taken() || !c.healthy() || s.delay(now, c) > unknownSkew {
+			continue
 		}
-		if !k.obeyed && k.tries < takeTries && c.taken() && c.healthy() && s.delay(now, c) <= unknownSkew {
-			k.tries++
+		proved := now.Sub(latest(c.healthySince, c.lateAt)) >= takeProved
+		if k.tries < takeTries && !k.obeyed || (k.tries < takeTries || proved) && s.rejoins(now, c) {
 			return c
 		}
 	}
 	return nil
+}
+
+// Sources that start together after an outage open a track within the allowed skew of each other, in any order. The taken one goes first.
+
+// resumeOnTaken makes the taken source active, if viewers have nothing and it works.
+func (s *Splicer) resumeOnTaken(now time.Time) {
+	if c := s.candidates[0]; !s.active.taken() && c.insisted() && c.Live() && s.opensBesideTaken(now, s.active) {
+		s.promote(now, c, causeTake)
+	}
+}
+
+// opensBesideTaken reports whether c is opening the track after an outage, and the taken source is too, or may be about to.
+func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
+	if !s.take.routed || !s.output.Started || s.flows(now) || c.taken() || c == s.output.from || c.Clock == nil || c.Clock.Appeared.Before(s.output.At) {
+		return false
+	}
+	taken, by := s.candidates[0], c.Clock.Appeared.Add(unknownSkew)
+	if taken.pending() {
+		return taken.insisted() && !s.passed(now, by)
+	}
+	return taken.insisted() && s.working(now, taken) && taken.Clock.Appeared.Before(by) && s.delay(now, taken) <= unknownSkew && !taken.queues()
 }
 
 // siblingHears reports whether c's source is sending another track of the channel to this relay's viewers, on time.
@@ -76,19 +109,29 @@ func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
 	})
 }
 
-// rejoins reports whether a track that had a gap at the taken source can go back to it, where its siblings have stayed.
-// After a second gap it waits out its hold.
+// rejoins reports whether the track can go back to the taken source, which has since finished a group on time. Reports don't show
+// that a link has room again. Under manual failback a source that failed by itself is about to lose its place.
 func (s *Splicer) rejoins(now time.Time, c *candidate) bool {
 	past := s.failback.failures[c.key()]
-	return c.insisted() && c.role == planned && past.count == 1 && !past.queued && c.healthy() && c.DoneAt.After(past.at) &&
-		s.delay(now, c) <= lateAllowance && s.siblingHears(now, c)
+	keepsPlace := !s.channel.Entry.Manual || s.take.outage && s.take.byOperator || s.siblingHears(now, c)
+	return c.insisted() && keepsPlace && c.role == planned && !past.queued && c.DoneAt.After(past.at) && s.delay(now, c) <= lateAllowance
 }
 
-// noteSupply follows each delivery.
-func (s *Splicer) noteSupply(c *candidate) {
+// noteSupply comes with each delivery, before the position moves on.
+func (s *Splicer) noteSupply(now time.Time, c *candidate) {
 	k := &s.take
 	k.onAir = c.allowedTrail()
-	k.obeyed = k.obeyed || c.route.Source == k.source && c.DoneAt.Sub(c.answeredAt) > gapAllowance
+	if k.byOperator && s.output.Started && now.Sub(s.output.At) > unavailableAfter {
+		k.tries, k.obeyed, k.trail = 0, false, trail{} // both sources start afresh
+	}
+	if c.route.Source != k.source {
+		k.since, k.outage = time.Time{}, k.outage || s.output.Started && !s.flows(now)
+		return
+	}
+	k.obeyed, k.outage = k.obeyed || c.DoneAt.Sub(c.answeredAt) > gapAllowance, false
+	if k.since = cmp.Or(k.since, now); now.Sub(k.since)+s.edge.Period >= takeProved-lateAllowance {
+		k.tries = 0
+	}
 }
 
 // headStart is how long a route that is asked to carry may be silent before that counts. A take asks for a group
@@ -99,6 +142,9 @@ func (s *Splicer) headStart(c *candidate) time.Duration {
 	}
 	if !s.edge.Steady || !s.switchFrom.Report.Steady {
 		return unknownSkew + c.indulgence() // how far it trails is not known yet
+	}
+	if later := c.Clock.BeginsAfter(s.switchFrom.Clock); later > 0 {
+		return later + firstTransit
 	}
 	// Without timestamps, only the ends of their groups show it.
 	byEnds := c.DoneAt.Add(s.edge.Span(c.Done, s.switchFrom.Done)).Sub(s.switchFrom.DoneAt)
