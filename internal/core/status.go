@@ -47,7 +47,7 @@ func (r *Router) AppendRoutes(routes []status.Route, path string) []status.Route
 		health := r.Routes.Health(found)
 		out := status.Route{
 			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made, RecordDue: health.Due,
-			Preferred: found.Taken != 0, Take: r.Routes.TakeOf(path), Standing: r.Routes.Standing(path), Connected: r.Routes.Connected(found),
+			Preferred: found.Taken != 0, Standing: r.Routes.Standing(path), Connected: r.Routes.Connected(found),
 			Mismatches: r.names(path).Mismatches(found.SourceID()), OwnNames: r.names(path).Own(found.SourceID()),
 		}
 		if found.Unstable {

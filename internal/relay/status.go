@@ -110,6 +110,11 @@ func (r *Relay) LostSources() int {
 	return readRouter(r.engine.router, func(c *core.Router) int { return c.Routes.LostSources() })
 }
 
+// LostSourcesOf is LostSources for some channels.
+func (r *Relay) LostSourcesOf(channels []string) int {
+	return readRouter(r.engine.router, func(c *core.Router) int { return c.Routes.LostSourcesOf(channels) })
+}
+
 // RouteStats returns the route table's counters and sizes.
 func (r *Relay) RouteStats() route.Stats {
 	return readRouter(r.engine.router, func(c *core.Router) route.Stats { return c.Routes.Stats() })

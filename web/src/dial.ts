@@ -22,7 +22,7 @@ const maxData = 2n ** 60n;
 const unauthorized = 0x2;
 
 /** The reasons that waiting does not mend. A relay may yet get a token's key, and a token's time may yet come. */
-const lasting = /expired|revoked|allows nothing/;
+const lasting = /expired|revoked|malformed|allows nothing/;
 
 /** Is told if the relay closes the session for its token or for want of room, before anything else fails. */
 export type OnRefusal = (cause: Failure, reason: string) => void;

@@ -43,6 +43,14 @@ func (t *Table) LostSources() (n int) {
 	return n
 }
 
+// LostSourcesOf is LostSources for some channels.
+func (t *Table) LostSourcesOf(channels []string) (n int) {
+	for _, channel := range channels {
+		n += t.missed(channel)
+	}
+	return n
+}
+
 // missed is LostSources for one channel.
 func (t *Table) missed(channel string) (n int) {
 	for _, w := range t.words.byChannel[channel] {

@@ -25,8 +25,7 @@ type Route struct {
 	// HeldHops and HeldCost are the path that State is about, if that is not the shortest. A standby's avoids the active route.
 	HeldHops []string `json:"held_hops,omitempty"`
 	HeldCost uint64   `json:"held_cost,omitempty"`
-	// Take is the channel's latest, and Standing what may overrule it.
-	Take     Take     `json:"-"`
+	// Standing is what may overrule the channel's take.
 	Standing Standing `json:"-"`
 
 	// Connected is when this relay learnt of the source's latest connection.

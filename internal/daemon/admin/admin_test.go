@@ -32,7 +32,8 @@ type fakeRelay struct {
 	routes          []status.Route
 	tracks          []status.Track
 	lost, finished  []string
-	lostSources     int
+	lostSources     int // all of the first lost channel
+	take            status.Take
 	players         int // of each channel that has a track
 	topology        route.Topology
 	switches        []status.Switch
@@ -58,6 +59,15 @@ func (f fakeRelay) Audiences() map[string]status.Audience {
 		all[t.Channel] = status.Audience{MoQ: max(all[t.Channel].MoQ, t.Viewers), HLS: f.players}
 	}
 	return all
+}
+
+func (f fakeRelay) TakeOf(string) status.Take { return f.take }
+
+func (f fakeRelay) LostSourcesOf(channels []string) int {
+	if len(f.lost) > 0 && slices.Contains(channels, f.lost[0]) {
+		return f.lostSources
+	}
+	return 0
 }
 
 func (f fakeRelay) Digest() status.Digest { return facts{routes: f.routes, tracks: f.tracks}.digest() }

@@ -12,12 +12,16 @@ import (
 	"github.com/hitless/hitless/internal/daemon/report"
 )
 
+// startsWithin is how long a source that has connected may take to send a first group.
+const startsWithin = 6 * time.Second
+
 // facts is what a relay knows of one channel.
 type facts struct {
 	known  bool // it has a source or viewers here, was lately lost, or is awaited
 	lost   bool // see lostChannels
 	routes []status.Route
 	tracks []status.Track
+	take   status.Take // the latest, which outlasts the routes
 }
 
 func (s *server) gather(own *lineup.Lineup) map[string]facts {
@@ -72,13 +76,18 @@ func (s *server) channels() (list []report.Channel, totals report.Totals) {
 	own, now := s.process().Lineup, time.Now()
 	list, totals = []report.Channel{}, report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{"lost": s.relay.LostSources()}}
 	audiences := s.relay.Audiences()
+	var lacking []string
 	for name, f := range s.gather(own) {
+		f.take = s.relay.TakeOf(name)
 		c := describeChannel(name, f, own, now)
 		c.Audience = audiences[name]
 		c.Viewers = c.Audience.MoQ + c.Audience.HLS
 		list = append(list, c)
-		count(&totals, c, f.routes)
+		if count(&totals, c, f.routes); c.Missing > 0 {
+			lacking = append(lacking, name)
+		}
 	}
+	totals.Sources["missing"] = max(totals.Sources["missing"]-s.relay.LostSourcesOf(lacking), 0)
 	return list, totals
 }
 
@@ -87,10 +96,10 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 	c, entry := report.Channel{Name: name, Sources: len(f.routes), Routes: f.routes, Up: map[string]bool{}}, entryOf(f.routes, own.Find(name))
 	if len(f.routes) > 0 {
 		diagnose(&c, f.routes, entry, now)
-		c.Take, c.Choice = describeChoice(f.routes, entry)
 	} else if f.lost {
 		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"No source is connected, and the channel is not known to have finished."}
 	}
+	c.Take, c.Choice = describeChoice(f.take, f.routes, entry)
 	checkSources(&c, f.routes, entry)
 	for _, listed := range entry.Sources {
 		c.Up[listed.Name] = false
@@ -98,13 +107,13 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 	for _, r := range f.routes {
 		c.Up[r.Source] = c.Up[r.Source] || r.Health != "stalled" && (r.Record != "" || r.State != "unstable")
 	}
-	addWatched(&c, f.tracks, entry)
+	addWatched(&c, f.tracks, entry, now)
 	c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })
 	return c
 }
 
 // addWatched adds what the splicers here know, and takes the routes of the track most at risk.
-func addWatched(c *report.Channel, tracks []status.Track, entry lineup.Entry) {
+func addWatched(c *report.Channel, tracks []status.Track, entry lineup.Entry, now time.Time) {
 	routes, most := c.Routes, -1
 	for _, t := range tracks {
 		if withdrawn(t, routes, entry) {
@@ -113,7 +122,7 @@ func addWatched(c *report.Channel, tracks []status.Track, entry lineup.Entry) {
 		t.NoStandby = t.NoStandby && !meantToBeAlone(entry)
 		risks := trackRisks(t)
 		if len(risks) > most && len(t.Feeds) > 0 {
-			c.Routes, most = describeFeeds(t.Feeds, routes), len(risks)
+			c.Routes, most = describeFeeds(t.Feeds, routes, now), len(risks)
 		}
 		if t.LateStandby != "" && slices.Contains(risks, report.NoStandby) && !slices.Contains(c.Risks, report.NoStandby) {
 			c.Reasons = append(c.Reasons, "Source "+t.LateStandby+" trails too far for the latency budget of a viewer here.")
@@ -145,7 +154,7 @@ func withdrawn(t status.Track, routes []status.Route, entry lineup.Entry) bool {
 }
 
 // describeFeeds gives each feed its source's health, and tells a second path to the active source from a standby source.
-func describeFeeds(feeds, routes []status.Route) []status.Route {
+func describeFeeds(feeds, routes []status.Route, now time.Time) []status.Route {
 	feeds = slices.Clone(feeds)
 	for i, f := range feeds {
 		if f.State == "standby" && slices.ContainsFunc(feeds, func(a status.Route) bool { return a.State == "active" && a.Source == f.Source }) {
@@ -154,6 +163,9 @@ func describeFeeds(feeds, routes []status.Route) []status.Route {
 		for _, r := range routes {
 			if r.Source == f.Source && r.Ingress() == f.Ingress() {
 				feeds[i].Health, feeds[i].Timing, feeds[i].Preferred = r.Health, cmp.Or(r.Timing, f.Timing), r.Preferred
+				if f.State == "failed" && now.Sub(r.Connected) < startsWithin && !newSource(&r).hasBegun() {
+					feeds[i].State = "starting"
+				}
 			}
 		}
 	}
@@ -190,7 +202,9 @@ func trackRisks(t status.Track) []report.Risk {
 
 func count(t *report.Totals, c report.Channel, routes []status.Route) {
 	t.Channels++
+	t.Sessions += c.Audience.MoQ
 	t.Players += c.Audience.HLS
+	t.Sources["missing"] += c.Missing
 	t.Watched += min(c.Viewers, 1)
 	t.AtRisk += min(len(c.Risks), 1)
 	for _, risk := range c.Risks {

@@ -36,6 +36,7 @@ func checkSources(c *report.Channel, routes []status.Route, entry lineup.Entry) 
 	}
 	for _, s := range entry.Sources {
 		if !slices.ContainsFunc(routes, func(r status.Route) bool { return r.Source == s.Name }) {
+			c.Missing++
 			found(report.MissingSource, "Source %s is not connected at %s.", s.Name, strings.Join(s.Relays, " or "))
 		}
 	}

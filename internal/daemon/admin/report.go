@@ -30,7 +30,7 @@ func (s *server) report(q query) report.Report {
 	p, topology, links := s.process(), s.relay.Topology(), s.relay.Links()
 	r := report.Report{
 		Name: p.Name, Version: p.Version, State: s.state(), Started: p.Started, Now: time.Now(),
-		Problems: s.problems(p), Viewers: s.relay.Viewers().Viewers, Counters: s.relay.Counters(),
+		Problems: s.problems(p), Counters: s.relay.Counters(),
 		Listed: len(p.Sites) > 0, Relays: relays(topology, links, p), Peers: peers(topology, links, p),
 	}
 	for _, l := range topology.Links {
@@ -38,6 +38,7 @@ func (s *server) report(q query) report.Report {
 	}
 
 	r.Channels, r.Totals = s.channels()
+	r.Viewers = r.Totals.Sessions
 	for _, c := range r.Channels {
 		if c.Name == q.channel {
 			r.Chosen = &c

@@ -37,6 +37,8 @@ type Relay interface {
 	// LostChannels is sorted.
 	LostChannels() []string
 	LostSources() int
+	LostSourcesOf(channels []string) int
+	TakeOf(channel string) status.Take
 	Unsupplied(channels []string) []string
 	Tracks() []status.Track
 	Digest() status.Digest

@@ -87,7 +87,7 @@ func (s *server) take(ctx context.Context, req report.TakeRequest, holder string
 	case take.Version > max(maxStamp, latest.Version+1):
 		err = errors.New("the stamp must be in milliseconds since 1970")
 	case len(c.Up) == 0 && (!req.Auto || latest.Source == "" && !p.Lineup.Find(req.Channel).Manual):
-		err = fmt.Errorf("this relay knows no source of %s", req.Channel)
+		err = fmt.Errorf("this relay knows no source of %s just now, so nothing was taken", req.Channel)
 	case !req.Auto:
 		result.Warnings, err = vetTake(c, f.routes, req.Source, now)
 	}
@@ -140,14 +140,18 @@ func (h *History) Failed(f status.Failure) {
 }
 
 // describeChoice returns the take in force, if any, and sentences about whatever outranks the costs of a channel's sources.
-func describeChoice(routes []status.Route, entry lineup.Entry) (take status.Take, text string) {
+func describeChoice(latest status.Take, routes []status.Route, entry lineup.Entry) (take status.Take, text string) {
 	var says []string
-	if k := routes[0].Take; k.Source != "" && (k.Holder != "" || entry.Manual) {
-		take, says = k, []string{report.DescribeTake(k)}
+	if latest.Source != "" && (latest.Holder != "" || entry.Manual) {
+		take, says = latest, []string{report.DescribeTake(latest)}
 	} else if entry.Prefer != "" {
 		says = []string{"The line-up prefers source " + entry.Prefer + "."}
 	}
-	switch s, others := routes[0].Standing, onAirInstead(routes, take.Source); {
+	var s status.Standing
+	if len(routes) > 0 {
+		s = routes[0].Standing
+	}
+	switch others := onAirInstead(routes, take.Source); {
 	case s.Stays != "":
 		says = append(says, fmt.Sprintf("This relay failed over to source %s and stays there, as the channel's failback is manual.", s.Stays))
 	case s.Failed != "":

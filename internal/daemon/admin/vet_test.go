@@ -50,11 +50,11 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 func TestStatusSaysWhatOverrulesATake(t *testing.T) {
 	take := status.Take{Source: "backup", Holder: "alice", Relay: "a", Version: 1}
 	for want, first := range map[string]status.Route{
-		"Viewers here have main":               {Source: "main", State: "active", Take: take},
-		"failed over from source backup":       {Source: "main", Take: take, Standing: status.Standing{Failed: "backup"}},
+		"Viewers here have main":               {Source: "main", State: "active"},
+		"failed over from source backup":       {Source: "main", Standing: status.Standing{Failed: "backup"}},
 		"This relay failed over to source two": {Source: "two", Standing: status.Standing{Stays: "two"}},
 	} {
-		if _, got := describeChoice([]status.Route{first}, lineup.Entry{Manual: true}); !strings.Contains(got, want) {
+		if _, got := describeChoice(take, []status.Route{first}, lineup.Entry{Manual: true}); !strings.Contains(got, want) {
 			t.Errorf("no %q in %q", want, got)
 		}
 	}

@@ -19,6 +19,7 @@ type Report struct {
 	// Problems are sentences about what needs an operator, other than channels.
 	Problems []string `json:"problems"`
 
+	// Viewers is the sum of the channels', without HLS players.
 	Viewers  int             `json:"viewers"`
 	Counters status.Counters `json:"counters"`
 
@@ -77,20 +78,23 @@ type Channel struct {
 	Take   status.Take `json:"take,omitzero"`
 	Choice string      `json:"choice,omitempty"`
 	// Routes are the pinned ones if the channel is watched here. A second path
-	// to the active source has the state "spare_path".
+	// to the active source has the state "spare_path", and a source that has just connected "starting".
 	Routes []status.Route `json:"routes"`
 	// Up has each source that is connected or that the line-up lists. It is false for one that is absent or has stalled.
 	Up map[string]bool `json:"-"`
+	// Missing counts the sources that the line-up lists, and that are not connected.
+	Missing int `json:"-"`
 }
 
 // Totals count every channel, matching or not.
 type Totals struct {
 	Channels int            `json:"channels"`
 	Watched  int            `json:"watched"`
+	Sessions int            `json:"-"`
 	Players  int            `json:"hls_players"`
 	AtRisk   int            `json:"at_risk"`
 	Risks    map[Risk]int   `json:"risks"`
-	Sources  map[string]int `json:"sources"` // by their routes' Health, and "lost"
+	Sources  map[string]int `json:"sources"` // by their routes' Health, "lost", and any others that are "missing"
 	Guessed  int            `json:"guessed"` // sources whose timing is estimated
 }
 

@@ -8,37 +8,71 @@ import (
 
 // audiences counts the sessions that watch each channel, or wait for it to return.
 type audiences struct {
-	mu     sync.Mutex
-	counts map[string]int
+	mu       sync.Mutex
+	watching map[string]int
+	waiting  map[string]map[*Viewer]struct{} // they have no subscription to it
 }
 
 // Audiences returns those counts, by channel. Previews are left out.
 func (h *Hub) Audiences() map[string]int {
-	h.audiences.mu.Lock()
-	defer h.audiences.mu.Unlock()
-	return maps.Clone(h.audiences.counts)
-}
-
-// count adds the viewer to a channel's audience just before it gains a tie to it, or takes it
-// off just after it loses one. It does nothing while there is another tie. It needs v.mu.
-func (v *Viewer) count(channel string, change int) {
-	if channel == "" || channel == v.awaits || v.Preview != "" {
-		return
-	}
-	for _, sub := range v.subs {
-		if sub.Track().Channel == channel {
-			return
-		}
-	}
-	a := &v.hub.audiences
+	a := &h.directory.audiences
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.counts == nil {
-		a.counts = map[string]int{}
+	counts := maps.Clone(a.watching)
+	for channel, viewers := range a.waiting {
+		counts[channel] += len(viewers)
 	}
-	if a.counts[channel] += change; a.counts[channel] == 0 {
-		delete(a.counts, channel)
+	return counts
+}
+
+func (a *audiences) watch(channel string, change int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.watching[channel] += change; a.watching[channel] == 0 {
+		delete(a.watching, channel)
 	}
+}
+
+func (a *audiences) wait(channel string, v *Viewer, waits bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if waits && a.waiting[channel] == nil {
+		a.waiting[channel] = map[*Viewer]struct{}{}
+	}
+	if waits {
+		a.waiting[channel][v] = struct{}{}
+	} else if delete(a.waiting[channel], v); len(a.waiting[channel]) == 0 {
+		delete(a.waiting, channel)
+	}
+}
+
+// returned ends all waiting for a channel. Those who still want it here subscribe again, and the rest play from another relay.
+func (a *audiences) returned(channel string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(a.waiting, channel)
+}
+
+// count adds the viewer to a channel's audience just before it subscribes, or takes it off just
+// after a subscription has ended. It does nothing while there is another. It needs v.mu.
+func (v *Viewer) count(channel string, change int) {
+	if v.Preview != "" || v.watches(channel) {
+		return
+	}
+	a := &v.hub.directory.audiences
+	if a.watch(channel, change); channel == v.awaits {
+		a.wait(channel, v, change < 0)
+	}
+}
+
+// watches needs v.mu.
+func (v *Viewer) watches(channel string) bool {
+	for _, sub := range v.subs {
+		if sub.Track().Channel == channel {
+			return true
+		}
+	}
+	return false
 }
 
 // await notes that the viewer is being told that a channel is unavailable. It has no subscription until it asks again.
@@ -46,17 +80,18 @@ func (v *Viewer) await(channel string) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	session := v.Session.Context()
-	if v.stopAwaiting(); session.Err() != nil {
+	if v.stopAwaiting(); session.Err() != nil || v.Preview != "" {
 		return
 	}
-	v.count(channel, 1)
 	v.awaits = channel
+	v.hub.directory.audiences.wait(channel, v, !v.watches(channel))
 	v.firstAwait.Do(func() { context.AfterFunc(session, func() { v.await("") }) })
 }
 
 // stopAwaiting needs v.mu.
 func (v *Viewer) stopAwaiting() {
-	channel := v.awaits
-	v.awaits = ""
-	v.count(channel, -1)
+	if v.awaits != "" {
+		v.hub.directory.audiences.wait(v.awaits, v, false)
+		v.awaits = ""
+	}
 }

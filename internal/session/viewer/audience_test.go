@@ -41,3 +41,19 @@ func TestASessionCountsOnceUntilItLeavesThoughItsChannelIsUnavailable(t *testing
 		expect("after all have left", 0)
 	})
 }
+
+func TestASessionThatDoesNotAskAgainStopsCountingWhenItsChannelReturns(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		video := r.Sink("video")
+		r.Connect(0, false).Watch("video", lite.Terms{})
+		hubtest.Sleep(time.Second)
+		video.Signal(port.Unavailable, "")
+		r.Directory.Announce("news", false)
+		hubtest.Sleep(5 * time.Second)
+		waiting := r.Hub.Audiences()["news"]
+		r.Directory.Announce("news", true)
+		if hubtest.Sleep(time.Second); waiting != 1 || len(r.Hub.Audiences()) > 0 {
+			r.Errorf("%d waited, and then there were %v", waiting, r.Hub.Audiences())
+		}
+	})
+}

@@ -20,7 +20,8 @@ type Directory struct {
 	inbox    []announcement
 	draining bool
 
-	outages fanout.Outages // which end, for viewers who wait, with an announcement
+	outages   fanout.Outages // which end, for viewers who wait, with an announcement
+	audiences audiences
 
 	mu        sync.Mutex
 	active    map[string]struct{}
@@ -43,7 +44,10 @@ type listener struct {
 
 // NewDirectory returns an empty Directory.
 func NewDirectory() *Directory {
-	return &Directory{active: make(map[string]struct{}), listeners: make(map[string]map[*listener]struct{})}
+	return &Directory{
+		active: make(map[string]struct{}), listeners: make(map[string]map[*listener]struct{}),
+		audiences: audiences{watching: make(map[string]int), waiting: make(map[string]map[*Viewer]struct{})},
+	}
 }
 
 // Announce implements port.Directory.
@@ -97,6 +101,9 @@ func (d *Directory) apply(a announcement, unflushed []*listener) []*listener {
 		d.outages.Announced(a.channel)
 	default:
 		delete(d.active, a.channel)
+	}
+	if a.active {
+		d.audiences.returned(a.channel)
 	}
 	for prefix := a.channel; ; prefix = prefix[:max(0, strings.LastIndexByte(prefix, '/'))] {
 		for l := range d.listeners[prefix] {

@@ -4,6 +4,7 @@ import { style } from "./style.ts";
 
 /** What the controls work. */
 export interface Controlled extends HTMLElement {
+  channel: string;
   paused: boolean;
   muted: boolean;
   volume: number;
@@ -111,8 +112,8 @@ export class Controls {
 
   /** `sound` is the track that is chosen. */
   draw({ state, problem, catalog }: View, sound: string, blocked: boolean): void {
-    const { paused, muted, volume, rendition } = this.#host;
-    const message = problem?.message ?? messages[state] ?? "";
+    const { channel, paused, muted, volume, rendition } = this.#host;
+    const message = problem?.message ?? (channel ? messages[state] : "The player has no channel.") ?? "";
     if (this.#message.textContent !== message) this.#message.textContent = message;
     this.#frame.classList.toggle("playing", state === "playing" || state === "waiting");
     this.#frame.classList.toggle("stopped", state === "unavailable" || state === "ended" || state === "error");
