@@ -150,7 +150,7 @@ func (s *session) authorize(target string) bool {
 		srv.hub.EvictSpares(false)
 	}
 	s.viewer = srv.hub.NewViewer(viewer.Config{
-		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Buffer: req.buffer, Ahead: req.ahead, Fail: s.fail,
+		Session: s.conn, Version: s.version, Grant: grant, Stream: req.stream, Buffer: req.buffer, Ahead: req.ahead, Holds: req.holds, Fail: s.fail,
 		Mover: mover, Rejoins: req.purpose == "rejoin", Waited: req.waited, Preview: req.preview,
 		Spare: spare, Standby: req.standby, Near: req.near, Parks: req.parks,
 	})

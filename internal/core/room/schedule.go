@@ -33,7 +33,7 @@ func (p Price) latestSlot(mover bool) time.Duration {
 		latest = max(p.Within-p.leeway(), 0)
 	}
 	switch {
-	case !mover || p.Untimed:
+	case !mover || p.Untimed || p.Holds:
 		return latest
 	case p.Held > 0:
 		return min(latest, (p.Held + slack).Truncate(slotStep))

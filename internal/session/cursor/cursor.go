@@ -24,6 +24,9 @@ type Contract struct {
 	Terms lite.Terms
 	// Notices says that it takes those. It then checks ages, orders groups and raises `unavailable` itself.
 	Notices bool
+	// Holds says that it hands groups over at an age of its own, so it gets each end at once. Libraries before that
+	// have theirs held by the relay: see hold.
+	Holds bool
 	// State says that the track's latest group is never stale.
 	State bool
 	// Mover says that it was watching already, and Rejoins that it has had a state at another relay.
@@ -41,7 +44,7 @@ func (c *Contract) OwedSignal() bool { return !c.Notices && !c.State }
 // Seat is what admission has decided.
 type Seat struct {
 	Slot      time.Duration // see room.Seat
-	HoldsEnds bool          // its groups go ahead, and are large enough for their ends to wait for the slot
+	SentAhead bool          // its groups go ahead, and are large enough for their ends to be worth a write of their own
 	Unbatched bool          // each group is one write
 }
 

@@ -81,7 +81,7 @@ func (l *Line) confirmed(minRTT time.Duration, now time.Time) {
 
 // lineTime returns the time that a second copy would take on the line of a viewer whose ends are held, and 0 for any other.
 func (c *Cursor) lineTime(v *fanout.View) time.Duration {
-	if !c.HoldsEnds {
+	if !c.SentAhead {
 		return 0
 	}
 	return c.Line.needs(groupSize(v))
@@ -110,7 +110,7 @@ func (t *Turn) checkPacing() {
 
 // Restarted follows a Restart that took place. The line may really have slowed, but a hold must not change in a failover.
 func (c *Cursor) Restarted() {
-	if !c.HoldsEnds {
+	if !c.SentAhead {
 		c.Line.best, c.Line.minRTT = 0, 0
 	}
 }

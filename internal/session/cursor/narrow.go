@@ -45,7 +45,7 @@ func (t *Turn) noteNarrowness() {
 		t.narrowness = wide
 	default:
 		if t.narrowness++; t.narrowness == narrowAfter {
-			t.HoldsEnds = true // or its groups would come so much sooner that a second copy would freeze it
+			t.SentAhead = true // or its groups would come so much sooner that a second copy would freeze it
 		}
 	}
 }

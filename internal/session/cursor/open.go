@@ -98,7 +98,7 @@ func (t *Turn) planBatch() bool {
 	// A mover's first has no time for that, and its connection is still starting slowly.
 	line := t.lineTime(&t.View)
 	untimed := t.Line.timings < lineTimings && (line == 0 || line >= quickLine)
-	if t.HoldsEnds && !t.resumes() && (untimed || !t.writing && line > slowLine/2 && o.CutAt.IsZero()) {
+	if t.SentAhead && !t.resumes() && (untimed || !t.writing && line > slowLine/2 && o.CutAt.IsZero()) {
 		p.then, p.timed = Confirm, true
 	}
 	p.frames, t.Result.More = o.Frames[:b.End], b.End < o.Batches[len(o.Batches)-1].End

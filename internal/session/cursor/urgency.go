@@ -33,21 +33,21 @@ const (
 // made late overtakes the rest, and bytes that go ahead take only the time that nobody else wants.
 func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset time.Duration) {
 	latest, calm := v.Latest(), v.FailedAt.IsZero() && v.Open.CutAt.IsZero()
-	slot := room.Turn(c.Slot, c.lineTime(v), !c.HoldsEnds)
-	if !c.HoldsEnds { // a player runs a fixed margin behind the earliest that a group has come
+	slot := room.Turn(c.Slot, c.lineTime(v), !c.SentAhead)
+	if !c.SentAhead { // a player runs a fixed margin behind the earliest that a group has come
 		if expected, stated := c.ExpectedWait(v); stated { // movers share a few slots, and would take each other's places
 			slot = room.Turn(min(expected, c.shortestWait), c.lineTime(v), true)
 		}
 		slot = min(slot, c.shortestWait)
 	}
-	if offset = slot; c.HoldsEnds && calm {
+	if offset = slot; c.SentAhead && calm {
 		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
 		offset = min(slot, max(room.ResumeWithin-v.Period, 0))
 	}
 	switch rest := v.From(c.next); {
 	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
 		return now.Add(catchUpPatience), 0
-	case !c.joined && c.Mover && !c.HoldsEnds && c.Terms.Priority != 0 && c.awaited(v):
+	case !c.joined && c.Mover && !c.SentAhead && (c.Holds || c.Terms.Priority != 0) && c.awaited(v):
 		return v.UsuallyWhole, slot
 	case !c.joined && c.Mover && !c.Dark:
 		return now, -moverLead
@@ -64,7 +64,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset 
 		return now, 0
 	case len(rest) > 0:
 		from = v.UsuallyWhole
-	case c.HoldsEnds && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && calm:
+	case c.SentAhead && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && calm:
 		return v.Due, offset.Truncate(batchGrain)
 	case c.Delivery == fanout.Ahead && len(v.Open.Batches) > 0, c.hasOwnBatches(v):
 		from = v.Due

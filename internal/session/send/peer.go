@@ -14,6 +14,7 @@ import (
 type Wishes struct {
 	Stream  bool // it wants frames as they come
 	Ahead   bool // it keeps a group to itself until that ends, so the bytes may go ahead
+	Holds   bool // see cursor.Contract
 	Rejoins bool // it is no mover, but has had a state track's group at another relay
 	// Buffer, unless 0, is how long it keeps early frames before it shows them.
 	Buffer time.Duration

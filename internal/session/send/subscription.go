@@ -107,7 +107,7 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 	case v.Ahead:
 		s.delivery = fanout.Ahead
 	}
-	s.cursor = cursor.New(cursor.Contract{Delivery: s.delivery, State: held.IsState, Rejoins: v.Rejoins}, v.ResumeWait(held.Key), s.asked)
+	s.cursor = cursor.New(cursor.Contract{Delivery: s.delivery, Holds: v.Holds, State: held.IsState, Rejoins: v.Rejoins}, v.ResumeWait(held.Key), s.asked)
 	if !held.IsState {
 		s.cursor.Buffer = v.Buffer
 	}
