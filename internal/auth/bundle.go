@@ -32,6 +32,7 @@ type entry struct {
 	id      string // outlasts an edit, such as of a key's scope
 	version string // changes with any edit but of layout
 	native  bool   // it has the form in which hitless makes them
+	key     string // a token key's fingerprint, which all its entries share
 	text    []byte
 }
 
@@ -89,6 +90,7 @@ func splitKeys(data []byte) (entries []entry, err error) {
 		identity := k.KeyID + k.public
 		listed[identity]++
 		e := entry{name: fmt.Sprintf("the key %q", k.KeyID), id: fingerprint(fmt.Append(nil, identity, listed[identity])), version: fingerprint(indented(fields)), text: k.text}
+		e.key = k.fingerprint
 		delete(fields, "d")
 		e.native = isNativeKeyID(k.KeyID) && slices.Equal(slices.Sorted(maps.Keys(fields)), []string{"alg", "crv", "kid", "kty", "x", "y"})
 		entries = append(entries, e)
@@ -96,12 +98,14 @@ func splitKeys(data []byte) (entries []entry, err error) {
 	return entries, nil
 }
 
-func joinKeys(entries []entry) []byte {
+func joinKeys(entries []entry) []byte { return indented(map[string]any{"keys": keyTexts(entries)}) }
+
+func keyTexts(entries []entry) []json.RawMessage {
 	keys := []json.RawMessage{}
 	for _, e := range entries {
 		keys = append(keys, e.text)
 	}
-	return indented(map[string]any{"keys": keys})
+	return keys
 }
 
 func fingerprint(data []byte) string { return fmt.Sprintf("%.16x", sha256.Sum256(data)) }

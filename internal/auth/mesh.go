@@ -102,7 +102,8 @@ func (m Mesh) AddTokenKey() error {
 	if err := m.setAsideSigner(key.KeyID); err != nil {
 		return err
 	}
-	if err := WriteFile(m.Path(TokenKeysFile), joinKeys(append(set, entry{text: indented(key.Public())})), 0o600); err != nil {
+	retired, _ := readRetired(m.Path(TokenKeysFile)) // a new mesh has no file yet
+	if err := writeKeys(m.Path(TokenKeysFile), append(set, entry{text: indented(key.Public())}), retired); err != nil {
 		return err
 	}
 	return WriteFile(m.Path(SigningKeyFile), indented(key), 0o600)

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/sha256"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"strings"
@@ -24,19 +25,23 @@ func PackRevoked(entries []string) string {
 	return list.String()
 }
 
-// AlsoRevoke refuses the tokens that other relays have revoked, in place of those of the last call. It outlasts a Reload.
+// AlsoRevoke refuses the tokens and keys that other relays have revoked, in place of those of the last call. It outlasts a Reload.
 func (s *Store) AlsoRevoke(lists []string) {
 	revoked := map[string]bool{}
 	for _, list := range lists {
 		for ; len(list) >= fingerprintSize; list = list[fingerprintSize:] {
-			revoked[list[:fingerprintSize]] = true
+			revoked[hex.EncodeToString([]byte(list[:fingerprintSize]))] = true
 		}
 	}
 	s.alsoRevoked.Store(&revoked)
 }
 
 func (s *Store) revokedElsewhere(v *verified) error {
-	if revoked := s.alsoRevoked.Load(); revoked != nil && len(*revoked) > 0 && (*revoked)[fingerprintOf(v.id)] {
+	switch revoked := s.alsoRevoked.Load(); {
+	case revoked == nil || len(*revoked) == 0:
+	case (*revoked)[v.signer]:
+		return errRetired
+	case (*revoked)[hex.EncodeToString([]byte(fingerprintOf(v.id)))]:
 		return errRevoked
 	}
 	return nil

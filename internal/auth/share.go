@@ -67,6 +67,13 @@ func (m Mesh) Share(name string) (notes []string, err error) {
 			after[e.id] = e.version
 		}
 	}
+	retired, err := readRetired(m.Path(TokenKeysFile))
+	if err == nil {
+		err = setRetired(filepath.Join(dir, TokenKeysFile), retired)
+	}
+	if err != nil {
+		return notes, err
+	}
 	return notes, writeChanged(filepath.Join(dir, copiedFile), indented(after))
 }
 

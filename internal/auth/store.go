@@ -74,6 +74,7 @@ type credentials struct {
 	roots        *x509.CertPool
 	authorities  []string // see Store.Authorities
 	keys         []tokenKey
+	retired      []string // keys, by fingerprint
 	password     string
 	open         patterns // watched without a token
 	audience     string
@@ -138,6 +139,9 @@ func (s *Store) Reload(o Options) error {
 	}
 	if c.keys, err = loadKeys(filepath.Join(o.Dir, TokenKeysFile)); err != nil {
 		return err
+	}
+	if c.retired, err = readRetired(filepath.Join(o.Dir, TokenKeysFile)); err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(o.Dir, TokenKeysFile), err)
 	}
 	c.sealer, c.password = sealerFor(c.public), passwordOf(c.keys)
 	s.current.Store(c)

@@ -59,9 +59,10 @@ type tokenKey struct {
 	// Earlier issuers mean that path alone, so only a key can say it: any other way would widen their tokens.
 	prefixes bool
 	// material is the same for two entries that verify the same signatures, and read their claims alike.
-	material string
-	public   string // the part of material that no edit changes
-	text     []byte // as it was written
+	material    string
+	public      string // the part of material that no edit changes
+	fingerprint string // of that
+	text        []byte // as it was written
 }
 
 func (k *tokenKey) UnmarshalJSON(data []byte) error {
@@ -78,7 +79,7 @@ func (k *tokenKey) UnmarshalJSON(data []byte) error {
 	if err != nil {
 		return err
 	}
-	k.public, k.text = string(material), slices.Clone(data)
+	k.public, k.fingerprint, k.text = string(material), keyFingerprint(string(material)), slices.Clone(data)
 	var extra struct {
 		Scope    *json.RawMessage
 		Prefixes bool
@@ -169,6 +170,7 @@ type verified struct {
 	claims jwt.RegisteredClaims
 	id     string
 	key    string // the material of the key that signed it
+	signer string // and its fingerprint
 }
 
 func (c *credentials) verify(token string) (*verified, error) {
@@ -185,7 +187,7 @@ func (c *credentials) verify(token string) (*verified, error) {
 		}
 		return nil, jwt.ErrTokenMalformed
 	}
-	v := &verified{claims: claims.RegisteredClaims, id: claims.id(token), key: key.material}
+	v := &verified{claims: claims.RegisteredClaims, id: claims.id(token), key: key.material, signer: key.fingerprint}
 	if v.rights, err = parseRights(claims.raw, c.otherClaims, key.prefixes); err != nil {
 		return nil, fmt.Errorf("in the token, %w", err)
 	}
@@ -222,6 +224,8 @@ func (c *credentials) honours(v *verified) error {
 	switch {
 	case c.revoked[v.id]:
 		return errRevoked
+	case slices.Contains(c.retired, v.signer):
+		return errRetired
 	case len(v.claims.Audience) > 0 && (c.audience == "" || !slices.Contains(v.claims.Audience, c.audience)):
 		return errAudience
 	}

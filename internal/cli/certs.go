@@ -71,7 +71,7 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 			fmt.Fprintf(out, "New token key. Copy each relay's whole directory, with its %s, before you hand out a token.\n", auth.TokenKeysFile)
 		}
 		// One relay's trouble must not keep a retired key in the others' files.
-		var failures error
+		failures := dir.NoteRetiredKeys(relayNames(mesh))
 		for _, r := range mesh.Relays {
 			failures = errors.Join(failures, updateRelay(out, mesh, r, *all || slices.Contains(renew, r.Name), *hosts))
 		}
@@ -84,11 +84,14 @@ func restoreTrust(mesh *config.Mesh, from string) error {
 	if mesh.Relay(from) == nil {
 		return usagef("--restore-from: the mesh file has no relay %q", from)
 	}
-	var names []string
+	return mesh.Dir().Restore(from, relayNames(mesh))
+}
+
+func relayNames(mesh *config.Mesh) (names []string) {
 	for _, r := range mesh.Relays {
 		names = append(names, r.Name)
 	}
-	return mesh.Dir().Restore(from, names)
+	return names
 }
 
 // updateRelay leaves a relay with credentials that it can start with. A renewal is for hosts, if there are any.

@@ -80,7 +80,7 @@ func (d *daemon) reload(first, asked bool) {
 		d.relay.ShowCertificate(d.auth)
 		d.relay.SetRestartSecret(d.auth.RestartSecret())
 	}
-	d.relay.SetCharter(charter(s, mesh))
+	d.relay.SetCharter(d.charter(s, mesh))
 	d.relay.SetPeers(peers(s))
 	d.relay.SetLineup(s.Lineup())
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
@@ -106,11 +106,11 @@ func (d *daemon) reload(first, asked bool) {
 	}
 }
 
-func charter(s config.Settings, mesh *config.Mesh) relay.Charter {
+func (d *daemon) charter(s config.Settings, mesh *config.Mesh) relay.Charter {
 	if s.Dev || mesh == nil {
 		return relay.Charter{}
 	}
-	return relay.Charter{Relays: slices.Collect(maps.Keys(s.Sites)), Revoked: mesh.RevokedEverywhere()}
+	return relay.Charter{Relays: slices.Collect(maps.Keys(s.Sites)), Revoked: mesh.RevokedEverywhere(), Retired: d.auth.RetiredKeys()}
 }
 
 // keepUp takes what it safely can from files that keep changing. A mesh file that does not load is reported once it settles.

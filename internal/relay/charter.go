@@ -15,6 +15,7 @@ import (
 type Charter struct {
 	Relays  []string
 	Revoked []string // tokens; see auth.Options
+	Retired string   // keys; see auth.Store.RetiredKeys
 }
 
 // SetCharter has the relay use nothing of any relay that c lacks, and has every relay in reach honour its revocations.
@@ -22,7 +23,7 @@ func (r *Relay) SetCharter(c Charter) {
 	r.listed.Store(&c.Relays)
 	var stated route.Charter
 	if len(c.Relays) > 0 {
-		stated.Revoked = auth.PackRevoked(c.Revoked)
+		stated.Revoked = auth.PackRevoked(c.Revoked) + c.Retired
 		digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", slices.Sorted(slices.Values(c.Relays)), stated.Revoked))
 		stated.Digest = string(digest[:])
 	}
@@ -37,7 +38,7 @@ func (r *Relay) unlisted(relay string) bool {
 	return len(listed) > 0 && !slices.Contains(listed, relay)
 }
 
-// Dissenters returns, sorted, the relays in reach whose mesh files list other relays, or revoke other tokens.
+// Dissenters returns, sorted, the relays in reach whose mesh files list other relays, or revoke other tokens or keys.
 func (r *Relay) Dissenters() []string {
 	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.Dissenters() })
 }

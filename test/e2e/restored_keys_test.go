@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheRunbooksRestoreGivesNoRelayAnothersOwnKey(t *testing.T) {
@@ -41,20 +40,33 @@ func TestTheRunbooksRestoreGivesNoRelayAnothersOwnKey(t *testing.T) {
 	}
 }
 
-// To fra, the retired key is one of the other relay's own.
+// The key is retired as the runbook says, and the relay "old" then comes back from an earlier disk.
 func TestARelayWithOldTokenKeysGivesTheRestNoSourceOfARetiredKey(t *testing.T) {
-	knownbug.Always(t, "fra plays the retired key's source")
 	o := operate(t, "", "old,fra")
-	retired, today := o.run("token", "--publish", "news"), auth.Mesh(t.TempDir())
-	o.check(today.Init())
-	keys, err := os.ReadFile(today.Path(auth.TokenKeysFile))
+	retired, oldKeys := o.run("token", "--publish", "news"), filepath.Join(o.dir.RelayDir("old"), auth.TokenKeysFile)
+	image, err := os.ReadFile(oldKeys)
 	o.check(err)
-	o.check(auth.WriteFile(filepath.Join(o.dir.RelayDir("fra"), auth.TokenKeysFile), keys, 0o600))
-	o.hangUp("fra")
-	viewer, err := auth.Sign(today.Path(auth.SigningKeyFile), auth.Claims{Scope: auth.Scope{Watch: []string{"news"}}})
-	o.check(err)
-	o.publish("news", "main", 0, o.reach(retired, "old"))
-	if plays, _ := o.firstEvent("news", o.reach(viewer, "fra"), 10*time.Second); plays {
-		t.Error("fra plays the retired key's source")
+	o.run("certs", "--new-token-key")
+	var set struct {
+		Keys []json.RawMessage `json:"keys"`
 	}
+	keys, err := os.ReadFile(o.dir.Path(auth.TokenKeysFile))
+	o.check(err)
+	o.check(json.Unmarshal(keys, &set))
+	set.Keys = set.Keys[1:]
+	keys, err = json.Marshal(set)
+	o.check(err)
+	o.check(auth.WriteFile(o.dir.Path(auth.TokenKeysFile), keys, 0o600))
+	o.run("certs")
+	o.check(auth.WriteFile(oldKeys, image, 0o600))
+	o.hangUp("fra")
+	o.Restart("old")
+
+	viewer := o.run("token", "--watch", "news")
+	source := o.publish("news", "main", 0, o.reach(retired, "old"))
+	if plays, _ := o.firstEvent("news", o.reach(viewer, "fra"), 10*time.Second); plays {
+		t.Fatal("fra plays the retired key's source")
+	}
+	awaitRevoked(t, source)
+	o.awaitText("fra", "/status", " of old.")
 }
