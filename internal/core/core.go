@@ -66,6 +66,7 @@ type common struct {
 	split            atomic.Bool                     // see splice.Routing
 	settled          atomic.Bool                     // see route.Table.Settled
 	missingSince     atomic.Pointer[time.Time]       // see route.Table.MissingSince
+	awaySince        atomic.Pointer[time.Time]       // see route.Table.AwaySince
 	whole            atomic.Bool                     // see route.Table.Whole; false while catching up
 	latest           atomic.Pointer[lineup.Lineup]   // the last that any shard was given
 	inView           atomic.Pointer[map[string]bool] // see route.Table.InView

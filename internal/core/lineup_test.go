@@ -228,6 +228,7 @@ func TestAListedPairEndsWithinTwoSecondsAndTheNextProgrammeMayCountAfreshSooner(
 	for _, pause := range []time.Duration{700 * time.Millisecond, 2 * time.Second} {
 		m := pair(t)
 		m.giveEntry(enteringAt("in1", "in2"))
+		m.run(24 * time.Second) // the standby has had its time to connect
 		main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
 		s := m.watch("edge", "news", "video")
 		m.run(6 * time.Second)

@@ -31,7 +31,6 @@ func TestAChannelEndsWhileARelayIsDead(t *testing.T) {
 
 // Every relay has just restarted, and the standby has yet to get through. To them, it was never started.
 func TestAStockSourcesFinishWaitsForAStandbyThatIsReconnecting(t *testing.T) {
-	knownbug.Always(t, `viewer 0 has had \[.* ended`)
 	m := pair(t)
 	m.listNews(namedPair, "edge", "in1", "in2")
 	main := m.startSource("in1", "main", 0)
@@ -40,6 +39,21 @@ func TestAStockSourcesFinishWaitsForAStandbyThatIsReconnecting(t *testing.T) {
 	main.exit(true)
 	m.run(10 * time.Second)
 	wantCondition(t, port.Unavailable, s)
+	m.run(9 * time.Second) // it has had its time to come
+	wantCondition(t, port.Ended, s)
+}
+
+func TestTheOnlyRelayWaitsForAListedStandbyOnlyWhileItIsYoung(t *testing.T) {
+	for age, want := range map[time.Duration]port.Condition{5 * time.Second: port.Unavailable, time.Minute: port.Ended} {
+		m := newMesh(t, "in1")
+		m.listNews(lineup.Entry{Sources: []lineup.Source{{Name: "backup", Relays: []string{"in1"}}, {Name: "main", Relays: []string{"in1"}}}}, "in1")
+		m.run(age)
+		main, s := m.startSource("in1", "main", 0), m.watch("in1", "news", "video")
+		m.run(6 * time.Second)
+		main.exit(true)
+		m.run(10 * time.Second)
+		wantCondition(t, want, s)
+	}
 }
 
 // Such a source dials its other address only when its connection ends.

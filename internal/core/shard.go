@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ type Shard struct {
 	toReview []*channel        // whose announcement may change with time
 	requests []Request         // since the last Settle
 	counted  int               // of Sources, in common.sources
+	born     time.Time         // the first tick
 	awake    time.Time
 	reviewed time.Time
 }
@@ -70,7 +72,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 // Tick runs the timers. Settle must follow.
 func (s *Shard) Tick(now time.Time) {
 	s.noticePause(now)
-	s.awake = now
+	s.born, s.awake = cmp.Or(s.born, now), now
 	s.monitor.Tick(now)
 	s.Sources.Tick(now)
 	s.Feeds.Tick(now)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -72,10 +73,28 @@ func TestAnEndDuringACutIsToldWhenItHeals(t *testing.T) {
 	}
 }
 
-func TestAChannelEndsWhileARelayThatDrainedIsAway(t *testing.T) {
+func TestAnEndWaitsForARelayThatDrainedThoughNobodyLooksForIt(t *testing.T) {
 	m := pair(t)
 	main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})
 	s := m.watch("edge", "news", "video")
+	m.at("in2").Routes.SetDraining(m.now)
+	m.run(6 * time.Second)
+	m.sever("edge", "in2")
+	m.run(10 * time.Second)
+	main.exit(true)
+	if m.run(10 * time.Second); s.now != port.Unavailable || s.wasTold("ended") || s.wasTold("cut off") {
+		t.Errorf("while it was away, the viewer had %v", s.signals)
+	}
+	m.link("edge", "in2")
+	if m.run(time.Second); s.now != port.Ended {
+		t.Errorf("once it was back, the viewer had %v", s.signals)
+	}
+}
+
+func TestAListedChannelEndsWhileARelayThatCannotTakeItsSourcesHasDrained(t *testing.T) {
+	m := pair(t)
+	m.listNews(lineup.Entry{Sources: []lineup.Source{{Name: "main", Relays: []string{"in1"}}}}, "edge", "in1", "in2")
+	main, s := m.startSource("in1", "main", 0), m.watch("edge", "news", "video")
 	m.at("in2").Routes.SetDraining(m.now)
 	m.run(6 * time.Second)
 	m.sever("edge", "in2")
@@ -87,7 +106,6 @@ func TestAChannelEndsWhileARelayThatDrainedIsAway(t *testing.T) {
 }
 
 func TestAChannelDoesNotEndWhileARelayThatDrainedIsBackBeyondACut(t *testing.T) {
-	knownbug.Always(t, "it has ended while the standby is live")
 	m := pair(t)
 	main, s := m.startSource("in1", "main", 0), m.watch("edge", "news", "video")
 	m.at("in2").Routes.SetDraining(m.now)

@@ -8,7 +8,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// A relay that has drained and gone hides no source. So relays keep how each one that is out of reach last went. They open
+// Nobody need look for sources beyond a relay that has drained and gone. So relays keep how each one that is out of reach last went. They open
 // each link with that, and flood what is news, so that it holds at a relay that restarted or was cut off meanwhile.
 
 // parting is how one life of a relay went out of reach.

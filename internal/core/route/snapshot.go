@@ -45,6 +45,8 @@ type Listing struct {
 	// FinishedAt is what Table.FinishedAt returns.
 	FinishedAt time.Time
 
+	Known []string // the sources that have a word
+
 	departed departures
 	sources  []listedSource // only with Plan
 }
@@ -60,6 +62,9 @@ func (t *Table) Listing(channel string, withPlan bool) Listing {
 	l.Paired = l.Routed && len(t.channels[channel].records) > 1
 	l.departed, l.FinishedAt = t.departures(channel), t.FinishedAt(channel)
 	words := t.words.byChannel[channel]
+	for _, w := range words {
+		l.Known = append(l.Known, w.Source)
+	}
 	l.AllLeft = len(words) > 0 && !slices.ContainsFunc(words, func(w *Word) bool { return w.Present || w.Fate == Live && !w.Replaced })
 	if withPlan && l.Routed {
 		l.Plan, l.sources = t.Plan(channel), t.channels[channel].listed()

@@ -6,7 +6,7 @@ import "time"
 const splitAfter = 3 * time.Second
 
 // MissingSince returns when the relay that has been missing longest went out of reach, or the zero time if none is missing.
-// A source that this relay has never heard of may be live there. One that drained is not missing. With no
+// A source that this relay has never heard of may be live there. For one that drained, see AwaySince. With no
 // mesh file to say that a relay is gone for good, it counts for as long as operators are shown it.
 func (t *Table) MissingSince() (first time.Time) {
 	count := func(name string, since time.Time) {
@@ -27,6 +27,17 @@ func (t *Table) MissingSince() (first time.Time) {
 	for it, since := range t.hearsay {
 		if t.witnessed(it) {
 			count(it.relay, since)
+		}
+	}
+	return first
+}
+
+// AwaySince is MissingSince with the relays that drained. Nobody looks for those, but one may be back beyond a cut.
+func (t *Table) AwaySince() time.Time {
+	first := t.MissingSince()
+	for name, last := range t.partings {
+		if last.drained && (len(t.expected) == 0 || t.expected[name]) && (first.IsZero() || last.at.Before(first)) {
+			first = last.at
 		}
 	}
 	return first
