@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/port"
 )
 
 func (w *world) publisher() (*client.Publisher, *client.Track) {
@@ -251,15 +251,27 @@ func TestCloseGivesTheNextRelayTimeToAskForTheLastGroup(t *testing.T) {
 
 // To the mesh, the loss of the later connection would be the crash of a new process.
 func TestCloseFinishesACopyThatItOpenedDuringAPause(t *testing.T) {
-	closeDuringPauses(t, 1500*time.Millisecond)
+	closeDuringPauses(t, 1500*time.Millisecond, func(w *world, _, _ *life) {
+		if got := w.relays[1].received(); !strings.HasSuffix(got, "finished") {
+			w.t.Errorf("the second relay had received %q", got)
+		}
+	})
 }
 
+// No finish can reach that relay. The one at the first stands for the copy, as both name one process: see
+// TestACopyThatIsAnnouncedAfterItsProcessHasFinishedIsNoLoss in package route.
 func TestCloseFinishesACopyWhoseRelayStaysPaused(t *testing.T) {
-	knownbug.Always(t, `the second relay had received "lost"`)
-	closeDuringPauses(t, 12*time.Second)
+	closeDuringPauses(t, 12*time.Second, func(w *world, finisher, other *life) {
+		w.publisher()
+		w.until(21 * time.Second)
+		process := func(l *life) uint64 { return l.puller.(port.Identified).Process() }
+		if next := w.relays[0].lives[1]; process(other) != process(finisher) || process(other) == 0 || process(next) == process(other) {
+			w.t.Errorf("process %x finished, %x was lost, and the next publisher is %x", process(finisher), process(other), process(next))
+		}
+	})
 }
 
-func closeDuringPauses(t *testing.T, second time.Duration) {
+func closeDuringPauses(t *testing.T, second time.Duration, check func(w *world, finisher, other *life)) {
 	inWorld(t, 2, func(w *world) {
 		p, track := w.publisher()
 		go w.encode(track, 10)
@@ -274,9 +286,10 @@ func closeDuringPauses(t *testing.T, second time.Duration) {
 		}()
 		err := p.Close(w.ctx)
 		w.until(20 * time.Second)
-		if got := w.relays[1].received(); err != nil || !strings.HasSuffix(got, "finished") {
-			t.Errorf("Close gave %v, and the second relay had received %q", err, got)
+		if got := w.relays[0].received(); err != nil || !strings.HasSuffix(got, "finished") {
+			t.Fatalf("Close gave %v, and the first relay had received %q", err, got)
 		}
+		check(w, w.relays[0].lives[0], w.relays[1].lives[0])
 	})
 }
 

@@ -96,6 +96,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | Entry | The decision |
 |---|---|
 | [grouping](grouping.md) | Groups are numbered on a grid of the encoder's time |
+| [shared-names](shared-names.md) | A name that two senders fight over stays with the one on the air |
 | [uplink](uplink.md) | A publisher's second copy takes only the room that the first leaves |
 | [ingest-door](ingest-door.md) | Relays judge an encoder before it is let in, and a hang-up is not an end |
 | [native-ingest](native-ingest.md) | MPEG-TS becomes tracks without ffmpeg: losses, names, cues and subtitles |

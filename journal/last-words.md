@@ -32,6 +32,10 @@ An independent check found three bugs with one cause. Which of two connections h
 - An ingress keeps a finish or a loss that gave way to another's word, and judges it again when that one ends. With finishes alone kept, 66 of 2,500 new stories gave a false `ended`. With both, none did.
 - Once a third relay could fail too, 11 of 10,000 failed. In most, a word had waited in a paused relay's socket and so seemed later. A copy that dates a finish or loss a second earlier is now news, and is flooded. In the rest, a damped source's loss was dated by the end of its damping.
 
+Times still could not tell a publisher that had moved from a second process. So each publisher now states a random id, which its words carry, and any other connection is a process of its own. A finish covers its own process's connections whenever they come, and another's only if that had been silent.
+
+The rule by times stays for the moved connections of c47ae07b's publishers, which state no id. Without it, one that left a paused relay and then finished would get `unavailable`. Silence stays too: a process that crashed with its connection open must not keep its successor from ending the channel. So the id deleted less than was hoped. Protocol 6 has one bit for it, so a word that passes an older relay covers only silent connections.
+
 Health records were not used as the sign of life. They change only every ten minutes, and show a stall seconds late.
 
 ## What failed on the way

@@ -10,4 +10,6 @@
 
 **Test.** `TestCloseFinishesACopyThatItOpenedDuringAPause` in `client`. It replaces a marked test of the word alone, which asked relays to tell those two apart.
 
-**Cost.** `Close` waits for that copy: 0.6 s as a rule, and until the dial times out if its relay is silent. A relay that stays paused for longer still wakes to a loss, which it can't tell from a crash (`TestCloseFinishesACopyWhoseRelayStaysPaused`, marked as expected to fail).
+**Cost.** `Close` waits for that copy: 0.6 s as a rule, and until the dial times out if its relay is silent.
+
+**Second fix.** A relay that stayed paused for longer woke to a loss, which it could not tell from a crash. A finish now covers every connection with [its process id](../last-words.md#namesakes). `Close` still finishes its copies, for older relays. The tests are `TestCloseFinishesACopyWhoseRelayStaysPaused` in `client`, and `TestACopyThatIsAnnouncedAfterItsProcessHasFinishedIsNoLoss` and `TestAFinishStandsForEveryConnectionOfItsProcess` in `internal/core/route`.

@@ -16,4 +16,4 @@
 The missing fact was whether the two are one process. A stock publisher sends one copy, and our library now says `first=1` on its first connection. The finish of such a connection stands for one that brought frames beside it only if that was silent by then.
 The test is `TestACrashJustAfterANamesakesFinishIsALoss`, which now states that fact. It costs one bit in a word.
 
-**What is left.** A newer process that has itself moved, or whose library is dcde4000's, can't say so (`TestACrashJustAfterTheFinishOfANamesakeThatHasMovedIsALoss`, marked as expected to fail).
+**Third fix.** A newer process that had itself moved could not say so. Publishers now state [a process id](../last-words.md#namesakes), which replaces that bit. `TestACrashJustAfterTheFinishOfANamesakeThatHasMovedIsALoss` states it. A publisher of c47ae07b that has moved still can't.

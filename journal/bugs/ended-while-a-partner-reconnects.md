@@ -14,4 +14,4 @@
 
 **Cost.** If the partner had finished before every relay restarted, viewers get `unavailable`. A stock publisher remembers no partner, so it gains nothing.
 
-**Still open** for a stock main source. The relays then see just what they would if the standby had never been started. `TestAStockSourcesFinishWaitsForAStandbyThatIsReconnecting` in `internal/core` is marked as expected to fail.
+**Second fix,** for a stock main source. A listed source with no word holds back the end while the viewer's relay is under 45 s old. An older relay would have had its word. 30 s was too short for the test's story, and for a client whose backoff is that long. A first version went by when the source's relays came in reach, and so also held back an end after each heal. The test is `TestAStockSourcesFinishWaitsForAStandbyThatIsReconnecting` in `internal/core`.

@@ -19,4 +19,6 @@
 
 **Considered.** Naming the token and key in each source's record would cover a retired signing key too. But a relay may have keys that no other has, and its sources would then go dark. Cutting unlisted relays out of the graph is simpler than shunning, but a restored relay in transit would stop following a new ingress for those behind it. Neither was built.
 
-**Still open.** An old `token-keys.json` brings back a retired key at that relay, and cannot be told from a key of its own. A restored relay that is cut off knows only its own revocations. One that has obeyed a removed relay's take keeps it, and vouches for it once it has today's file, until the next take. Records still follow the cheapest tree, so if a removed relay is on it and has a source of the same name, a listed source's last word can be missed. That holds back `ended`, and never brings it. `TestARemovedRelayHidesNoLastWordOfAListedSource` is marked as expected to fail.
+**Second fix.** An old `token-keys.json` brought back a retired key, which could not be told from a key of that relay's own. `hitless certs` knows the difference, as it removes the key from the copies. It now lists its fingerprint under `retired` in the same file, and relays state that list with their revoked tokens. A list in the mesh file would have been one more step, and older relays refuse a key that they don't know there. To infer it from a key that one relay's file has lost was rejected: one wrong copy would take the whole mesh off the air. The tests are `auth/retired_test.go`, and `TestARelayWithOldTokenKeysGivesTheRestNoSourceOfARetiredKey`, which now retires the key as the runbook says.
+
+**Still open.** A restored relay that is cut off knows only its own revocations. One that has obeyed a removed relay's take keeps it, and vouches for it once it has today's file, until the next take. Records still follow the cheapest tree, so if a removed relay is on it and has a source of the same name, a listed source's last word can be missed. That holds back `ended`, and never brings it. `TestARemovedRelayHidesNoLastWordOfAListedSource` is marked as expected to fail.

@@ -60,7 +60,7 @@ func (s *server) problems(p Process) []string {
 		list = append(list, fmt.Sprintf("The last reload failed, so the earlier settings are in use: %v", p.ReloadError))
 	}
 	if names := s.relay.Dissenters(); len(names) > 0 {
-		list = append(list, "This relay's mesh file differs, in its relays or revoked tokens, from that of "+strings.Join(names, ", ")+".")
+		list = append(list, "This relay's files differ, in their relays, revoked tokens or retired keys, from those of "+strings.Join(names, ", ")+".")
 	}
 	for _, name := range s.relay.Conflicts() {
 		list = append(list, fmt.Sprintf("Two live relays are named %s.", name))
