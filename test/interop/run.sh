@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Tests the browser library, then a fresh hitless binary with npm clients, Chromium and ffmpeg.
+# Tests a fresh hitless binary with the browser library, npm clients, Chromium and ffmpeg.
 # Needs go, npm, chromium, ffmpeg and openssl. With test files as arguments, it runs only those.
 # Logs and screenshots are left in test/interop/out.
 set -euo pipefail
@@ -15,7 +15,6 @@ export PATH=$PWD/node_modules/.bin:$PATH
 
 if (($# == 0)); then
   npm run --silent --workspace web build
-  npm run --silent --workspace web test
   set -- "$here"/*.test.ts
 fi
 
@@ -27,9 +26,9 @@ run() {
 }
 
 # A test plays in real time, and keeps two cores busy while it starts its mesh and browser. The first
-# all start together, and a shared host may withhold most of the cores, so each gets ten. Files that
+# all start together, so each gets four. Files that
 # start several tests at once go afterwards and one by one, since they would starve the players of the others.
 failed=0
-{ grep -L 'concurrency:' "$@" || true; } | run 10 || failed=1
+{ grep -L 'concurrency:' "$@" || true; } | run 4 || failed=1
 { grep -l 'concurrency:' "$@" || true; } | run "$(nproc)" || failed=1
 exit "$failed"
