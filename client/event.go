@@ -21,6 +21,7 @@ type Group struct {
 	Source    string        // name of the source that sent it
 	Relay     string        // URL of the relay that delivered it, as listed or as the mesh named it
 	Age       time.Duration // from its first frame, at the earlier source, to hand-over
+	Arrived   time.Time     // when the library had all of it; see SubscribeOptions.Age
 
 	storage *storage
 }

@@ -50,6 +50,7 @@ func (w *world) viewThrough(cfg client.WatcherConfig, track string, opts client.
 
 func (v *viewing) subscribe(channel, track string, opts client.SubscribeOptions) {
 	var err error
+	opts.Age = client.AtOnce // so that the story and the lateness are those of arrival
 	if v.sub, err = v.Subscribe(channel, track, opts); err != nil {
 		v.w.t.Fatal(err)
 	}

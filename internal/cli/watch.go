@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,6 +44,7 @@ exits when the channel ends.`,
 	flags.BoolVar(&cfg.ListedOnly, "listed-only", false, "use only the relays given, and none that they name")
 	flags.StringArrayVar(&player.Tracks, "track", nil, "watch the track with this `name`; may be repeated (default: from the catalog, or \"video\")")
 	flags.DurationVar(&player.Budget, "budget", media.DefaultBudget, "drop groups that are older than this")
+	flags.DurationVar(&player.Age, "age", client.UsualAge, "keep whole groups back until this age, and no longer than the budget less 1.1s; 0 writes them at once")
 	flags.StringVar(&delivery, "delivery", "ahead", "how the relay sends groups: ahead, whole or stream")
 	flags.StringVar(&source, "source", "", "watch only the source with this `name`, with no failover; it needs an operator's token")
 	flags.BoolVar(&player.Lines, "lines", false, "print a line a group even on a pipe")
@@ -62,6 +64,8 @@ exits when the channel ends.`,
 			}
 		}
 		switch {
+		case player.Age < 0 || player.Age > client.UsualAge:
+			return usagef("--age must be between 0 and %v", client.UsualAge)
 		case player.Budget < time.Millisecond || player.Budget > media.MaxBudget:
 			return usagef("--budget must be between 1ms and %v", media.MaxBudget)
 		case delivery == "stream":
@@ -71,6 +75,7 @@ exits when the channel ends.`,
 		case delivery != "ahead":
 			return usagef("--delivery must be ahead, whole or stream, not %q", delivery)
 		}
+		player.Age = cmp.Or(player.Age, client.AtOnce)
 		w, err := client.NewWatcher(cfg)
 		if err != nil {
 			return usageError{err}

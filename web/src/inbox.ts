@@ -1,9 +1,11 @@
 import type { Clock } from "./clock.ts";
 import type { Event, Signal } from "./event.ts";
 import type { Whole } from "./request.ts";
+import { after } from "./timer.ts";
 
-/** A group's `onMissed` is called if the application will never get it. */
-type Entry = Signal | (Whole & { type: "group"; relay: string; onMissed?: () => void });
+/** A group is kept back until it is `due`. Its `onMissed` is called if the application will never get it. */
+type Queued = Whole & { type: "group"; relay: string; due?: number; onMissed?: () => void };
+type Entry = Signal | (Queued & { arrived: number });
 
 /** A hundredth of the budget, up to 40 ms, is kept for the hand-over itself and for a date that is a little out. */
 export function isStale(age: number, budget: number): boolean {
@@ -29,12 +31,12 @@ export class Inbox {
     this.#budget = budget;
   }
 
-  push(entry: Entry): void {
+  push(entry: Signal | Queued): void {
     // A signal that the application has not seen yet is overtaken by whatever follows it.
     const replaced = entry.type === "group" && this.#budget === undefined;
     const groups = this.#entries.filter((old) => old.type === "group");
     const missed = groups.filter((old) => replaced || !this.#isFresh(old));
-    this.#entries = [...groups.filter((old) => !missed.includes(old)), entry];
+    this.#entries = [...groups.filter((old) => !missed.includes(old)), entry.type === "group" ? { ...entry, arrived: this.#now() } : entry];
     this.#changed.resolve(undefined);
     for (const old of missed) old.onMissed?.();
   }
@@ -47,25 +49,33 @@ export class Inbox {
 
   async take(): Promise<Event | undefined> {
     for (;;) {
-      const entry = this.#entries.shift();
+      const held = this.#held();
+      const entry = held > 0 ? undefined : this.#entries.shift();
       if (!entry) {
-        if (this.#closed) return undefined;
+        if (this.#closed && held <= 0) return undefined;
+        const cancel = held > 0 ? after(Math.ceil(held), () => this.#changed.resolve(undefined)) : undefined;
         await this.#changed.promise;
+        cancel?.();
         this.#changed = Promise.withResolvers();
       } else if (entry.type !== "group") {
         if (entry.type === this.#last) continue; // the groups in between were dropped
         this.#last = entry.type;
         return entry;
       } else if (this.#isFresh(entry)) {
-        const { born, ...group } = entry;
-        delete group.onMissed;
-        this.#last = entry.type;
-        return { ...group, age: this.#budget === undefined ? 0 : this.#now() - born };
+        const [{ type, sequence, frames, source, relay, born, arrived }, now] = [entry, this.#now()];
+        this.#last = type;
+        return { type, sequence, frames, source, relay, age: this.#budget === undefined ? 0 : now - born, arrived: performance.now() - (now - arrived) };
       } else {
         entry.onMissed?.();
         if (this.#entries.length === 0) this.#onDrop();
       }
     }
+  }
+
+  /** For how long the next entry is kept back. An application that has closed the watch doesn't wait. */
+  #held(): number {
+    const [next, abandoned] = [this.#entries[0], this.#closed && this.#entries.at(-1)?.type === "group"];
+    return next?.type === "group" && next.due !== undefined && !abandoned ? next.due - this.#now() : 0;
   }
 
   #isFresh({ born }: Whole): boolean {

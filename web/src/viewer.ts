@@ -26,7 +26,7 @@ export interface ViewerOptions {
   connect?: DialOptions;
   /**
    * For a player that shows frames as they come: the milliseconds that it buffers, which relays send frames in time for.
-   * With 2 s groups, 300 puts a player 0.4 s behind the camera instead of 3.4 s. It is off because such frames can be withdrawn,
+   * With 2 s groups, 300 puts a player 0.4 s behind the camera instead of 3.9 s. It is off because such frames can be withdrawn,
    * and cost a relay 1.5 times the CPU. Turn it on, with `onEarly`, where the delay must be under a second. See journal/low-latency.md.
    */
   buffer?: number;
@@ -59,7 +59,7 @@ export class Viewer {
     // Notices name a track and not a subscription, so a second watch of one track needs connections of its own.
     let driver = this.#drivers.find((candidate) => !candidate.watches(path, track));
     if (!driver) this.#drivers.push((driver = new Driver(this.#settings)));
-    return driver.watch(path, track, options);
+    return driver.watch(path, track, this.#settings.buffer === undefined ? options : { ...options, age: 0 });
   }
 
   /** Closes every watch and every connection. */

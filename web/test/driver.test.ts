@@ -106,7 +106,7 @@ test("a viewer that has had no group tells the next relay how long it has waited
 });
 
 test("groups come in order, once vouched for, and a reset one is passed over", async (t) => {
-  const { story, say, begin } = await scene(t);
+  const { story, say, begin } = await scene(t, "x y", { age: 0 });
   const [first, second] = [begin(1, 3), begin(2, 1)];
   begin(3, 3).close();
   await say({ kind: Kind.group, sequence: 3, frames: 3 });
@@ -464,16 +464,31 @@ test("no early frame is given of a group that another relay has delivered", asyn
   assert.deepEqual([...new Set(told)], [8]);
 });
 
-test("a mover states the least age at which a group was sent", async (t) => {
-  const { send, welcome, video, relay } = await scene(t);
-  await send("x", 7, { age: 2305 });
-  await send("x", 8, { age: 2900 });
-  assert.equal(video.subscription.peek()?.priority, 0);
-  video.close(new Moq.RemoteError(Code.draining));
-  await settle();
-  await welcome("y");
-  assert.equal(relay("y").video.subscription.peek()?.priority, 255 - 2300 / 20);
-});
+for (const [name, options, period, age] of [
+  ["by default", {}, 2000, 2900],
+  ["with a short budget", { budget: 3400 }, 2000, 2300],
+  ["if the application asks", { age: 2200 }, 2000, 2200],
+  ["if they are short", {}, 1200, 2300],
+  ["if it asks for none", { age: 0 }, 2000, 2000],
+  ["if they are events", { kind: "sparse" }, 2000, 2000],
+] as const) {
+  test(`groups after the first are handed over at the age of ${age} ms ${name}`, async (t) => {
+    t.mock.timers.enable({ apis: ["setTimeout"] });
+    const { state, begin, say } = await scene(t, "x", options);
+    for (const sequence of [7, 8]) {
+      begin(sequence, 2).close();
+      await say({ kind: Kind.group, sequence, frames: 2, age: 2000, next: 2000, period });
+    }
+    for (let i = 0; i < 10; i++) {
+      state.now += 100;
+      t.mock.timers.tick(100);
+      await settle();
+    }
+    const groups = state.events.filter((event) => event.type === "group");
+    assert.deepEqual(groups.map((group) => group.age), [2000, age]);
+    assert.ok(performance.now() - (groups[1]?.arrived ?? NaN) >= age - 2000);
+  });
+}
 
 /** A group of sound with the header that hitless publish gives it. */
 function speak(track: Moq.Track.Producer, sequence: number, language: string): void {

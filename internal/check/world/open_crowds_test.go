@@ -39,6 +39,7 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 		"stall beside a lagging standby": {brief(350, "stall", 92, full), 62},
 		"lag late in a group":            {brief(0, "lag, by: 600ms", 70, full), 74},
 		"slow late in a group":           {brief(0, "slow, speed: 50%", 70, full), 74},
+		"slow at a group's end":          {brief(0, "slow, speed: 50%", 80, full), 74},
 		"streams":                        {brief(0, "stall", 92, newsViewers+"count: 60, join: 1s..8s", newsViewers+"count: 12, join: 1s..8s, delivery: stream"), 72},
 		"filled by movers beside a lagging standby": {crowd{
 			edges: 2, seconds: 28, skewMS: 450, viewers: []string{ofWholeGroups + "count: 36, join: 1s..8s"},
@@ -67,7 +68,6 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 	}
 	markAll(t, map[string]knownHarm{
 		"stall at the last frame": {brief(0, "stall", 95, full), harm{breaches{p2: 25}, 35, 40}},
-		"slow at a group's end":   {brief(0, "slow, speed: 50%", 80, full), harm{glitches: 8}},
 	})
 	unfound := crowd{ // it is filled before it has found its port, by a margin that varies with the seed
 		seconds: 32, skewMS: 450, edits: []string{"machine: {egress: 20Mbit}", ""},
@@ -133,8 +133,7 @@ func TestNobodyFreezesAtABusySite(t *testing.T) {
 
 func TestNobodyFreezesInTheDrillOfViewersFaults(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, withinKnownHarm)
-	harmsNobody(harm{glitches: 16})(t, run(t, world.Run{Scenario: scenarios + "faults/viewers.yaml"}))
+	harmsNobody(harm{})(t, run(t, world.Run{Scenario: scenarios + "faults/viewers.yaml"}))
 }
 
 func TestARushDoesNotOverfillARelayThatIsShortOfPackets(t *testing.T) {

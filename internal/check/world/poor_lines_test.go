@@ -28,11 +28,10 @@ faults: [%s]
 	sweep(t, "stock-joiners-at-3M", world.Run{Scenario: saved(t, joiners)}, 3, "", unharmed)
 	for _, c := range []struct {
 		name, channel, viewers, fault string
-		known                         harm
 	}{
-		{"tracks-at-a-move", fourTracks, "fallback: [b], line: {rate: 5Mbit, rtt: 60ms}", pause, harm{glitches: 8}},
-		{"tracks-at-a-stall", fourTracks, "line: {rate: 5Mbit, rtt: 60ms}", stall, harm{glitches: 8}},
+		{"tracks-at-a-move", fourTracks, "fallback: [b], line: {rate: 5Mbit, rtt: 60ms}", pause},
+		{"tracks-at-a-stall", fourTracks, "line: {rate: 5Mbit, rtt: 60ms}", stall},
 	} {
-		sweep(t, c.name, world.Run{Scenario: saved(t, fmt.Sprintf(scenario, c.channel, c.viewers, c.fault))}, 1, withinKnownHarm, harmsNobody(c.known))
+		sweep(t, c.name, world.Run{Scenario: saved(t, fmt.Sprintf(scenario, c.channel, c.viewers, c.fault))}, 1, "", harmsNobody(harm{}))
 	}
 }

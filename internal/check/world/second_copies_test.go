@@ -102,7 +102,6 @@ func TestADrainedEdgesViewersOutlastTheNextFailover(t *testing.T) {
 	sweep(t, "drain", c.run(t), 1, "", allPlayUnharmed)
 }
 
-// A viewer's slot is fixed when it joins.
 func TestAFullEdgeHarmsNobodyWhomItHasAdmitted(t *testing.T) {
 	t.Parallel()
 	const fans = "at: [r0], channels: [sport], "
@@ -113,15 +112,15 @@ func TestAFullEdgeHarmsNobodyWhomItHasAdmitted(t *testing.T) {
 		crowd
 		served int
 	}{
-		"joined during a still picture":  {still("20%"), 37},
-		"joined during a spell of black": {crowd{quiet: []string{"during: 8s..38s, share: 5%"}, viewers: []string{fans + "count: 1", fans + "count: 36, join: 30s..36s"}}, 37},
-		"short budgets behind others":    {crowd{viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}}, 64},
+		"joined during a still picture":             {still("20%"), 37},
+		"joined a channel that had only been black": {still("5%"), 37},
+		"joined during a spell of black":            {crowd{quiet: []string{"during: 8s..38s, share: 5%"}, viewers: []string{fans + "count: 1", fans + "count: 36, join: 30s..36s"}}, 37},
+		"short budgets behind others":               {crowd{viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}}, 64},
 	} {
 		c.faults = []string{lateKill}
 		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, 54))
 	}
 	markAll(t, map[string]knownHarm{
-		"joined a channel that had only been black": {still("5%"), harm{glitches: 20}},
 		"budget of 2.5 s": {brief(0, "stall", 92, full+", budget: 2500ms"), harm{skipped: 8, glitches: 8}},
 	})
 }

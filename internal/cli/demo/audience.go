@@ -162,7 +162,7 @@ func (a *audience) watch(ctx context.Context, viewer int, relays []string) error
 			continue
 		}
 		had = 0
-		if err := a.receive(viewer, g, time.Now()); err != nil {
+		if err := a.receive(viewer, g, g.Arrived); err != nil {
 			return fmt.Errorf("viewer %d of %s: %w", viewer, a.channel, err)
 		}
 		if _, recalled := state(); recalled && g.Relay != relays[0] {

@@ -33,8 +33,8 @@ func (l lines) group(track string, g *client.Group) error {
 		}
 	}
 	relay, _, _ := strings.Cut(g.Relay, "?") // the query may hold a token
-	_, err := fmt.Fprintf(l.out, "group=%d track=%s source=%s frames=%d bytes=%d age=%v relay=%s%s\n",
-		g.Seq, value(track), value(g.Source), len(g.Frames), size, g.Age.Round(time.Millisecond), value(relay), check)
+	_, err := fmt.Fprintf(l.out, "group=%d track=%s source=%s frames=%d bytes=%d age=%v held=%v relay=%s%s\n",
+		g.Seq, value(track), value(g.Source), len(g.Frames), size, g.Age.Round(time.Millisecond), time.Since(g.Arrived).Round(time.Millisecond), value(relay), check)
 	return err
 }
 

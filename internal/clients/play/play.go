@@ -29,7 +29,8 @@ type Player struct {
 	Channel string
 	Tracks  []string // none: the catalog's first video and all its sound, or else "video"
 	Budget  time.Duration
-	Lines   bool // even for an MP4 channel
+	Age     time.Duration // see client.SubscribeOptions
+	Lines   bool          // even for an MP4 channel
 	Out     io.Writer
 	Log     *slog.Logger
 
@@ -130,7 +131,7 @@ func (p *Player) follow(ctx context.Context, tracks []string) error {
 }
 
 func (p *Player) subscribe(ctx context.Context, track string) error {
-	sub, err := p.Watcher.Subscribe(p.Channel, track, client.SubscribeOptions{Budget: p.Budget, Sparse: track == catalog.CueTrack})
+	sub, err := p.Watcher.Subscribe(p.Channel, track, client.SubscribeOptions{Budget: p.Budget, Age: p.Age, Sparse: track == catalog.CueTrack})
 	if err != nil {
 		return err
 	}

@@ -15,7 +15,8 @@ type outcome struct {
 	due     time.Duration
 	window  *window
 	skipped bool
-	late    time.Duration
+	late    time.Duration // on arrival
+	at      time.Duration // when it was delivered
 	raw     time.Duration // the same, with no time allowed for the port or the line's rate
 	gap     time.Duration // since the delivery before
 	froze   bool
@@ -90,7 +91,7 @@ func (t *trial) harm(o outcome) record.Example {
 	if o.skipped {
 		return t.example(o.due, fmt.Sprintf("group %d was skipped", plan.FirstSeq+o.group))
 	}
-	behind := o.due + o.late - o.pace.At - time.Duration(o.group-int(o.pace.Group))*t.Channel.Group
+	behind := o.at - o.pace.At - time.Duration(o.group-int(o.pace.Group))*t.Channel.Group
 	return t.example(o.due+o.late, fmt.Sprintf("group %d came %v after it was due, and %v behind the pace set at %.3fs by source %s at %s",
 		plan.FirstSeq+o.group, o.late.Round(time.Millisecond), behind.Round(time.Millisecond),
 		o.pace.At.Seconds(), t.Channel.Sources[o.pace.Source].Name, t.world.Relays[o.pace.Relay].Name))
@@ -152,7 +153,7 @@ func (t *trial) outcomes() (outcomes []outcome) {
 				continue // it was waiting for the viewer
 			}
 			offset := e.At - time.Duration(group)*t.Channel.Group
-			o.late, o.gap, o.froze = e.At-o.due, e.At-t.deliveries[i-1].At, offset > earliest+playerMargin
+			o.at, o.late, o.gap, o.froze = e.At, e.Arrived()-o.due, e.At-t.deliveries[i-1].At, offset > earliest+playerMargin
 			o.raw = o.late + t.sendTime(relay)
 			waited := min(o.due, e.At) - inFlight
 			o.aside = t.ranLate(waited, e.At) && (!o.froze || t.explains(offset-earliest-playerMargin, waited, e.At))

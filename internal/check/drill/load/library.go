@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/drill/probe"
@@ -82,7 +83,7 @@ func (p *libraryPlayer) subscribe(ctx context.Context, s *record.Subscription, s
 		}
 		switch e := event.(type) {
 		case *client.Group:
-			p.group(s, record.Event{Kind: record.Delivered, Seq: e.Seq, Relay: p.relay(e.Relay)}, e.Frames)
+			p.group(s, record.Event{Kind: record.Delivered, Seq: e.Seq, Relay: p.relay(e.Relay), Held: time.Since(e.Arrived)}, e.Frames)
 			e.Release()
 		case client.Signal:
 			kind := record.Unavailable

@@ -35,15 +35,19 @@ func (s *Subscription) Add(e Event, flaw string) {
 // Event is one thing that a viewer saw. It holds no pointer, since there are millions.
 type Event struct {
 	At     time.Duration
-	Seq    uint64 // the group's number on the wire
-	Group  int32  // its index, from its label
-	Wire   uint32 // tells the viewer's subscriptions on the wire apart
+	Held   time.Duration // how long the library had had a group that it delivered
+	Seq    uint64        // the group's number on the wire
+	Group  int32         // its index, from its label
+	Wire   uint32        // tells the viewer's subscriptions on the wire apart
 	Relay  int16
 	LagMS  uint16 // how late the viewer's process was running
 	Place  uint16 // among its connection's finished streams; it wraps
 	Source uint8  // rank
 	Kind   Kind
 }
+
+// Arrived is when a group that was delivered reached the viewer.
+func (e Event) Arrived() time.Duration { return e.At - e.Held }
 
 // Kind says what an Event is.
 type Kind uint8

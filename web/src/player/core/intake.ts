@@ -70,7 +70,8 @@ export class Intake {
   constructor(mesh: Mesh, context: Context, rendition: Rendition, options: Pick<WatchOptions, "from" | "standbyOf">, listener: IntakeListener) {
     [this.#context, this.rendition, this.#listener] = [context, rendition, listener];
     [this.#bridge, this.#joining] = [options.standbyOf !== undefined, options.from === undefined && !context.pace.early];
-    this.#watch = mesh.watch(context.channel, rendition.name, { ...options, budget: context.pace.budget, onEarly: (early) => this.#early(early) });
+    // The playhead keeps the usual age itself, so that the ladder sees when groups really come.
+    this.#watch = mesh.watch(context.channel, rendition.name, { ...options, age: 0, budget: context.pace.budget, onEarly: (early) => this.#early(early) });
     void this.#run();
   }
 

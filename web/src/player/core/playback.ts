@@ -28,7 +28,7 @@ export class Playback {
   readonly #pace: Pace;
   readonly #counts: Counts;
   readonly #playhead: Playhead;
-  readonly #screen = new Screen();
+  readonly #screen = new Screen(() => this.#pace.budget - this.delay);
   readonly #soundtrack: Soundtrack;
   readonly #own: Record<Kind, Lane>;
   readonly #bridge: Record<Kind, Lane>;

@@ -1,3 +1,4 @@
+import { usualAge } from "../../handover.ts";
 import type { Kind } from "../media/format.ts";
 
 /** Times are in milliseconds. */
@@ -28,8 +29,8 @@ const memory = 20_000;
 const [slew, easing] = [0.005, 5000];
 /** What decoding takes, and the wait for the page's next turn. */
 const headroom = 80;
-/** By how much a relay may overstate an age while it doesn't know its sources' skew. */
-const ageSlack = 500;
+/** A joiner's first group counts as this late, at most, and the playhead eases back from there. More would keep its first picture still for longer. */
+const joinersHold = 500;
 /** By how much the dates of punctual groups differ. */
 const dating = 20;
 /** A joiner's early frames begin with a backlog, which the playhead follows until it has had no reason to jump for this long. */
@@ -118,7 +119,9 @@ export class Playhead {
 
   #observe(now: number, { kind, first, last, live, joining }: Arrival, lead: number, fresh: boolean): void {
     const seen = this.#estimated.delete(kind) || fresh ? [] : (this.#seen.get(kind) ?? []);
-    const least = joining ? Math.min(now - last, live + ageSlack) : now - last;
+    // No whole group counts as earlier than the library would hand it over.
+    const held = this.#pace.early ? -Infinity : live + usualAge(last - first, this.#pace.budget) - (last - first);
+    const least = joining ? Math.min(Math.max(now - last, held), live + joinersHold) : Math.max(now - last, held);
     seen.push({ at: now, least, most: least + last - first, lead });
     this.#seen.set(kind, seen);
     if (joining) this.#estimated.add(kind);

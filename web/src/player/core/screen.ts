@@ -7,8 +7,8 @@ export interface Picture {
   close: () => void;
 }
 
-/** A picture that is later than this many milliseconds is not shown. */
-const tooLate = 500;
+/** A picture is not shown if it is later than what is left of the budget, within these bounds, in milliseconds. */
+const [barelyLate, tooLate] = [50, 500];
 /** The bridge fills a hole only if the channel's own next picture is further off than this. */
 const hole = 20;
 
@@ -17,7 +17,17 @@ export class Screen {
   /** Each in the order of time. */
   readonly #own: Picture[] = [];
   readonly #bridge: Picture[] = [];
+  readonly #spare: () => number;
   #shown = -Infinity;
+
+  /** `spare` gives the budget less the playhead's delay. */
+  constructor(spare: () => number) {
+    this.#spare = spare;
+  }
+
+  #oldest(position: number): number {
+    return Math.max(this.#shown + instant, position - Math.min(Math.max(this.#spare() || 0, barelyLate), tooLate));
+  }
 
   /** The time up to which pictures are ready. */
   ready(bridge: boolean): number {
@@ -26,7 +36,7 @@ export class Screen {
 
   offer(picture: Picture, bridge: boolean, position: number): void {
     const queue = bridge ? this.#bridge : this.#own;
-    if (picture.at < Math.max(this.#shown + instant, position - tooLate) || queue.some(({ at }) => Math.abs(at - picture.at) < instant)) {
+    if (picture.at < this.#oldest(position) || queue.some(({ at }) => Math.abs(at - picture.at) < instant)) {
       picture.close();
       return;
     }
@@ -40,7 +50,7 @@ export class Screen {
   refresh(position: number): "own" | "bridge" | undefined {
     for (const queue of [this.#own, this.#bridge]) {
       dropOvertaken(queue, position);
-      while (queue[0] && queue[0].at < Math.max(this.#shown + instant, position - tooLate)) queue.shift()?.close();
+      while (queue[0] && queue[0].at < this.#oldest(position)) queue.shift()?.close();
     }
     const [own = Infinity, bridge = Infinity] = [this.#own[0]?.at, this.#bridge[0]?.at];
     const bridged = own > position && bridge <= position && own > bridge + hole;

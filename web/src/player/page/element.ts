@@ -196,7 +196,7 @@ export abstract class PlayerElement extends HTMLElement {
   #pace(): Pace {
     const latency = this.getAttribute("latency") ?? "";
     if (!["", "low"].includes(latency)) throw new RangeError(`latency must be "low" or left out, not "${latency}"`);
-    // With 2 s groups, "low" is 0.4 s behind the camera instead of 3.4 s. It is off because a failover then shows parts of a group
+    // With 2 s groups, "low" is 0.4 s behind the camera instead of 3.9 s. It is off because a failover then shows parts of a group
     // from two sources, and freezes the picture unless there is a bridge, and because it costs a relay 1.5 times the CPU.
     // Turn it on where delay matters more, as for auctions or sport. See journal/player.md and journal/low-latency.md.
     const early = latency === "low";

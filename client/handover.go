@@ -1,0 +1,32 @@
+package client
+
+import (
+	"cmp"
+	"time"
+)
+
+// A player's clock is set by the earliest group that it gets. So each is handed over at one age, whatever
+// the relay, its load or the source, and a group may then be late by the player's margin. See journal/fixed-age.md.
+const (
+	// UsualAge is the default SubscribeOptions.Age. A later one would break the promise to resume within 3 s of a fault at a group's start.
+	UsualAge = 2900 * time.Millisecond
+	// leftOfBudget is for the player's margin of 1 s, and for the hand-over.
+	leftOfBudget = 1100 * time.Millisecond
+)
+
+// AtOnce is the SubscribeOptions.Age that hands each group over as soon as it is whole.
+const AtOnce time.Duration = -1
+
+// ageForPeriod is all that short groups need, since a full relay sends everybody a second copy within one period.
+func ageForPeriod(period time.Duration) time.Duration {
+	return period + max(period, time.Second) - 100*time.Millisecond
+}
+
+// handOverAge returns the age until which a whole group is kept from the application.
+// A group of one frame is taken for an event.
+func (s *Subscription) handOverAge(f *flight) time.Duration {
+	if s.next == s.start || f.state || len(f.frames) < 2 {
+		return 0
+	}
+	return min(cmp.Or(s.age, UsualAge), UsualAge, s.budget-leftOfBudget, ageForPeriod(f.period))
+}
