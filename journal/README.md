@@ -868,6 +868,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [The nginx recipe drops a player's bookmark](bugs/cache-drops-a-bookmark-with-a-minus-sign.md)
 - [The one relay beyond a cut skips several short groups](bugs/far-side-of-a-cut-misses-its-first-groups.md)
 - [The outside check blames the relay for a late reader on QUIC](bugs/check-blames-the-relay-for-a-late-reader.md)
+- [The live page is wrong in an outage of both sources](bugs/status-is-wrong-in-an-outage.md)
 - [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)
 - [The picture oscillates between sources when only the standby has captions](bugs/picture-oscillates-when-only-the-standby-has-captions.md)
 - [The player does not step down for a decoder that is too slow](bugs/player-stalls-on-a-slow-decoder.md)

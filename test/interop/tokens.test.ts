@@ -11,7 +11,7 @@ import { freeAddress } from "./harness/mesh.ts";
 import { hitless, jsonLines, start, until } from "./harness/process.ts";
 import type { Line } from "./peers/library.ts";
 
-test("the library says unauthorized of a token that has expired, and plays with a good one", async (t) => {
+test("the library says unauthorized of a token that has expired or is malformed, and plays with a good one", async (t) => {
   const dir = mkdtempSync(join(tmpdir(), "hitless-tokens-"));
   const [relay, admin] = [await freeAddress(), await freeAddress()];
   const run = (program: string, ...args: string[]): string => execFileSync(program, args, { cwd: dir, encoding: "utf8", stdio: "pipe" }).trim();
@@ -47,6 +47,7 @@ test("the library says unauthorized of a token that has expired, and plays with 
       const refusal = await first(expired);
       assert.equal(refusal?.type, "unauthorized", refusal?.detail);
       assert.match(refusal.detail ?? "", /expired/);
+      assert.equal((await first("nonsense"))?.type, "unauthorized");
       assert.equal((await first(good))?.type, "group");
     });
   }

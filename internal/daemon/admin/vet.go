@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
@@ -70,6 +71,9 @@ func vetStep(s, other source, mayBeOnAir bool, now time.Time) error {
 			continue
 		}
 		a, b := ours.Count.After(now.Sub(s.route.Recorded)-ours.Delay), theirs.Count.After(now.Sub(other.route.Recorded)-theirs.Delay)
+		if otherClock := (ours.Mark.Shift - theirs.Mark.Shift).Abs() > dating.LagStep; otherClock && a.After(ours.Delay).Apart(b.After(theirs.Delay)) <= (a.Period*5/4).Seconds() {
+			a = b.After(theirs.Delay - ours.Delay) // edges take each for live by its own keyframes
+		}
 		allowed := max(min(media.DefaultBudget-a.Period-crossing, mostTrail), media.MaxSkew+health.LeastSlack)
 		switch apart := a.Apart(b); {
 		case apart > media.DefaultBudget.Seconds() && !mayBeOnAir:

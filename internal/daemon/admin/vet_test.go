@@ -16,6 +16,10 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 	video := func(behind, delay time.Duration) health.Track {
 		return health.Track{Name: "video", Video: true, Delay: delay, Count: health.Count{At: 1000, Period: 2 * time.Second, Slack: health.LeastSlack}.After(-behind)}
 	}
+	ownClock := func(k health.Track) []health.Track {
+		k.Mark.Shift = time.Hour
+		return []health.Track{k}
+	}
 	sound, silence := health.Track{Name: "audio"}, health.Track{Name: "audio", Stalled: true}
 	for name, c := range map[string]struct {
 		main, backup, third []health.Track
@@ -27,6 +31,8 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 		"a little behind":             {backup: []health.Track{video(400*ms, 400*ms)}},
 		"an encoder that is behind":   {backup: []health.Track{video(1200*ms, 0)}, want: "1.2 s behind main", refused: true},
 		"an uplink that is slow":      {backup: []health.Track{video(0, 1700*ms)}, want: "1.7 s behind main", refused: true},
+		"later keyframes of its own":  {backup: ownClock(video(1100*ms, 0))},
+		"those, and a slow uplink":    {backup: ownClock(video(300*ms, 1700*ms)), want: "1.7 s behind main", refused: true},
 		"far behind":                  {backup: []health.Track{video(4000*ms, 0)}, want: "off the air for 20 s", refused: true},
 		"another count":               {backup: []health.Track{video(-time.Hour, 0)}, want: "3600 s ahead", refused: true},
 		"another count, on the air":   {backup: []health.Track{video(-time.Hour, 0)}, state: "active", want: "misaligned"},

@@ -4,6 +4,9 @@ import (
 	"context"
 	"maps"
 	"sync"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/fanout"
 )
 
 // audiences counts the sessions that watch each channel, or wait for it to return.
@@ -13,7 +16,7 @@ type audiences struct {
 	waiting  map[string]map[*Viewer]struct{} // they have no subscription to it
 }
 
-// Audiences returns those counts, by channel. Previews are left out.
+// Audiences returns those counts, by channel. Previews and bridges are left out.
 func (h *Hub) Audiences() map[string]int {
 	a := &h.directory.audiences
 	a.mu.Lock()
@@ -55,8 +58,9 @@ func (a *audiences) returned(channel string) {
 
 // count adds the viewer to a channel's audience just before it subscribes, or takes it off just
 // after a subscription has ended. It does nothing while there is another. It needs v.mu.
-func (v *Viewer) count(channel string, change int) {
-	if v.Preview != "" || v.watches(channel) {
+func (v *Viewer) count(track fanout.Key, change int) {
+	channel := track.Channel
+	if !v.counts(track) || v.watches(channel) {
 		return
 	}
 	a := &v.hub.directory.audiences
@@ -65,10 +69,16 @@ func (v *Viewer) count(channel string, change int) {
 	}
 }
 
+// counts reports whether a track makes its viewer one of the channel's. A player gets its bridge on a second session.
+func (v *Viewer) counts(track fanout.Key) bool {
+	_, _, bridge := media.CutBridge(track.Name)
+	return v.Preview == "" && !bridge
+}
+
 // watches needs v.mu.
 func (v *Viewer) watches(channel string) bool {
 	for _, sub := range v.subs {
-		if sub.Track().Channel == channel {
+		if sub.Track().Channel == channel && v.counts(sub.Track()) {
 			return true
 		}
 	}
@@ -76,16 +86,19 @@ func (v *Viewer) watches(channel string) bool {
 }
 
 // await notes that the viewer is being told that a channel is unavailable. It has no subscription until it asks again.
-func (v *Viewer) await(channel string) {
+func (v *Viewer) await(track fanout.Key) {
+	if !v.counts(track) {
+		return
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	session := v.Session.Context()
-	if v.stopAwaiting(); session.Err() != nil || v.Preview != "" {
+	if v.stopAwaiting(); session.Err() != nil {
 		return
 	}
-	v.awaits = channel
-	v.hub.directory.audiences.wait(channel, v, !v.watches(channel))
-	v.firstAwait.Do(func() { context.AfterFunc(session, func() { v.await("") }) })
+	v.awaits = track.Channel
+	v.hub.directory.audiences.wait(v.awaits, v, !v.watches(v.awaits))
+	v.firstAwait.Do(func() { context.AfterFunc(session, func() { v.await(fanout.Key{}) }) })
 }
 
 // stopAwaiting needs v.mu.

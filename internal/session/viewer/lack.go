@@ -22,7 +22,7 @@ type lack struct {
 
 // noteLack is for a viewer who is about to be told that a track which it holds is unavailable.
 func (d *Directory) noteLack(v *Viewer, held fanout.Hold) {
-	if v.await(held.Key.Channel); v.notices.Taken() {
+	if v.await(held.Key); v.notices.Taken() {
 		return
 	}
 	key, now := held.Key, held.Look()
