@@ -161,6 +161,9 @@ type Attributor interface{ From(source string) }
 // Rester is a Sink that is told whether a track of events has a source that would bring the next.
 type Rester interface{ Rests(bool) }
 
+// Reviser is a Sink that is told when the state that it has is in force as another revision, which says the same.
+type Reviser interface{ Revise(media.Revision) }
+
 // Outdater is a Sink that several viewers share.
 type Outdater interface {
 	// Outdated says that the track's name now stands for another language. Its viewers keep theirs, and new ones need a new Watch.

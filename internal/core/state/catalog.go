@@ -88,8 +88,9 @@ func (t *Track) mergeCatalogs(from *dating.Feed, feeds []*dating.Feed, afford fu
 	newest := versionOf(from)
 	var earlier []dating.SourceID // connections of from's source that lack its last word
 	for _, c := range feeds {
-		if g := c.Hold.Latest(); c.Live() && single(g) && !slices.Contains(sources, c.Source) {
+		if g := c.Hold.Latest(); c.Live() && single(g) && !t.had.Outdate(versionOf(c).revision()) && !slices.Contains(sources, c.Source) {
 			inputs, sources = append(inputs, g), append(sources, c.Source)
+			t.had.Add(versionOf(c).revision())
 			if versionOf(c).follows(newest) {
 				newest = versionOf(c)
 			}

@@ -1,6 +1,7 @@
 package lite
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -70,7 +71,7 @@ const (
 	NoticeTake
 	// NoticeBridge tells a viewer who has stated its buffer which tracks it may have from the standby: Text, a name a line.
 	NoticeBridge
-	// NoticeChanged precedes a state track's NoticeGroup: Seq, and as Age how long ago that state reached its ingress.
+	// NoticeChanged precedes a state track's NoticeGroup: Seq, and as Age how long ago that state reached its ingress. See ChangedNotice.
 	NoticeChanged
 )
 
@@ -99,6 +100,21 @@ type Notice struct {
 	// Only says that no other copy of this whole group was begun on the subscription. A stream that has brought
 	// so many Frames therefore holds all of it, though its end may never come.
 	Only bool
+}
+
+// ChangedNotice returns a NoticeChanged. Text has the revision's process in hex, and Frames its number.
+func ChangedNotice(seq media.Seq, age time.Duration, r media.Revision) *Notice {
+	n := &Notice{Kind: NoticeChanged, Seq: seq, Age: age}
+	if r.Process != 0 {
+		n.Text, n.Frames = strconv.FormatUint(r.Process, 16), uint64(r.Seq)
+	}
+	return n
+}
+
+// Revision returns that of a NoticeChanged, which is zero if it has none.
+func (m *Notice) Revision() media.Revision {
+	process, _ := strconv.ParseUint(m.Text, 16, 64)
+	return media.Revision{Process: process, Seq: media.Seq(m.Frames)}
 }
 
 // AppendFrame appends the notice as a frame of the notice track.

@@ -136,6 +136,8 @@ type Report struct {
 	Beat Beat
 	// AsOf is the last time at which the source is known to have had no change after Head. Only on state other than catalogs.
 	AsOf time.Time
+	// Process is that of a state track's source, in this Life; see media.Revision. Not in version 6.
+	Process uint64
 }
 
 // Length is how much a source sent of one group. The zero value is none.

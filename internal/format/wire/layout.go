@@ -284,8 +284,8 @@ func (w *Want) code(c *coder) {
 func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
-	restarted, beats := m.Leeway != 0, m.Beat != Beat{} || !m.AsOf.IsZero()
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured)
+	restarted, beats, process := m.Leeway != 0, m.Beat != Beat{} || !m.AsOf.IsZero(), m.Process != 0
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured, &process)
 	number64(c, &m.Life)
 	octet(c, &m.Priority)
 	number64(c, &m.Timescale)
@@ -296,6 +296,9 @@ func (m *Progress) code(c *coder) kind {
 	c.duration(&m.Gap, time.Millisecond)
 	if restarted {
 		c.duration(&m.Leeway, time.Millisecond)
+	}
+	if process {
+		number64(c, &m.Process)
 	}
 	if beats {
 		m.Beat.code(c)

@@ -15,5 +15,9 @@ func ForVersion(m Message, version uint64) Message {
 	if a, ok := m.(Advert); ok && version < 7 && len(a.Data) > 0 && a.Data[0] >= FirstItemOf7 {
 		return nil
 	}
+	if p, ok := m.(Progress); ok && version < 7 && p.Process != 0 {
+		p.Process = 0
+		return p
+	}
 	return m
 }

@@ -113,6 +113,12 @@ func (c *converter) Rests(rests bool) {
 	}
 }
 
+func (c *converter) Revise(r media.Revision) {
+	if next, ok := c.next.(port.Reviser); ok {
+		c.do(func() { next.Revise(r) })
+	}
+}
+
 func (c *converter) Outdated() {
 	if next, ok := c.next.(port.Outdater); ok {
 		next.Outdated()
