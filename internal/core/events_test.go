@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/cuetest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
@@ -68,10 +67,16 @@ func (s *screen) told(signal string) bool {
 	return slices.ContainsFunc(s.signals, func(line string) bool { return strings.Contains(line, " "+signal+" ") })
 }
 
-func (s *screen) wantStory(t *testing.T, want string, renumbered bool) {
+// wantStory also demands rising numbers.
+func (s *screen) wantStory(t *testing.T, want string) {
 	t.Helper()
-	if got := s.story(); got != want || s.told("renumbered") != renumbered {
+	if got := s.story(); got != want || s.told("renumbered") {
 		t.Errorf("the viewer got %q, want %q; signals: %v", got, want, s.signals)
+	}
+	for i := 1; i < len(s.groups); i++ {
+		if s.groups[i].Seq <= s.groups[i-1].Seq {
+			t.Errorf("group %d follows %d", s.groups[i].Seq, s.groups[i-1].Seq)
+		}
 	}
 }
 
@@ -100,7 +105,7 @@ func TestACueWaitsForAnEarlierOneThatIsUnfinished(t *testing.T) {
 	m.run(50 * time.Millisecond)
 	main.End(m.now, catalog.CueTrack, 11*90000)
 	m.run(50 * time.Millisecond)
-	s.wantStory(t, "1 2 3", false)
+	s.wantStory(t, "1 2 3")
 }
 
 func TestACueThatWasOvertakenForLongIsStillDelivered(t *testing.T) {
@@ -111,7 +116,7 @@ func TestACueThatWasOvertakenForLongIsStillDelivered(t *testing.T) {
 	m.run(200 * time.Millisecond)
 	main.cue(1, 10, 0)
 	m.run(50 * time.Millisecond)
-	s.wantStory(t, "2 1", false)
+	s.wantStory(t, "2 1")
 }
 
 func TestEachCueComesOnceWhicheverSourceMissedOne(t *testing.T) {
@@ -167,9 +172,9 @@ func TestEachCueComesOnceWhicheverSourceMissedOne(t *testing.T) {
 				main, backup := m.airPair(0)
 				test.send(m, main, backup)
 				m.run(250 * time.Millisecond) // half of a cue's lead on its picture
-				s.wantStory(t, test.want, false)
+				s.wantStory(t, test.want)
 				m.run(20 * time.Second)
-				if s.wantStory(t, test.want, false); len(s.signals) > 0 {
+				if s.wantStory(t, test.want); len(s.signals) > 0 {
 					t.Errorf("signals: %v", s.signals)
 				}
 			})
@@ -189,11 +194,11 @@ func TestAMisalignedStandbysCuesAreNotUsed(t *testing.T) {
 		m.run(3 * time.Second)
 		main.cue(2, 14, 0)
 		m.run(100 * time.Millisecond)
-		s.wantStory(t, "1 2", false)
+		s.wantStory(t, "1 2")
 	})
 }
 
-func TestCuesAreRenumberedWithTheirChannel(t *testing.T) {
+func TestCuesGoOnWhenTheirChannelsTimesGoBack(t *testing.T) {
 	withAndWithoutVideo(t, func(t *testing.T, m *mesh) {
 		s := m.view(catalog.CueTrack, media.DefaultBudget)
 		main := m.airVideo("in1", "main", 0, programme{declared: byLibrary, ahead: 1800})
@@ -207,11 +212,11 @@ func TestCuesAreRenumberedWithTheirChannel(t *testing.T) {
 			main.cue(2+id, 23+12*int64(id), 0)
 		}
 		m.run(100 * time.Millisecond)
-		s.wantStory(t, "1 2 3 4", true)
+		s.wantStory(t, "1 2 3 4")
 	})
 }
 
-func TestARestartedCountOfEventsIsRenumbered(t *testing.T) {
+func TestEventsGoOnWhenTheirCountRestarts(t *testing.T) {
 	withAndWithoutVideo(t, func(t *testing.T, m *mesh) {
 		s := m.view("captions", media.DefaultBudget)
 		for _, text := range []string{"old", "old", "new"} { // the second connection only sends it again
@@ -220,7 +225,7 @@ func TestARestartedCountOfEventsIsRenumbered(t *testing.T) {
 			main.caption(0, text)
 			m.run(100 * time.Millisecond)
 		}
-		s.wantStory(t, "old new", true)
+		s.wantStory(t, "old new")
 	})
 }
 
@@ -238,7 +243,7 @@ func TestEventsThatEachSourceCountsItsOwnWayComeFromTheLead(t *testing.T) {
 				}
 				m.run(time.Second)
 			}
-			s.wantStory(t, "a b c d", counts[1] < counts[0])
+			s.wantStory(t, "a b c d")
 		})
 	}
 }
@@ -261,7 +266,7 @@ func TestEventsOfSourcesWhoseCountsOverlapComeOnceEach(t *testing.T) {
 						}
 						m.run(apart / 2)
 					}
-					s.wantStory(t, story, counts[1] < counts[0])
+					s.wantStory(t, story)
 				})
 			})
 		}
@@ -269,7 +274,6 @@ func TestEventsOfSourcesWhoseCountsOverlapComeOnceEach(t *testing.T) {
 }
 
 func TestCaptionsThatAreWordedAndCountedApartSurviveAFailover(t *testing.T) {
-	knownbug.Always(t, `the viewer got "a b c F"`)
 	m := eventful(t)
 	s := m.view("captions", media.DefaultBudget)
 	main, backup := m.airPair(0)
@@ -282,7 +286,7 @@ func TestCaptionsThatAreWordedAndCountedApartSurviveAFailover(t *testing.T) {
 		}
 		m.run(time.Second)
 	}
-	s.wantStory(t, "a b c D E F", true)
+	s.wantStory(t, "a b c D E F")
 }
 
 func TestATrackOfEventsIsAvailableAgainWhenItsSourceIs(t *testing.T) {
@@ -319,7 +323,7 @@ func TestStateLeavesASourceThatHasStalled(t *testing.T) {
 			main.gone = true
 			backup.score(1)
 			m.run(3 * time.Second)
-			s.wantStory(t, "0 1", false)
+			s.wantStory(t, "0 1")
 		})
 	}
 }
@@ -354,7 +358,7 @@ func TestStateDoesNotOutliveItsProgramme(t *testing.T) {
 		main.leave(true)
 		m.run(10 * time.Second)
 	}
-	s.wantStory(t, "0 0", false) // the sink has dropped the first, so the second is news
+	s.wantStory(t, "0 0") // the sink has dropped the first, so the second is news
 }
 
 func TestTheFirstViewerGetsAFreshCue(t *testing.T) {
@@ -367,7 +371,7 @@ func TestTheFirstViewerGetsAFreshCue(t *testing.T) {
 	m.run(2 * time.Second)
 	s := m.view(catalog.CueTrack, media.DefaultBudget)
 	m.run(20 * time.Second)
-	if s.wantStory(t, "1", false); len(s.signals) > 0 {
+	if s.wantStory(t, "1"); len(s.signals) > 0 {
 		t.Errorf("signals: %v", s.signals)
 	}
 }

@@ -23,7 +23,7 @@ func TestAStandbyThatCountsEventsALittleLowerLosesNone(t *testing.T) {
 		}
 		m.run(time.Second)
 	}
-	s.wantStory(t, "a b c d e f", true)
+	s.wantStory(t, "a b c d e f")
 }
 
 func TestAStandbyThatCountsEventsOneHigherRepeatsNone(t *testing.T) {
@@ -35,7 +35,7 @@ func TestAStandbyThatCountsEventsOneHigherRepeatsNone(t *testing.T) {
 		backup.caption(media.Seq(n+1), text)
 		m.run(2 * time.Second)
 	}
-	s.wantStory(t, "a b c", false)
+	s.wantStory(t, "a b c")
 }
 
 func TestEventsFromASourceOfTheirOwnMayRest(t *testing.T) {
@@ -49,7 +49,7 @@ func TestEventsFromASourceOfTheirOwnMayRest(t *testing.T) {
 	m.run(time.Second)
 	captioner.caption(0, "a")
 	m.run(12 * time.Second)
-	if s.wantStory(t, "a", false); len(s.signals) > 0 {
+	if s.wantStory(t, "a"); len(s.signals) > 0 {
 		t.Errorf("signals: %v", s.signals)
 	}
 }
@@ -85,7 +85,7 @@ func ownEventsRest(t *testing.T, watched bool) {
 	m.run(time.Second)
 	captioner.caption(0, "a")
 	m.run(12 * time.Second)
-	if s.wantStory(t, "a", false); len(s.signals) > 0 || !s.rests {
+	if s.wantStory(t, "a"); len(s.signals) > 0 || !s.rests {
 		t.Errorf("it may rest: %v; signals: %v", s.rests, s.signals)
 	}
 	captioner.leave(false)
@@ -116,14 +116,14 @@ func TestAStandbyThatCountsOtherwiseSuppliesWhatTheLeadLeavesOut(t *testing.T) {
 				m.run(100 * time.Millisecond)
 			}
 			m.run(time.Second)
-			s.wantStory(t, story, false)
+			s.wantStory(t, story)
 			main.leave(false)
 			m.run(time.Second)
 			backup.caption(first+12, "m")
 			m.run(5 * time.Second)
 			backup.caption(first+13, "n")
 			m.run(time.Second)
-			s.wantStory(t, story+" m n", first < 10)
+			s.wantStory(t, story+" m n")
 		}
 	}
 }

@@ -56,7 +56,6 @@ type eventSource struct {
 	told   int // the next frame whose events are to be made
 	made   []*event
 	pulled []string
-	parted map[*relay]time.Duration // when each was last out of its reach
 }
 
 // makeEvents follows the frames that have been encoded.

@@ -22,16 +22,15 @@ type eventViewer struct {
 	watch    *core.Watch
 	budget   time.Duration
 
-	had    map[string]bool
-	passed map[*event]bool // see passOver
-	last   *event
-	next   media.Seq
-	ended  bool // since the last, so the next is another programme's
+	had   map[string]bool
+	last  *event
+	next  media.Seq
+	ended bool // since the last, so the next is another programme's
 }
 
 func (r *relay) watchEvents(c *channel, s *seat) {
 	for _, track := range eventTracks {
-		v := &eventViewer{pictures: s.viewers[0], track: track, budget: s.first.Audience.Budget, had: map[string]bool{}, passed: map[*event]bool{}}
+		v := &eventViewer{pictures: s.viewers[0], track: track, budget: s.first.Audience.Budget, had: map[string]bool{}}
 		var err error
 		if v.watch, err = r.node.Watch(c.Now(), c.spec.Path, track, v.budget, v); err != nil {
 			c.breach("refused", "%s: %v", r.Name, err)
@@ -51,12 +50,8 @@ func (*eventViewer) Lapsed(bool)               {}
 func (v *eventViewer) Signal(c port.Condition, detail string) {
 	p := v.pictures
 	v.ended = v.ended || c == port.Ended
-	if p.logf("%s %s: condition %d: %s", p.relay.Name, v.track, c, detail); c != port.Renumbered {
-		return
-	}
-	if v.next = 0; !slices.ContainsFunc(p.sources, func(s *source) bool { return len(s.sent.Counts) > 0 }) &&
-		!slices.ContainsFunc(p.seen.Events, func(e record.Event) bool { return e.Kind == record.Renumbered }) {
-		p.breach("events renumbered", "%s %s: no count has changed", p.relay.Name, v.track)
+	if p.logf("%s %s: condition %d: %s", p.relay.Name, v.track, c, detail); c == port.Renumbered {
+		p.breach("events renumbered", "%s %s: %s", p.relay.Name, v.track, detail)
 	}
 }
 
@@ -83,26 +78,6 @@ func (v *eventViewer) Deliver(g *media.Group) {
 		p.breach("event stale", "%s: %s is %v old", p.relay.Name, e.what, age)
 	}
 	v.had[e.what], v.last, v.next, v.ended = true, e, g.Seq+1, false
-	if v.track == captionTrack {
-		v.passOver(from, e)
-	}
-}
-
-// passOver notes the captions that can no longer come, since numbers only rise: those before a delivered one
-// that its source never sent, at the sources that were out of this relay's reach.
-func (v *eventViewer) passOver(from *source, delivered *event) {
-	p := v.pictures
-	for _, s := range p.sources {
-		if at, parted := s.events.parted[p.relay]; !parted || p.Elapsed()-at > recovery {
-			continue
-		}
-		for _, e := range s.events.made {
-			if e.track == captionTrack && e.seq < delivered.seq && p.Elapsed()-e.due < v.budget &&
-				!slices.ContainsFunc(from.events.made, func(own *event) bool { return own.what == e.what && own.sent }) {
-				v.passed[e] = true
-			}
-		}
-	}
 }
 
 // sleptThrough reports whether the relay was paused while an event might still wait for the standby, and until it was stale.
@@ -111,29 +86,6 @@ func (v *eventViewer) sleptThrough(e *event) bool {
 	return slices.ContainsFunc(p.plan.Faults, func(f *plan.Fault) bool {
 		return f.Do == scenario.Pause && slices.Contains(f.Relays, slices.Index(p.relays, p.relay)) && f.At < e.due+dating.UnknownSkew && f.Undo > e.due+v.budget
 	})
-}
-
-// recovery is the time that P2 allows a source that has just come within reach.
-const recovery = 3 * time.Second
-
-// surveyReach notes the relays that no sound links join to the source's.
-func (s *source) surveyReach() {
-	reached := []*simnet.Host{s.host.Host}
-	for i := 0; i < len(reached); i++ {
-		for _, l := range s.Links {
-			if slices.Contains(l.Hosts[:], reached[i]) && l.Working() && l.Up() && !l.Slow() && !slices.Contains(reached, l.Other(reached[i])) {
-				reached = append(reached, l.Other(reached[i]))
-			}
-		}
-	}
-	if s.events.parted == nil {
-		s.events.parted = map[*relay]time.Duration{}
-	}
-	for _, r := range s.relays {
-		if !slices.Contains(reached, r.Host) {
-			s.events.parted[r] = s.Elapsed()
-		}
-	}
 }
 
 // check demands the events of every group of pictures that came on time, as that group's source sent them, and a state as new as the last.
@@ -151,7 +103,7 @@ func (v *eventViewer) check() {
 		for _, e := range from.events.made {
 			switch {
 			case e.track != v.track || e.group != int(shown.Group) || !e.sent || e.due < p.seen.From:
-			case v.track != scoreTrack && !v.had[e.what] && (v.passed[e] || v.sleptThrough(e)):
+			case v.track != scoreTrack && !v.had[e.what] && v.sleptThrough(e):
 				p.result.ExcusedEvents++
 			case v.track != scoreTrack && !v.had[e.what]:
 				p.breach("event lost", "%s: %s, which %s sent at %v", p.relay.Name, e.what, from.Name, e.due)

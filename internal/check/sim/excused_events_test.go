@@ -8,7 +8,6 @@ import (
 
 // losesNoEvent allows none of the losses that the judge excuses.
 func losesNoEvent(t *testing.T, text string) {
-	knownbug.Always(t, `events lost: [12]\b`)
 	if r := pass(t, text); r.ExcusedEvents > 0 {
 		t.Errorf("events lost: %d", r.ExcusedEvents)
 	}
@@ -38,6 +37,7 @@ faults:
 }
 
 func TestACaptionComesWithItsPicturesThoughItsEdgeThenPauses(t *testing.T) {
+	knownbug.Always(t, `events lost: [12]\b`)
 	losesNoEvent(t, `
 events: true
 mesh:

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // The sweeps with events and mixed sources found these.
@@ -297,7 +295,6 @@ faults:
 }
 
 func TestTheFirstCaptionAfterARenumberingComes(t *testing.T) {
-	knownbug.Always(t, `event lost at .* caption 126`)
 	if r, err := Run("scenario", `
 events: true
 mesh:
@@ -322,7 +319,6 @@ faults:
 }
 
 func TestACueOfANewCountsFirstGroupComesBesideAStalledSource(t *testing.T) {
-	knownbug.Always(t, `event lost at .* cue 61`)
 	if r, err := Run("scenario", `
 events: true
 mesh:

@@ -16,9 +16,6 @@ const surveyEvery = 100 * time.Millisecond
 func (w *world) survey() {
 	now := w.Elapsed()
 	for _, s := range w.sources {
-		if w.plan.Events && s.host != nil {
-			s.surveyReach()
-		}
 		for t := range s.tracks {
 			healthy := s.healthy(t)
 			if !healthy {

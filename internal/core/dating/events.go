@@ -55,13 +55,9 @@ func (e *Edge) shareLateness(now time.Time) {
 	}
 }
 
-// eventBorn returns when an event began. The active source's report may show that another's copy is late.
+// eventBorn returns when an event began.
 func (e *Edge) eventBorn(c *Feed, g *feed.Copy) time.Time {
-	born := c.Birth(g).Add(-c.Report.Lag - e.eventLag(c))
-	if lead := e.active; lead != nil && lead.Live() && lead.Source.Name != c.Source.Name && lead.Report.Head >= g.Seq && lead.Report.Born.Before(born) {
-		return lead.Report.Born
-	}
-	return born
+	return c.Birth(g).Add(-c.Report.Lag - e.eventLag(c))
 }
 
 // eventLag returns how much later than their dates c's events are.

@@ -9,6 +9,7 @@ import (
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/event"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -16,17 +17,14 @@ import (
 // Events are small and can't wait for a hedge, so every route carries them. Each route brings its source's in the
 // order in which they were sent. The lead's are delivered at once, and another source's once the lead has had time to send them.
 //
-// An event is known by its number. A cue is known by what it says, since its number depends on
-// the other cues that its source has seen. That number is raised if it has been used.
+// Package event says which of them viewers have had. An event keeps its source's number, unless that has been passed.
 
 // events is what a track of events has delivered.
 type events struct {
-	ledger ledger
-	former ledger      // of the earlier counts
-	newest time.Time   // the latest birth among them
-	kin    []wire.Life // the connections that have been seen to use these numbers
-	since  time.Time   // those born before this belong to an earlier count,
-	heirs  []wire.Life // but for the cues of these connections, which had other counts
+	ledger event.Ledger
+	byOne  bool      // the last two had consecutive numbers, so that a gap shows a loss
+	floor  media.Seq // above them
+	raised media.Seq // by how much the lead's last number was
 }
 
 func (s *Splicer) holdsCues() bool { return s.track == catalog.CueTrack }
@@ -36,30 +34,18 @@ func (s *Splicer) stepEvents(now time.Time) {
 	if s.active == nil {
 		return
 	}
-	if s.output.Started && len(s.events.ledger) == 0 { // those delivered so far were not known for events
-		s.events.since = s.output.Last.Born.Add(time.Millisecond)
-	}
 	s.edge.NoteBeats(now)
 	s.follow(now)
 	s.followPath(now)
 	s.goToLead(now)
-	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) || s.awaitsFirstPictures(now) {
+	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
 		return
 	}
 	s.edge.Compare(now)
-	if g := s.startsAfresh(now); g != nil {
-		born := s.bornOf(s.active, g)
-		if s.renumber(now, s.active, s.whyRenumbered(g.Seq)); born.Before(s.events.since) {
-			s.events.since = born
-		}
-	}
-	for _, c := range s.candidates {
-		s.compareCounts(c)
-	}
+	s.hearEvents()
 	for next := s.nextEvent(now); next.group != nil; next = s.nextEvent(now) {
 		s.deliverEvent(now, next.route, next.group)
 	}
-	s.noteKin()
 	s.streamEvent(now)
 	if s.keepWitness(now); s.lacksPath(now) {
 		s.failover.helpless = cmp.Or(s.failover.helpless, now)
@@ -69,14 +55,42 @@ func (s *Splicer) stepEvents(now time.Time) {
 	}
 }
 
-// awaitsFirstPictures reports whether the lead has yet to be chosen from sources that are out of step.
-// The events of one that is not chosen would use up the other's numbers.
-func (s *Splicer) awaitsFirstPictures(now time.Time) bool {
-	if s.output.Started || s.holdsCues() || !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Live() && c.Astray }) {
-		return false
+// hearEvents enters the routes' copies in the ledger, as soon as their first frames say what they are.
+func (s *Splicer) hearEvents() {
+	l, floor := &s.events.ledger, s.output.Floor()
+	l.Begun = s.created
+	l.Forget(latest(s.channel.renumbers, s.condition.endedAt).Add(-s.budget))
+	for _, c := range s.candidates {
+		for _, g := range c.Hold.Copies() {
+			if e := s.eventOf(c, g); e != nil {
+				l.Redate(e, s.bornOf(c, g), c.Birth(g))
+			} else if g.Whole || !g.Dead && len(g.Frames) > 0 {
+				if e = s.describeEvent(c, g); l.Hear(e) && floor != s.events.floor && g.Seq < floor {
+					l.Give(e) // the track was not yet known for one of events
+				}
+			}
+		}
 	}
-	track := s.channel.leadTrack(now)
-	return track != nil && track.output.Count == nil && !s.passed(now, s.created.Add(s.budget/2))
+	s.events.floor = floor
+}
+
+func (s *Splicer) describeEvent(c *candidate, g *feed.Copy) *event.Event {
+	e := &event.Event{Sender: c.sender(g.Life), Joined: c.created, Source: c.Source.Name, Seq: g.Seq, Born: s.bornOf(c, g), Made: c.Birth(g)}
+	if len(g.Frames) > 0 {
+		stamp, payload, _ := g.Frames[0].Split()
+		e.Stamp = media.TimeOf(stamp, max(c.Report.Timescale, 1))
+		e.Says(payload, s.holdsCues())
+	}
+	return e
+}
+
+func (c *candidate) sender(life wire.Life) event.Sender {
+	return event.Sender{Relay: c.Source.Ingress, Serial: uint64(life)}
+}
+
+// eventOf returns nil for a copy that is not in the ledger.
+func (s *Splicer) eventOf(c *candidate, g *feed.Copy) *event.Event {
+	return s.events.ledger.Find(c.sender(g.Life), g.Seq)
 }
 
 // goToLead makes the lead's route the active one, or else the best that runs.
@@ -111,19 +125,12 @@ func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
 	if !c.Aligned() || s.holdsCues() && s.hasOtherFeed(now, c) {
 		return nil
 	}
-	copies := c.Hold.Copies()
-	for !s.holdsCues() && len(copies) > 0 && s.numberOf(c, copies[0]) < s.output.Floor() {
-		copies = copies[1:]
-	}
-	c.spent = slices.DeleteFunc(c.spent, func(g *feed.Copy) bool { return c.Hold.Copy(g.Seq) != g })
-	for _, g := range copies {
-		if g.Dead || slices.Contains(c.spent, g) || !g.Whole && (g.Life != c.Report.Life || !c.Live() || s.wholeElsewhere(c, g)) {
-			continue
-		}
-		switch born := s.bornOf(c, g); {
-		case !s.fresh(now, born) || born.Before(s.events.since) && !slices.Contains(s.events.heirs, g.Life) || s.sound.Refuses(s.channel.Names(), c.Source, g):
-		case g.Whole && (s.isRepeat(c, g) || s.outrunsLead(c, g)):
-			c.spent = append(c.spent, g)
+	for _, g := range c.Hold.Copies() {
+		switch e := s.eventOf(c, g); {
+		case g.Dead || (g.Whole || len(g.Frames) > 0) && !s.events.ledger.IsNew(e):
+		case !g.Whole && (g.Life != c.Report.Life || !c.Live() || s.wholeElsewhere(c, g)):
+		case !s.fresh(now, s.bornOf(c, g)) || s.sound.Refuses(s.channel.Names(), c.Source, g):
+		case e != nil && (s.isOutOfTurn(now, c, e) || s.events.ledger.IsOverruled(e, !s.leads(c) && s.runs(s.active))):
 		default:
 			return g
 		}
@@ -151,55 +158,18 @@ func (s *Splicer) hasOtherFeed(now time.Time, c *candidate) bool {
 	})
 }
 
-// outrunsLead reports whether a cue is far ahead of the running lead's times. Only that shows the other feed of a source that has yet to send a picture.
-func (s *Splicer) outrunsLead(c *candidate, g *feed.Copy) bool {
-	if !s.holdsCues() || s.leads(c) || !s.runs(s.active) {
+// isOutOfTurn reports whether a standby's event can't be one that the running lead has left out. A cue that is far ahead
+// of the lead's times is of another feed. A number that the lead has passed is a late copy's, until the two are seen to agree.
+func (s *Splicer) isOutOfTurn(now time.Time, c *candidate, e *event.Event) bool {
+	lead := &s.active.Report
+	if s.leads(c) || !s.runs(s.active) {
 		return false
 	}
-	for _, old := range slices.Backward(s.events.ledger) {
-		if old.life == s.active.Report.Life && old.source == s.active.Source.Name {
-			e := s.entryOf(c, g)
-			return e.isCue && old.isCue && e.stamp-old.stamp > e.born.Sub(old.born)+media.MaxBudget
-		}
+	if !e.IsCue() {
+		return e.Seq <= lead.Head && now.Sub(lead.Born) < media.MaxBudget && !s.events.ledger.Agree(e.Sender, s.active.sender(lead.Life))
 	}
-	return false
-}
-
-// isRepeat reports whether viewers have had an event, though its number doesn't say so. Sources that count
-// in their own ways each send it at about the same time, under a number that the other doesn't have.
-func (s *Splicer) isRepeat(c *candidate, g *feed.Copy) bool {
-	if len(s.events.former) > 0 && s.events.former.hasSent(s.entryOf(c, g)) {
-		return true
-	}
-	if s.holdsCues() {
-		return s.events.ledger.hasCue(s.entryOf(c, g))
-	}
-	if s.echoes(c, g) || slices.ContainsFunc(s.events.ledger, func(old entry) bool { return old.life == g.Life && old.source == c.Source.Name && old.seq == g.Seq }) {
-		return true
-	}
-	if s.leads(c) || s.countsApart(c) || g.Seq == s.output.Floor() {
-		return false
-	}
-	born := s.bornOf(c, g)
-	for _, old := range s.events.ledger {
-		if old.source != c.Source.Name && old.seq >= c.paired && born.Sub(old.born).Abs() <= unknownSkew && c.Hold.Copy(old.seq) == nil {
-			c.paired = old.seq + 1
-			return true
-		}
-	}
-	return false
-}
-
-// echoes reports whether a whole copy says what another source's event said at that time, under a number that c doesn't use for it.
-func (s *Splicer) echoes(c *candidate, g *feed.Copy) bool {
-	born := s.bornOf(c, g)
-	return slices.ContainsFunc(s.events.ledger, func(old entry) bool {
-		if old.source == c.Source.Name || old.seq == g.Seq || born.Sub(old.born).Abs() > unknownSkew || s.entryOf(c, g).sum != old.sum {
-			return false
-		}
-		own := c.Hold.Copy(old.seq)
-		return own == nil || own.Whole && s.entryOf(c, own).sum != old.sum
-	})
+	old := s.events.ledger.Last(s.active.sender(lead.Life))
+	return old != nil && old.IsCue() && e.Stamp-old.Stamp > e.Born.Sub(old.Born)+media.MaxBudget
 }
 
 // nextEvent returns the copy to deliver now, if there is one.
@@ -216,7 +186,7 @@ func (s *Splicer) nextEvent(now time.Time) choice {
 		}
 	}
 	switch {
-	case other.group != nil && other.group.Whole && s.leadLacks(now, own.group, other):
+	case other.group != nil && other.group.Whole && s.leadLacks(now, own, other):
 		return other
 	case own.group != nil && own.group.Whole && !s.awaitsPartner(now, own):
 		return own
@@ -224,16 +194,15 @@ func (s *Splicer) nextEvent(now time.Time) choice {
 	return choice{}
 }
 
-// leadLacks reports whether another source's event is to be delivered before own, which is the lead's next or nil.
-func (s *Splicer) leadLacks(now time.Time, own *feed.Copy, other choice) bool {
+// leadLacks reports whether another source's event is to be delivered before own, which is the lead's next if it has one.
+func (s *Splicer) leadLacks(now time.Time, own, other choice) bool {
 	c, g := other.route, other.group
-	if own != nil && own.Whole {
-		// Only a source that counts as the lead does can show that the lead has left one out.
-		return s.numberOf(c, g) < own.Seq && (s.holdsCues() || s.countsApart(c) || g.Seq == s.output.Floor() && s.output.Started || c.Hold.Copy(own.Seq) != nil)
+	if own.group != nil && own.group.Whole {
+		return s.events.ledger.Precedes(s.eventOf(c, g), s.eventOf(own.route, own.group))
 	}
 	from := g.Grew
-	if own != nil {
-		from = latest(from, own.Grew)
+	if own.group != nil {
+		from = latest(from, own.group.Grew)
 	}
 	return !s.runs(s.active) || s.passed(now, from.Add(trailsBy(s.active, c)))
 }
@@ -242,12 +211,11 @@ func (s *Splicer) leadLacks(now time.Time, own *feed.Copy, other choice) bool {
 // Its own may be just behind too: a link that has been slow sends the newest first.
 func (s *Splicer) awaitsPartner(now time.Time, own choice) bool {
 	g := own.group
-	if s.holdsCues() || !s.events.ledger.countsByOne() || g.Seq <= s.output.Floor() {
+	if s.holdsCues() || !s.events.byOne || g.Seq+s.events.raised <= s.output.Floor() {
 		return false
 	}
 	return !s.passed(now, g.Grew.Add(firstTransit)) || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		reaches := func(its *feed.Copy) bool { return s.numberOf(c, its) >= g.Seq }
-		return !s.leads(c) && s.runs(c) && !slices.ContainsFunc(c.Hold.Copies(), reaches) && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
+		return !s.leads(c) && s.runs(c) && s.events.ledger.CopyOf(s.eventOf(own.route, g), c.sender(c.Report.Life)) == nil && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
 	})
 }
 
@@ -261,40 +229,17 @@ func trailsBy(c, other *candidate) time.Duration {
 }
 
 func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
-	e := s.entryOf(c, g)
-	if s.events.ledger.add(e); !slices.Contains(s.events.kin, g.Life) && !s.countsApart(c) {
-		s.events.kin = []wire.Life{g.Life}
+	l, e, o := &s.events.ledger, s.eventOf(c, g), &s.output
+	seq := max(g.Seq, o.Floor())
+	if s.leads(c) {
+		s.events.raised = seq - g.Seq
+	} else if lead := l.Last(s.active.sender(s.active.Report.Life)); lead != nil && s.runs(s.active) && l.CountApart(e, lead) {
+		seq = o.Floor() // it fills a gap in the lead's count
 	}
-	s.events.newest = latest(s.events.newest, e.born)
-	if s.holdsCues() {
-		c.spent = append(c.spent, g)
-	}
-	if seq := max(s.numberOf(c, g), s.output.Floor()); seq != g.Seq {
-		renumbered := *g
-		renumbered.Seq, g = seq, &renumbered
-	}
-	s.deliver(now, c, g)
-}
-
-// noteKin finds the sources that sent the last event too, under its number or another.
-func (s *Splicer) noteKin() {
-	e := &s.events
-	if len(e.ledger) == 0 {
-		return
-	}
-	last := &e.ledger[len(e.ledger)-1]
-	for _, c := range s.candidates {
-		r := &c.Report
-		if !c.Live() || r.Born.Sub(last.born).Abs() > unknownSkew {
-			continue
-		}
-		if g := c.Hold.Copy(r.Head); g != nil && g.Whole && !s.holdsCues() && c.unlike != last.life && s.echoes(c, g) && !e.ledger.hasCopy(s.entryOf(c, g)) {
-			c.unlike, e.kin = last.life, slices.DeleteFunc(e.kin, func(life wire.Life) bool { return life == r.Life })
-		}
-		if r.Head == last.seq && c.unlike != last.life && !s.countsApart(c) && !slices.Contains(e.kin, r.Life) {
-			e.kin = append(e.kin[max(len(e.kin)-maxRemembered, 0):], r.Life)
-		}
-	}
+	s.events.byOne = o.Started && seq == o.Floor()
+	l.Give(e)
+	s.deliver(now, c, g, seq)
+	s.events.floor = o.Floor()
 }
 
 // streamEvent shows the sink the lead's unfinished event.
@@ -304,48 +249,9 @@ func (s *Splicer) streamEvent(now time.Time) {
 		s.describe(c)
 	}
 	if g := s.waiting(now, c); g != nil && !g.Whole && !s.holdsCues() && s.condition.now <= port.CutOff {
-		s.output.show(s.sink, c, g, s.bornOf(c, g))
+		s.output.show(s.sink, c, g, max(g.Seq, s.output.Floor()), s.bornOf(c, g))
 	} else {
 		s.output.cut(s.sink)
-	}
-}
-
-// startsAfresh returns an event of the lead's that is new, and whose number can't follow those delivered, or nil.
-func (s *Splicer) startsAfresh(now time.Time) *feed.Copy {
-	c, l := s.active, s.events.ledger
-	// A source that stands in for the lead has its turn only once that is lost.
-	if len(l) == 0 || !c.Aligned() || c.Source.Name != s.following.lead &&
-		slices.ContainsFunc(s.candidates, func(lead *candidate) bool { return lead.Source.Name == s.following.lead && lead.Live() }) {
-		return nil
-	}
-	copies, last := c.Hold.Copies(), &l[len(l)-1]
-	for i, g := range copies {
-		if !g.Whole || g.Life != c.Report.Life || g.Seq >= s.output.Floor() || slices.Contains(s.events.kin, g.Life) {
-			continue
-		}
-		// Within the skew, only its place after the last one that was delivered shows that it is new.
-		next := c.unlike == last.life && i > 0 && copies[i-1].Whole && s.entryOf(c, copies[i-1]).sum == last.sum && !s.echoes(c, g)
-		if born := s.bornOf(c, g); !next && !born.After(s.events.newest.Add(unknownSkew)) || !s.fresh(now, born) {
-			continue
-		}
-		// A cue's number is raised, unless the channel's times have gone back.
-		if e := s.entryOf(c, g); !l.hasEvent(c, e) && (!e.isCue || last.stamp-e.stamp > media.MaxBudget && !l.hasCue(e)) {
-			return g
-		}
-	}
-	return nil
-}
-
-// followRenumbering starts a track of events again with its channel, unless the connection that supplied it goes on.
-func (s *Splicer) followRenumbering(now time.Time) {
-	l := s.events.ledger
-	if len(l) > 0 && s.active != nil && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return s.runs(c) && c.Report.Life == l[len(l)-1].life }) {
-		s.renumber(now, s.active, "the channel's group numbers have started again")
-		for _, c := range s.candidates {
-			if s.holdsCues() && c.Live() && c.Astray && !slices.ContainsFunc(l, func(old entry) bool { return old.life == c.Report.Life && s.fresh(now, old.born) }) {
-				s.events.heirs = append(s.events.heirs, c.Report.Life)
-			}
-		}
 	}
 }
 
@@ -377,7 +283,7 @@ func (s *Splicer) eventsRest(now time.Time) bool {
 	unwatched := lead == nil && slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Report.Beat != wire.Beat{} && c.Usable() })
 	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
 		missed := c.Live() && c.Clock != nil && now.Sub(c.DoneAt) < unavailableAfter-workingSlack && c.Report.Born.After(s.created) &&
-			c.DoneAt.After(s.output.At.Add(media.DefaultBudget)) && !slices.Contains(c.spent, c.Hold.Copy(c.Report.Head))
+			c.DoneAt.After(s.output.At.Add(media.DefaultBudget)) && !s.events.ledger.Find(c.sender(c.Report.Life), c.Report.Head).Had()
 		// A source with no media of its own can show only that it is connected, so it goes by the channel's.
 		beside := c.Live() && c.Report.Beat == wire.Beat{} && (unwatched || lead != nil && lead.flows(now) && lead.output.Count.Source.Name != c.Source.Name)
 		return (c.Report.Rests || beside) && s.runs(c) && !missed

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
-	"github.com/hitless/hitless/internal/format/media"
 )
 
 // countIsGone reports whether no source is left that could go on with the numbers delivered:
@@ -50,31 +49,10 @@ func (s *Splicer) awaitsRival(now time.Time, c *candidate) bool {
 		!s.passed(now, c.Clock.Appeared.Add(endedAfter))
 }
 
-// renumberMedia starts the track again with a new count, and the channel's events with it if they follow this track.
+// renumberMedia starts the track again with a new count.
 func (s *Splicer) renumberMedia(now time.Time) {
 	c := s.bestProgressing(now, s.candidates)
-	if s.renumber(now, c, s.whyRenumbered(c.Clock.Seq)); s.channel.leadTrack(now) == s {
-		for _, sibling := range s.channel.tracks {
-			sibling.followRenumbering(now)
-		}
-	}
-}
-
-func (s *Splicer) whyRenumbered(to media.Seq) string {
-	return fmt.Sprintf("group numbers went from %d to %d", s.output.Last.Seq, to)
-}
-
-// renumber starts the track again with c's count.
-func (s *Splicer) renumber(now time.Time, c *candidate, why string) {
-	s.setCondition(now, port.Renumbered, why)
-	former := s.events.former
-	for _, e := range s.events.ledger {
-		former.add(e)
-	}
-	s.events = events{former: former, since: s.events.newest.Add(unknownSkew)}
-	for _, other := range s.candidates {
-		other.paired = 0
-	}
+	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.Last.Seq, c.Clock.Seq))
 	s.output, s.resumesAt = output{info: s.output.info}, nil
 	s.edge.Recount(now, c.Feed)
 	s.active, s.switchFrom, s.condition.since, s.channel.renumbers = c, nil, now, now
