@@ -12,4 +12,4 @@ In six runs of eight, 1 to 7 of them froze, and up to 4 skipped. In five the edg
 **Tried, and undone.** Segments waited in line, for 1 s at most, until the port had carried all that it was given. In six runs nobody froze or skipped, and the pace stayed at 95 Mbit/s. The median segment took 53 ms in place of 20.
 But a segment was booked before it was written. One client that asked 40 times a second and read nothing made everybody's take 1.07 s in place of 0.08, and ffmpeg fell 6 s behind in 40.
 
-**Test.** None. The virtual world has no HLS players.
+**Test.** `TestDrillsWithHLSViewers/rush`, in `internal/check/world`, is expected to fail. Its players join within 0.2 s, and so ask together. [Spread over 8 s](../hls-viewers.md#what-it-found) they now harm nobody.

@@ -24,3 +24,5 @@ So does an older relay with a channel that nobody was watching, so the relays mu
 |---|---|
 | 503 to any request with `Via` | A cache with one relay, or with all of them cut off, would hand players errors for gaps. nginx also counts a 503 against the whole relay, and would move or refuse its other channels. |
 | Fail `/readyz` | A relay that is cut off may have a source of its own, and the last two relays of a mesh would both be taken out. |
+
+**With no cache.** This is open. A steered hls.js leaves at the first gap, but Shaka leaves a relay only if a request fails. `TestDrillsWithHLSViewers/edge-cut-off` shows that with its model, and is expected to fail.

@@ -116,11 +116,30 @@ func TestDrillReadsItsScenarioOnce(t *testing.T) {
 	}
 }
 
-// The parts share nothing but their arguments, as on separate machines.
 func TestDrillInSeparateParts(t *testing.T) {
 	t.Parallel()
-	scenario, binary, dir := ciScenarios+"kill-ingress.yaml", meshtest.Binary(t), t.TempDir()
-	hosts := make([]string, 6)
+	report := runInParts(t, ciScenarios+"kill-ingress.yaml", 6)
+	requireHeld(t, report)
+	if report.Viewers != 15 || report.Sources != 10 || len(report.Relays) != 6 {
+		t.Errorf("want all 15 viewers, 10 sources and 6 relays:\n%v", report)
+	}
+}
+
+func TestDrillSteersHLSViewersFromARelayThatCrashes(t *testing.T) {
+	t.Parallel()
+	report := runInParts(t, "../../scenarios/hls/edge-crash.yaml", 4)
+	requireHeld(t, report)
+	moved := slices.ContainsFunc(report.HLS.Strikes, func(s judge.Strike) bool { return s.Fault == "crash" && s.Samples > 0 })
+	if report.Viewers != 128 || !moved || report.HLS.Froze+report.HLS.Skipped > 0 {
+		t.Errorf("want all 128 viewers, some on HLS at the relay that crashed, and none of those harmed:\n%v", report)
+	}
+}
+
+// runInParts runs a drill's parts with nothing in common but their arguments, as on separate machines.
+func runInParts(t *testing.T, scenario string, relays int) *judge.Report {
+	t.Helper()
+	binary, dir := meshtest.Binary(t), t.TempDir()
+	hosts := make([]string, relays)
 	for i := range hosts {
 		addr, claim, err := localmesh.ReserveAddr()
 		if err != nil {
@@ -152,9 +171,5 @@ func TestDrillInSeparateParts(t *testing.T) {
 			t.Fatalf("%v:\n%s", err, process.Log())
 		}
 	}
-	report := runDrill(t, "judge", scenario, dir)
-	requireHeld(t, report)
-	if report.Viewers != 15 || report.Sources != 10 || len(report.Relays) != 6 {
-		t.Errorf("want all 15 viewers, 10 sources and 6 relays:\n%v", report)
-	}
+	return runDrill(t, "judge", scenario, dir)
 }

@@ -1,5 +1,5 @@
 // hls.js on ?url=, with its defaults or, given &impatient, with the manual's settings for a relay that goes silent.
-// &language= is the viewer's choice.
+// &language= is the viewer's choice. With &later it waits for the event go.
 import Hls from "hls.js";
 
 const query = new URLSearchParams(location.search);
@@ -7,6 +7,7 @@ const policy = { default: { maxTimeToFirstByteMs: 1500, maxLoadTimeMs: 20_000, t
 const lang = query.get("language");
 const hls = new Hls({ ...(query.has("impatient") ? { playlistLoadPolicy: policy, fragLoadPolicy: policy } : {}), ...(lang ? { audioPreference: { lang } } : {}) });
 hls.on(Hls.Events.ERROR, (_, { details, fatal }) => console.log(`hls.js: ${details}${fatal ? ", fatal" : ""}`));
+if (query.has("later")) await new Promise((go) => addEventListener("go", go));
 hls.loadSource(query.get("url") ?? "");
 document.querySelectorAll("video").forEach((video) => hls.attachMedia(video));
 

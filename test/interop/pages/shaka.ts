@@ -1,5 +1,5 @@
 // Shaka on ?url=, with its defaults or, given &impatient, with the manual's settings for a relay that goes silent.
-// &retrying adds its setting for an outage, and &language= is the viewer's choice.
+// &retrying adds its setting for an outage, and &language= is the viewer's choice. With &later it waits for the event go.
 import shaka from "shaka-player";
 
 const query = new URLSearchParams(location.search);
@@ -11,5 +11,6 @@ const language = query.get("language");
 if (language) player.configure({ preferredAudio: [{ language }] });
 player.addEventListener("error", (event) => console.log(`Shaka: ${JSON.stringify((event as CustomEvent).detail)}`));
 for (const video of document.querySelectorAll("video")) await player.attach(video);
+if (query.has("later")) await new Promise((go) => addEventListener("go", go));
 await player.load(query.get("url") ?? "");
 document.documentElement.dataset.language = player.getAudioTracks().find(({ active }) => active)?.language;

@@ -19,7 +19,7 @@ func (t *trial) fileHarm(o outcome, what record.Trouble) {
 	course, gap := t.course(o.group)
 	t.record.AddHarm(record.Harm{
 		HarmKey: record.HarmKey{
-			Second: int(o.due / time.Second), Relay: t.world.Relays[o.relay].Name, Transport: t.Viewer.Transport.String(),
+			Second: int(o.due / time.Second), Relay: t.world.Relays[o.relay].Name, Transport: cmp.Or(t.Viewer.Player, t.Viewer.Transport.String()),
 			Stock: t.Viewer.Stock, Hottest: t.Viewer.Audience.IsHottest(t.Channel), Course: course,
 		},
 		Skipped: what.Skipped, Froze: what.Froze, Gap: gap.Round(time.Millisecond),

@@ -191,7 +191,7 @@ func (t *trial) checkSignals() {
 				since, told = e.At, false
 			}
 		case record.Refused:
-			if t.Viewer.Stock && e.At <= t.admitted { // its application reads the code
+			if (t.Viewer.Stock || t.Viewer.Player != "") && e.At <= t.admitted { // its application reads the code
 				wait(e.At)
 				told = true
 			}

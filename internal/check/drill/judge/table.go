@@ -32,7 +32,7 @@ func (r *Report) String() string {
 	if l := r.Links; l.Bytes > 0 {
 		fmt.Fprintf(&b, "%.1f MB between relays; the peak was %.1f Mbit/s on %s, at %.1fs\n", float64(l.Bytes)/1e6, l.Peak/1e6, r.BusiestLink, l.PeakAt.Seconds())
 	}
-	for _, section := range []func() []string{r.timelineRows, r.spotRows, r.harmRows, r.hitRows, r.targetRows, r.relayRows, r.asideRows, r.promiseRows} {
+	for _, section := range []func() []string{r.timelineRows, r.spotRows, r.harmRows, r.hitRows, r.hlsRows, r.targetRows, r.relayRows, r.asideRows, r.promiseRows} {
 		if rows := section(); len(rows) > 1 {
 			table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 			_, _ = table.Write([]byte("\n" + strings.Join(rows, "\n") + "\n")) // a Builder takes everything

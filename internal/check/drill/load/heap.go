@@ -34,7 +34,9 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 			if v.Transport.OverQUIC() {
 				each = quicMemory
 			}
-			if spare := v.Audience.Spare; !v.Stock && len(v.Relays) > 1 && (spare == nil || *spare) {
+			if v.Player != "" {
+				each *= 4 // for its connections
+			} else if spare := v.Audience.Spare; !v.Stock && len(v.Relays) > 1 && (spare == nil || *spare) {
 				each += parkedMemory
 			}
 			// In a burst, up to half of the groups have come and are not yet checked.

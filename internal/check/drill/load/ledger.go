@@ -13,6 +13,7 @@ import (
 type ledger struct {
 	judge  *judge.Judge
 	length time.Duration // of the drill
+	bodies bodies
 
 	mu     sync.Mutex
 	steps  record.Timeline // only the dials

@@ -133,10 +133,16 @@ func (m *Mesh) live(ctx context.Context, s *plan.Source, n int, life plan.Life) 
 	running.Go(func() {
 		m.Clock.Follow(alive, pauses(s, life), func(_ *plan.Fault, undo bool) { wire.gate.Shut(undo) })
 	})
-	for i, name := range s.Channel.Tracks {
-		if f := s.FaultAt(life.From, scenario.Omit); f != nil && f.Covers(name) {
-			continue
+	tracks := slices.Clone(s.Channel.Tracks)
+	if f := s.FaultAt(life.From, scenario.Omit); f != nil {
+		tracks = slices.DeleteFunc(tracks, f.Covers)
+	}
+	if s.Channel.CMAF {
+		if err := publishCatalog(publisher, s.Channel, tracks); err != nil {
+			return err
 		}
+	}
+	for _, name := range tracks {
 		cfg := client.TrackConfig{Name: name, Timescale: timescale, Period: s.Channel.Group}
 		if s.Guessed {
 			cfg.Period = 0
@@ -145,7 +151,7 @@ func (m *Mesh) live(ctx context.Context, s *plan.Source, n int, life plan.Life) 
 		if err != nil {
 			return err
 		}
-		label := probe.Label{Channel: uint32(s.Channel.Index), Track: uint8(i), Source: uint8(s.Rank), Life: uint16(n)}
+		label := probe.Label{Channel: uint32(s.Channel.Index), Track: uint8(slices.Index(s.Channel.Tracks, name)), Source: uint8(s.Rank), Life: uint16(n)}
 		running.Go(func() { m.emit(alive, s, life.From, track, label) })
 	}
 	select {
@@ -192,7 +198,11 @@ func (m *Mesh) emit(ctx context.Context, s *plan.Source, from time.Duration, tra
 				_ = track.Begin(seq)
 			}
 			timestamp := time.Duration(seq)*c.Group + s.Nominal(group, frame) - s.Nominal(group, 0)
-			_ = track.Write(timestamp.Microseconds(), label.Frame(c, frame, m.latest()))
+			payload := label.Frame(c, frame, m.latest())
+			if c.CMAF {
+				payload = m.inCMAF(s, label, frame, timestamp, payload)
+			}
+			_ = track.Write(timestamp.Microseconds(), payload)
 			if frame == c.Frames-1 {
 				_ = track.Finish()
 			}

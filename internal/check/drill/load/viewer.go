@@ -35,6 +35,7 @@ type viewer struct {
 	line    *line  // nil if nothing ever slows or pauses it
 	address net.IP // where it must connect from, if it has a line of packets
 	ledger  *ledger
+	judge   func(*record.Subscription)
 
 	mu     sync.Mutex
 	tracks []*record.Subscription // of the channel now watched
@@ -63,7 +64,7 @@ func (m *Mesh) Viewers(ctx context.Context, shard plan.Shard, progress func(stri
 	}
 	progress(fmt.Sprintf("viewers %v: %d are ready", shard, len(all)))
 	for _, planned := range all {
-		v := &viewer{Mesh: m, Viewer: planned, line: lines[planned.Audience], ledger: book}
+		v := &viewer{Mesh: m, Viewer: planned, line: lines[planned.Audience], ledger: book, judge: book.judge.Subscription}
 		if m.Network != nil {
 			v.Home = m.Network.Viewer(planned)
 		} else if m.Homes && planned.Audience.Line != nil {
@@ -122,6 +123,8 @@ func (v *viewer) run(ctx context.Context) error {
 	connect := newLibraryPlayer
 	if v.Stock {
 		connect = newStockPlayer
+	} else if v.Player != "" {
+		connect = newHLSPage
 	}
 	p, err := connect(v)
 	if err != nil {
@@ -138,7 +141,7 @@ func (v *viewer) run(ctx context.Context) error {
 			// Those who stay to the end must not take the processor from each other.
 			v.Clock.Wait(ctx, min(stay.To+hindsight, v.Plan.Duration+Overrun/4))
 			for _, s := range tracks {
-				v.ledger.judge.Subscription(s)
+				v.judge(s)
 			}
 		})
 	}

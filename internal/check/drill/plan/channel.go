@@ -22,6 +22,7 @@ type Channel struct {
 	Index   int
 	Path    string
 	Phase   time.Duration
+	CMAF    bool // HLS viewers may watch it
 	Sources []*Source
 	Takes   []*Fault // in order of time
 }
@@ -46,7 +47,13 @@ func (c *Channel) FrameSizeIn(group, i int) int {
 }
 
 // GroupSize returns the sum of a group's frames' lengths.
-func (c *Channel) GroupSize() int { return c.FrameSize(0) + (c.Frames-1)*c.FrameSize(1) }
+func (c *Channel) GroupSize() int {
+	size := c.FrameSize(0) + (c.Frames-1)*c.FrameSize(1)
+	if c.CMAF {
+		size += c.Frames * fragmentSize
+	}
+	return size
+}
 
 // GroupAt returns the index of the group in progress at t, on the channel's
 // own clock, and how far through it t is.

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"slices"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -24,7 +23,7 @@ func (p *Plan) MeshFile() []byte {
 		}
 		for _, name := range c.Tracks {
 			kind := "video"
-			if strings.HasPrefix(name, "audio") {
+			if IsSound(name) {
 				kind = "audio"
 			}
 			tracks[name] = keys{"kind": kind, "frames": c.Frames}

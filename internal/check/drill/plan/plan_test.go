@@ -55,6 +55,8 @@ func TestMistakesNameTheirLine(t *testing.T) {
 		"viewers:\n  - count: 1\n    rate: 3Mb":                     `f.yaml:6: "3Mb" is not a rate`,
 		"viewers:\n  - count: 1\n    join: 5s..1s":                  `f.yaml:6: "5s..1s" is not a duration`,
 		"viewers:\n  - count: 1\n    at: [c]":                       `f.yaml:6: viewers.0.at: no relay or region is called "c"`,
+		"viewers:\n  - {hls: 60%, stock: 60%}":                      `f.yaml:5: viewers.0.hls: stock and hls add up`,
+		"viewers:\n  - {hls: 60%, player: vlc}":                     `f.yaml:5: viewers.0.player: must be hls.js or shaka`,
 		"viewers:\n  - count: -1":                                   `f.yaml:5: viewers.0.count: must be from 1`,
 		"faults:\n  - relays: [a]\n    do: stall":                   `f.yaml:6: faults.0.do: must be one of [kill`,
 		"faults:\n  - do: kill":                                     `f.yaml:5: faults.0.do: needs exactly one of`,

@@ -47,6 +47,7 @@ type Viewer struct {
 	Audience  *Audience
 	Relays    []int // its own, then its fallbacks
 	Stock     bool
+	Player    string // of HLS, if it has one
 	Transport Transport
 	Stays     []Stay
 }
@@ -79,6 +80,11 @@ func (p *Plan) addAudiences() error {
 		}
 		if a.channels, err = p.channelsNamed(key+".channels", a.Channels); err != nil {
 			return err
+		}
+		if a.HLS > 0 {
+			if err := p.packageChannels(key+".hls", a); err != nil {
+				return err
+			}
 		}
 		a.weigh()
 		p.setRedraw(a)
@@ -139,8 +145,16 @@ func (p *Plan) setRedraw(a *Audience) {
 func (p *Plan) Viewer(a *Audience, i int) *Viewer {
 	v := &Viewer{ID: a.First + i, Audience: a}
 	rng := p.random(streamViewer, v.ID)
-	v.Stock = rng.Float64() < float64(a.Stock)
 	switch draw := scenario.Share(rng.Float64()); {
+	case draw < a.Stock:
+		v.Stock = true
+	case draw < a.Stock+a.HLS/2:
+		v.Player = cmp.Or(a.Player, scenario.HLSJS)
+	case draw < a.Stock+a.HLS:
+		v.Player = cmp.Or(a.Player, scenario.Shaka)
+	}
+	switch draw := scenario.Share(rng.Float64()); {
+	case v.Player != "":
 	case draw < a.QUIC:
 		v.Transport = QUIC
 	case draw < a.QUIC+a.WebSocket:
@@ -148,7 +162,9 @@ func (p *Plan) Viewer(a *Audience, i int) *Viewer {
 	case draw < a.QUIC+a.WebSocket+a.WebTransport:
 		v.Transport = WebTransport
 	}
-	v.Relays = a.relays(i, rng)
+	if v.Relays = a.relays(i, rng); v.Player != "" && !p.Mesh.Public {
+		v.Relays = v.Relays[:1] // nothing steers it
+	}
 	leave := min(cmp.Or(a.Leave, p.Duration), p.Duration)
 	for at := a.Join.Draw(rng); at < leave; at = v.Stays[len(v.Stays)-1].To {
 		stay := Stay{p.pickChannel(a, i+len(v.Stays), v.Relays[0], rng), at, leave}

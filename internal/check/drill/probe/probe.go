@@ -3,6 +3,7 @@ package probe
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -87,8 +88,19 @@ func NewCheck(c *plan.Channel, track int, seq uint64) Check {
 	return Check{channel: c, track: track, seq: seq}
 }
 
-// Frame checks every byte of the next frame.
+// Frame checks every byte of the next frame or, in CMAF, of the next few.
 func (c *Check) Frame(b []byte) {
+	if c.channel.CMAF {
+		c.fragments(b)
+	} else {
+		c.frame(b)
+	}
+}
+
+// Fail gives the group a flaw, unless it has one.
+func (c *Check) Fail(flaw string) { c.flaw = cmp.Or(c.Flaw(), flaw) }
+
+func (c *Check) frame(b []byte) {
 	if c.flaw == "" {
 		c.flaw = c.inspect(b)
 	}

@@ -43,6 +43,8 @@ type Record struct {
 	WarmJoin    Histogram `json:"warm_join"`
 	ColdJoin    Histogram `json:"cold_join"`
 
+	HLS HLS `json:"hls,omitzero"`
+
 	Timeline Timeline        `json:"timeline"`
 	Spots    map[string]Spot `json:"spots"` // by relay
 	Aside    Aside           `json:"aside"`
@@ -228,6 +230,7 @@ func (r *Record) Merge(o *Record) {
 	r.Gaps.Merge(o.Gaps)
 	r.WarmJoin.Merge(o.WarmJoin)
 	r.ColdJoin.Merge(o.ColdJoin)
+	r.HLS.merge(o.HLS)
 	r.Timeline.Merge(o.Timeline)
 	for relay, spot := range o.Spots {
 		r.AddSpot(relay, spot)

@@ -109,6 +109,11 @@ func (c *checker) viewers(v *Viewers) {
 	between(c, "behind", v.Behind, 0, 1000)
 	c.require(v.Zipf >= 0 && v.Zipf <= 10, "zipf", "must be from 0 to 10")
 	c.require(v.QUIC+v.WebSocket+v.WebTransport <= 1, "quic", "quic, websocket and webtransport add up to more than 100%%")
+	c.require(v.Stock+v.HLS <= 1, "hls", "stock and hls add up to more than 100%%")
+	c.require(slices.Contains([]string{"", HLSJS, Shaka}, v.Player), "player", "must be %s or %s", HLSJS, Shaka)
+	c.require(v.HLS > 0 || v.Player == "", "player", "needs hls")
+	c.require(v.HLS > 0 || !v.Tuned, "tuned", "needs hls")
+	c.require(v.HLS == 0 || v.Behind == 0, "behind", "does not go with hls, whose players choose where to start")
 	c.require(v.QUIC+v.WebTransport == 0 || v.Rate == 0, "rate", "slows only TCP; use line instead")
 	if l := v.Line; l != nil {
 		between(c, "line.rtt", l.RTT, 0, 10*time.Second)

@@ -68,6 +68,7 @@ func (s *Scenario) CheckSimulated() error {
 	each(c, "viewers", s.Viewers, func(v *Viewers) {
 		refuse("line", v.Line != nil)
 		refuse("rate", v.Rate > 0)
+		refuse("hls", v.HLS > 0)
 		refuse("behind", v.Behind > 0)
 	})
 	each(c, "faults", s.Faults, func(f *Fault) {

@@ -158,7 +158,13 @@ type Viewers struct {
 	Outside Share `yaml:"outside,omitempty"`
 	// Stock is the share that speaks plain moq-lite, without the viewer library.
 	Stock Share `yaml:"stock,omitempty"`
-	// QUIC, WebSocket and WebTransport are the shares on those transports; the rest use TLS.
+	// HLS is the share that plays HLS, over HTTP/1.1.
+	HLS Share `yaml:"hls,omitempty"`
+	// Player is what they all have. Empty gives half of them each.
+	Player string `yaml:"player,omitempty"`
+	// Tuned gives their players the manual's settings for a relay that goes silent.
+	Tuned bool `yaml:"tuned,omitempty"`
+	// QUIC, WebSocket and WebTransport are the shares of the others on those transports; the rest use TLS.
 	QUIC         Share `yaml:"quic,omitempty"`
 	WebSocket    Share `yaml:"websocket,omitempty"`
 	WebTransport Share `yaml:"webtransport,omitempty"`
@@ -308,6 +314,12 @@ const Aftermath = 32 * time.Second
 
 // StarvePeriod is the cycle in which a starved relay runs and is stopped.
 const StarvePeriod = 200 * time.Millisecond
+
+// The players of HLS.
+const (
+	HLSJS = "hls.js"
+	Shaka = "shaka"
+)
 
 // How a source that fell behind recovers.
 const (

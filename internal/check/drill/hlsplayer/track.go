@@ -1,0 +1,223 @@
+package hlsplayer
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
+)
+
+// track is the picture or the sound. The load's lock guards it.
+type track struct {
+	index int
+	name  string
+	list  *list // the latest
+	next  uint64
+	begun bool // next is set
+}
+
+// list is a media playlist, and where it came from.
+type list struct {
+	playlist.Media
+	from *pathway
+}
+
+func (m *list) first() uint64 { return uint64(m.MediaSequence) }
+func (m *list) end() uint64   { return m.first() + uint64(len(m.Segments)) }
+
+func (m *list) target() time.Duration { return time.Duration(m.TargetDuration) * time.Second }
+
+// before returns the segment that plays some time before the end, or the first, and how far into it that is.
+func (m *list) before(back time.Duration) (number uint64, into time.Duration) {
+	for number = m.end(); number > m.first() && back > 0; number-- {
+		back -= m.Segments[number-1-m.first()].Duration
+	}
+	return number, max(0, -back)
+}
+
+// breach says how a playlist fails to follow on from the one before, as RFC 8216 section 6.2.1 has it. Another relay's may be
+// shorter, or have other gaps.
+func (m *list) breach(old *list) string {
+	same := m.from == old.from
+	if same && (m.first() < old.first() || m.end() < old.end()) {
+		return fmt.Sprintf("it went back from %d-%d to %d-%d", old.first(), old.end()-1, m.first(), m.end()-1)
+	}
+	for n := max(m.first(), old.first()); n < min(m.end(), old.end()); n++ {
+		was, is := old.Segments[n-old.first()], m.Segments[n-m.first()]
+		pathWas, _, _ := strings.Cut(was.URI, "?")
+		if pathIs, _, _ := strings.Cut(is.URI, "?"); pathIs != pathWas || same && is.Gap != was.Gap {
+			return fmt.Sprintf("number %d changed from %s (gap: %v) to %s (gap: %v)", n, pathWas, was.Gap, pathIs, is.Gap)
+		}
+	}
+	return ""
+}
+
+// reload keeps a track's playlist fresh.
+func (l *load) reload(ctx context.Context, t *track) {
+	allowed := l.lists
+	if t.index > 0 {
+		allowed = retries{} // hls.js leaves a pathway at the first failure of its sound's
+	}
+	var text bytes.Buffer
+	for left := allowed; ctx.Err() == nil; {
+		l.mu.Lock()
+		w, old := l.current(), t.list
+		there := w.ctx
+		l.mu.Unlock()
+		seen, m := Listing{Track: t.name, Host: w.host(), Asked: time.Now()}, &list{from: w}
+		_, err := l.get(there, l.Client, w.lists[t.index].String(), &text)
+		if err == nil {
+			if err = m.Unmarshal(text.Bytes()); err != nil {
+				seen.Flaw = "it is malformed: " + err.Error()
+				l.Listed(seen)
+			}
+		}
+		if err != nil {
+			l.failed(ctx, w, err, &left)
+			continue
+		}
+		left = allowed
+		l.Listed(m.describe(seen, old))
+		if l.update(func() { l.take(t, m) }); m.Endlist {
+			return
+		}
+		wait := min(m.target(), m.Segments[len(m.Segments)-1].Duration)
+		if !l.shaka && old != nil && old.from == w && old.end() == m.end() {
+			wait = m.target() / 2
+		}
+		sleep(there, time.Until(seen.Asked.Add(wait)))
+	}
+}
+
+func (m *list) describe(seen Listing, old *list) Listing {
+	for i, s := range m.Segments {
+		if seen.Outage = s.Gap; !s.Gap {
+			seen.Newest, seen.Any = m.first()+uint64(i), true
+		}
+	}
+	if n := len(m.Parts); n > 0 && m.Parts[n-1].Gap {
+		seen.Outage = true
+	}
+	if old != nil {
+		seen.Flaw = m.breach(old)
+	}
+	return seen
+}
+
+// take stores a playlist. The picture's first says where all tracks start.
+func (l *load) take(t *track, m *list) {
+	if t.list = m; t.begun || t.index > 0 {
+		return
+	}
+	back := time.Duration(l.Profile.holdBack) * m.target()
+	if l.holdBack > 0 {
+		back = l.holdBack
+	}
+	start, into := m.before(back)
+	if l.head.into = into; m.Endlist { // it came after the end
+		start = m.end()
+	}
+	for _, each := range l.tracks {
+		each.next, each.begun = start, true
+	}
+}
+
+// shakaTick is how often Shaka looks for a segment, once it has had all.
+const shakaTick = time.Second
+
+var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// fetch takes a track's segments in order, until its playlist has ended.
+func (l *load) fetch(ctx context.Context, t *track) {
+	header, ticks := "", time.Now().Add(-rand.N(shakaTick))
+	for left := l.segments; ; {
+		var (
+			w     *pathway
+			there context.Context
+			m     *list
+			n     uint64
+			idle  bool
+		)
+		if !l.await(ctx, func() bool {
+			ready := l.wants(ctx, t)
+			w, m, n = l.current(), t.list, t.next
+			there, idle = w.ctx, idle || !ready && m != nil && t.begun
+			return ready
+		}) || n >= m.end() {
+			return
+		}
+		if idle && l.shaka {
+			sleep(ctx, shakaTick-time.Since(ticks)%shakaTick)
+			continue
+		}
+		var err error
+		if m.Map != nil && m.Map.URI != header {
+			if err = l.download(there, w.lists[t.index], m.Map.URI, func(string, []byte) {}); err == nil {
+				header = m.Map.URI
+			}
+		}
+		s := m.Segments[n-m.first()]
+		if err == nil {
+			err = l.download(there, w.lists[t.index], s.URI, func(name string, body []byte) {
+				l.Fetched(Segment{Track: t.name, Host: w.host(), Number: n, Name: name, Bytes: body})
+			})
+		}
+		if err != nil {
+			l.failed(ctx, w, err, &left)
+			continue
+		}
+		left = l.segments
+		l.update(func() {
+			t.next = n + 1
+			for _, turn := range l.head.add(t.index, n, s.Duration, time.Now()) {
+				l.Played(turn)
+			}
+		})
+	}
+}
+
+// wants moves a track on to the next segment that it can fetch. It reports whether there is one, or the playlist has ended.
+func (l *load) wants(ctx context.Context, t *track) bool {
+	m := t.list
+	if m == nil || !t.begun || !l.shaka && !m.Endlist && m.from != l.current() {
+		return false
+	}
+	if t.next < m.first() && l.shaka {
+		t.next = m.first()
+	} else if t.next < m.first() { // hls.js seeks to where it would start
+		t.next, _ = m.before(time.Duration(l.Profile.holdBack) * m.target())
+	}
+	for ; t.next < m.end() && m.Segments[t.next-m.first()].Gap; t.next++ {
+		if !l.shaka && !m.Endlist && l.leave(ctx, m.from) { // hls.js looks for the segment elsewhere
+			return false
+		}
+	}
+	return t.next < m.end() || m.Endlist
+}
+
+// download calls use with a file that a playlist links to, and with its Segment.Name.
+func (l *load) download(ctx context.Context, list *url.URL, link string, use func(name string, body []byte)) error {
+	target, err := list.Parse(link)
+	if err != nil {
+		return err
+	}
+	body := bodies.Get().(*bytes.Buffer)
+	defer bodies.Put(body)
+	answer, err := l.get(ctx, l.Client, target.String(), body)
+	if err != nil {
+		return err
+	}
+	name := ""
+	if found := answer.Request.URL; answer.Header.Get("Cache-Control") != "no-store" {
+		name = path.Join(found.Path, found.Query().Get("from"))
+	}
+	use(name, body.Bytes())
+	return nil
+}

@@ -1,0 +1,39 @@
+package world_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/world"
+)
+
+// harmToHLS bounds what some drills with HLS viewers are known to do. docs/known-issues.md has the causes.
+var harmToHLS = map[string]harm{
+	"rush":                  {breaches{p2: 12}, 16, 45},
+	"outage":                {glitches: 8},
+	"edge-silence-defaults": {breaches{p2: 64, p4: 128}, 24, 110},
+	"edge-cut-off":          {breaches{p2: 550, p4: 64}, 32, 610},
+}
+
+func TestDrillsWithHLSViewers(t *testing.T) {
+	t.Parallel()
+	files, _ := filepath.Glob(scenarios + "hls/*.yaml")
+	if len(files) == 0 {
+		t.Fatal("there are no scenarios")
+	}
+	for _, file := range files {
+		name, mark := strings.TrimSuffix(filepath.Base(file), ".yaml"), ""
+		known, open := harmToHLS[name]
+		if open {
+			mark = withinKnownHarm
+		}
+		sweep(t, name, world.Run{Scenario: file}, 1, mark, func(t *testing.T, r *judge.Report) {
+			if r.HLS.Delay.P50 == 0 {
+				t.Fatalf("no HLS viewer played:\n%v", r)
+			}
+			harmOf(r).expectNone(t, r, known)
+		})
+	}
+}

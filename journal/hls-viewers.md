@@ -1,0 +1,53 @@
+# HLS viewers in drills
+
+## The problem
+
+No drill counted an HLS player, though most of an audience has one. A browser costs a core for a few players and runs only in real time, so a crowd needs a model.
+
+| Option | Verdict |
+|---|---|
+| gohlslib's client | Not built. It has no steering, and paces samples where a player has a buffer. Its parser is used. |
+| Judge segments' arrivals as groups are judged | Not built. A player asks every 2 s and holds 4 s, so arrivals say neither that it froze nor that the relay was late. |
+| **A playhead, fed by each player's own timers and retries** | Chosen: `internal/check/drill/hlsplayer`. It is a function of arrivals, so it needs no goroutine and runs in virtual time. |
+
+Relays serve only CMAF, so a channel that HLS viewers may watch has its frames in fragments, with a catalog. Its other viewers get those too. A viewer walks the boxes and checks every byte of the frames, but not their timestamps.
+
+## What the judge asks
+
+- **P1:** each segment is one whole group of one source, and later than the last. A playlist parses and only grows, a number keeps its path at every relay, and a URL has one body for all the viewers of a process.
+- **P2:** a playlist that is asked for 3 s after a fault has a group that ended after it. A freeze ends within 3 s, and a failover skips one group at most. Sound that is replaced by silence is skipped.
+- **P3** does not bind HLS. The report gives the delay instead.
+- **P4:** a gap or a 503 is a signal only if it is true. At first a false one was a breach, as for other viewers, but hls.js takes a gap as its cue to change relay and loses nothing.
+
+## Against the real players
+
+`test/interop/hls-model.test.ts` starts a model beside each page of hls.js 1.7.5 and Shaka 5.3.8, at the same point in a group. These are the seconds that were left in the buffer at worst, and below 0 the seconds frozen.
+
+| Fault | hls.js | Its model | Shaka | Its model |
+|---|---|---|---|---|
+| The source dies | 4.2 | 4.0 | 3.7 to 4.0 | 3.1 to 3.3 |
+| The relay crashes | 3.8 | 3.6 | 1.9 | 2.5 |
+| It goes silent | -5.9 | -6.0 | -7.4 | -7.9 |
+| The same, tuned | 2.3 | 2.1 | 2.5 | 2.6 |
+| An outage of 20 s, run once | -14.4 | -14.6 | -19.9 | -14.7 |
+
+The first model had three things wrong about Shaka. Once out of the playlist it goes on from the first segment, and not from where it would start: the model skipped 6 to 8 s for its 2. It looks for a new segment only once a second. After gaps it keeps its delay, where the model resumed at once and froze again.
+
+**Where the model is kinder than Shaka.** In an outage Shaka loses about 5 s more, and after a short one it [stopped again](bugs/shaka-stops-at-a-long-outage.md). If its relay went silent with a segment asked for, it was still stopped 24 s later in both of two pages: by its retry that segment was 15 s old, and it did not get it from the neighbour.
+
+**Not modelled:** parts and blocking reloads, a choice of renditions, a steering manifest that is fetched, and HTTP/2. Shaka bars a host's name, and the model its name and port.
+
+## What it found
+
+In virtual time, with `scenarios/hls`, over five seeds for those that fail and three for the rest. The delay is 6.8 to 7.4 s at the median.
+
+| Scenario | Result |
+|---|---|
+| `sources`, `edge-crash`, `edge-drain`, `edge-silence` | Nobody froze or skipped. |
+| `full-edge`, `bursts` | The same. The full edge admitted about 165 of 300 viewers, or half of its port. |
+| `rush` | The HLS viewers were unharmed, but 5 to 11 of the 36 others skipped, first with no fault. With library viewers in the players' place nobody did. |
+| `edge-silence-defaults` | Every player at that relay froze, for 6 to 10 s, and 7 to 19 of about 50 skipped. |
+| `edge-cut-off` | hls.js moved unharmed. Every Shaka stayed, dark. |
+| `outage` | 2 to 5 of 96 froze once more, for up to 1 s, since hls.js resumes with one segment. |
+
+`faults/edge.yaml` with tuned HLS viewers is worse than any one of its faults: each bars a pathway for longer than the 22 s between them, and 78 of 80 froze.
