@@ -9,7 +9,6 @@ var phases = []time.Duration{0, 280 * ms, 600 * ms, 880 * ms, 1000 * ms, 1120 * 
 
 func TestViewersReturnFromACostlierSourceOnAnotherClock(t *testing.T) {
 	each(t, phases, func(st *station, into time.Duration) {
-		st.viewer.overlap = 1200 * ms
 		st.backup.kill()
 		st.play(2*s + into)
 		st.backup.startOwnEncoder(9000 * s)
@@ -31,7 +30,6 @@ func TestViewersLeaveACostlierSourceThatWasFirstOnTheAir(t *testing.T) {
 		t.Run(into.String(), func(t *testing.T) {
 			t.Parallel()
 			fromTheStart(t, pal, fromStart, func(st *station) {
-				st.viewer.overlap = 1200 * ms
 				st.main.kill()
 				st.play(8*s + into)
 				st.main.startOwnEncoder(9000 * s)

@@ -15,7 +15,10 @@ import (
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/check/world/network"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/pattern"
 	"github.com/hitless/hitless/internal/relay"
 	"github.com/hitless/hitless/internal/session/link"
 )
@@ -48,6 +51,7 @@ type site struct {
 	host   *network.Host
 	relay  *relay.Relay
 	client *network.Host // the latest
+	spare  *site         // that its next clients go to if it fails
 }
 
 // onAir runs a story, which begins when a feed whose first timestamp is given has played to both receivers for 10 s.
@@ -85,6 +89,7 @@ func fromTheStart(t *testing.T, f format, first time.Duration, story func(*stati
 		st.viewer = st.newViewer(st.sites[2])
 		defer st.viewer.watcher.Close()
 		story(st)
+		defer st.viewer.watcher.Close() // the story may have brought another
 		st.play(12 * s)
 		st.viewer.judge()
 	})
@@ -130,6 +135,15 @@ func (st *station) addSite(name string) {
 	})
 	st.sites = append(st.sites, added)
 	added.start()
+}
+
+// state puts what the encoders are in every relay's line-up. Sources that start afterwards hear of it at once.
+func (st *station) state(encoders media.Encoders) {
+	all, err := pattern.Parse("**")
+	st.must(err)
+	for _, site := range st.sites {
+		site.relay.SetLineup(lineup.New(lineup.Unstated, lineup.Rule{Match: all, Entry: lineup.Entry{Encoders: encoders}}))
+	}
 }
 
 func (m *site) address() string { return netip.AddrPortFrom(m.host.Addr, relayPort).String() }
@@ -186,5 +200,9 @@ func (m *site) slowAnswers(by time.Duration) {
 // mesh returns how a new client reaches the relay.
 func (m *site) mesh(who string) client.Mesh {
 	m.client = m.st.addHost()
-	return client.Mesh{Relays: []string{"ws://" + m.address()}, Dial: m.client.Dial, Logger: m.st.log(who)}
+	relays := []string{"ws://" + m.address()}
+	if m.spare != nil {
+		relays = append(relays, "ws://"+m.spare.address())
+	}
+	return client.Mesh{Relays: relays, InOrder: true, Dial: m.client.Dial, Logger: m.st.log(who)}
 }

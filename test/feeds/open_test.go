@@ -7,17 +7,6 @@ import (
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
-// The same holds for two encoders on RTMP.
-func TestAFailoverBetweenEncodersThatShareNoClockSkipsNothing(t *testing.T) {
-	t.Parallel()
-	knownbug.Always(t, `video lacks \d+\.96s to \d+\.6s`)
-	onAir(t, pal, usualStart, func(st *station) {
-		st.restartAlone(fromStart)
-		st.play(10 * s)
-		st.backup.kill()
-	})
-}
-
 // The loss is as long as the step back, so the senior receiver sees neither, and its healthy partner gives way.
 func TestALossThatHidesAStepExactlyCostsNoSound(t *testing.T) {
 	t.Parallel()

@@ -67,7 +67,6 @@ func (st *station) outage(dark, later time.Duration, ownClocks bool) {
 	// A receiver needs a keyframe and a whole group. The group after that may be under way by then.
 	due := back + 2*pal.group + 2*s
 	if ownClocks {
-		st.viewer.overlap = 2100 * ms
 	}
 	st.viewer.excuse(began-2*s, due)
 	st.play(due + 6*s - st.now())

@@ -27,7 +27,6 @@ func TestAStandbyWithItsOwnKeyframesMovesNobody(t *testing.T) {
 
 func TestEncodersThatRestartInTurnWithLaterKeyframesStayLive(t *testing.T) {
 	each(t, []time.Duration{880 * ms, -800 * ms}, func(st *station, later time.Duration) {
-		st.viewer.overlap = 1200 * ms
 		for n, r := range []*receiver{st.backup, st.main, st.backup, st.main} {
 			st.viewer.excuse(st.now()-2*s, st.now()+s)
 			r.kill()

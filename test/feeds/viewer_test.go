@@ -29,8 +29,8 @@ const frame = 45 * ms
 type viewer struct {
 	st      *station
 	watcher *client.Watcher
-	excused map[string][]span // by track
-	overlap time.Duration     // that may come twice, between encoders that share no keyframes
+	excused map[string][]span        // by track
+	overlap map[string]time.Duration // that may come twice, by track
 
 	mu         sync.Mutex
 	got        map[string][]group
@@ -39,13 +39,12 @@ type viewer struct {
 
 var tracks = []string{"video", "audio"}
 
-// A boundary may lie up to a picture before its keyframe, so two sources whose shifts differ may share a block or two of sound.
-var overlaps = map[string]time.Duration{"audio": 40 * ms}
-
 func (st *station) newViewer(at *site) *viewer {
 	w, err := client.NewWatcher(client.WatcherConfig{Mesh: at.mesh("viewer")})
 	st.must(err)
 	v := &viewer{st: st, watcher: w, got: map[string][]group{}, excused: map[string][]span{}}
+	// A boundary may lie up to a picture before its keyframe, so two sources whose shifts differ may share a block or two of sound.
+	v.overlap = map[string]time.Duration{"audio": 40 * ms}
 	v.excuse(0, 6*s)
 	for _, track := range tracks {
 		sub, err := w.Subscribe("tv", track, client.SubscribeOptions{})
@@ -113,7 +112,7 @@ func (v *viewer) judge() {
 			}
 		}
 		for _, g := range v.got[track] {
-			if lacks(g.from); g.from+overlaps[track]+v.overlap <= reached && reached > 0 {
+			if lacks(g.from); g.from+v.overlap[track] <= reached && reached > 0 {
 				t.Errorf("%s has %v to %v twice", track, g.from.Round(ms), reached.Round(ms))
 			}
 			reached = g.to

@@ -19,9 +19,11 @@ function group(sequence: number, run: number, at: number, born: number, shift = 
   return { sequence, frames, source: "main", born };
 }
 
+const [first, second] = [{}, {}]; // sessions
+
 async function delivered(...groups: Whole[]): Promise<number[]> {
   const track = new Track("news", "video", { budget: 30_000 }, () => 0, () => undefined, () => undefined);
-  for (const whole of groups) track.deliver(whole, "x");
+  for (const whole of groups) track.deliver(whole, "x", whole === groups[0] ? first : second);
   track.close();
   const numbers = [];
   for await (const event of track) if (event.type === "group") numbers.push(event.sequence);
@@ -43,4 +45,48 @@ test("nor is a step back of a second, when the next group comes from the other r
 
 test("the same pictures are known by their keyframes, though their dates differ as their shifts do", async () => {
   assert.deepEqual(await delivered(group(50, 1, 100_000, 0), group(51, 2, 100_000, 1500, 1500), group(52, 2, 102_000, 3500, 1500)), [50, 52]);
+});
+
+/** Adds what a publisher says of the group's start. */
+function seamed(whole: Whole, flags: number, sum = 0, before = 0): Whole {
+  const box = new Uint8Array(25);
+  const view = new DataView(box.buffer);
+  view.setUint32(0, box.length);
+  box.set(new TextEncoder().encode("skiphsem"), 4);
+  view.setUint8(12, flags);
+  view.setUint32(17, sum);
+  view.setUint32(21, before);
+  return { ...whole, frames: whole.frames.map((frame) => ({ ...frame, payload: Buffer.concat([frame.payload, box]) })) };
+}
+
+const [ownClock, picture] = [1, 2];
+
+test("a group of an encoder with its own clock must begin a whole skew after the last one ended", async () => {
+  const from = (born: number, sequence = 51) => seamed(group(sequence, 2, 2000 * (sequence - 50), born, 100_000), ownClock);
+  for (const born of [1200, 2000, 2400]) assert.deepEqual(await delivered(group(50, 1, 100_000, 0), from(born), from(born + 2000, 52)), [50, 52]);
+  assert.deepEqual(await delivered(group(50, 1, 100_000, 0), from(2520)), [50, 51]);
+});
+
+test("unless its bytes show that one encoder made both, which a still picture does not", async () => {
+  const last = seamed(group(50, 1, 100_000, 0), picture, 7, 6);
+  const next = (sum: number) => seamed(group(51, 2, 2000, 1700, 100_000), ownClock | picture, sum, 7);
+  assert.deepEqual(await delivered(last, next(8)), [50, 51]);
+  assert.deepEqual(await delivered(last, next(7)), [50]);
+});
+
+test("encoders with one clock and their own keyframes share no picture", async () => {
+  const last = seamed(group(50, 1, 100_000, 0), picture);
+  assert.deepEqual(await delivered(last, seamed(group(51, 2, 101_880, 1880), picture)), [50]);
+  assert.deepEqual(await delivered(last, seamed(group(51, 2, 101_990, 1990), picture)), [50, 51]);
+});
+
+test("early frames that may repeat are not shown", () => {
+  const shown: number[] = [];
+  const track = new Track("news", "video", { budget: 30_000, onEarly: (copy) => shown.push(copy.sequence) }, () => 5000, () => undefined, () => undefined);
+  track.deliver(group(50, 1, 100_000, 0), "x", first);
+  for (const { sequence, frames, born } of [group(51, 2, 2000, 1500, 100_000), group(52, 2, 4000, 3500, 100_000)].map((whole) => seamed(whole, ownClock))) {
+    track.early({ sequence, frames, age: 5000 - born, withdrawn: false }, second);
+  }
+  track.close();
+  assert.deepEqual(shown, [52]);
 });

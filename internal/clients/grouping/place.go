@@ -2,12 +2,9 @@ package grouping
 
 import (
 	"cmp"
-	"hash/crc32"
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -16,9 +13,6 @@ import (
 
 // ownStart is the latest first timestamp of an input that is taken to count from its own start.
 const ownStart = time.Minute
-
-// gstreamerStart is the timestamp from which GStreamer's mpegtsmux counts.
-const gstreamerStart = time.Hour
 
 // place returns the offset that a source starts with, and whether that is an estimate by the channel's clock.
 func (l *timeline) place(channel client.Timeline) (at offset, byClock bool) {
@@ -33,6 +27,9 @@ func (l *timeline) place(channel client.Timeline) (at offset, byClock bool) {
 
 // join places a source beside a partner. That may have stepped or fallen silent since its last word.
 func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
+	if partner.Encoders == media.SeparateEncoders {
+		return l.fallIn(partner), true
+	}
 	same, ahead := l.match(partner)
 	if own := l.steps.shift(); !l.released && own != 0 && (ahead+own).Abs() <= estimateError && l.predatesStep(partner, same) {
 		return offset{same.base + own, same.wraps}, false
@@ -53,38 +50,6 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 	return l.offset, false // a partner that states no rank would not hold its own against an estimate
 }
 
-// recentKeys is enough to hold one that begins a group, whatever the scene cuts.
-const recentKeys = 16
-
-// beganApart reports whether the input counts from another start than a partner's.
-func (l *timeline) beganApart(partner client.Timeline, same offset) bool {
-	return l.afresh && l.countsFromStart() && l.offBeat(partner, same)
-}
-
-// openedOtherwise reports whether the input and a partner's count from the starts of different encoders. Two receivers
-// of one open with the same picture, or else with two of its keyframes, and have the same boundaries.
-func (l *timeline) openedOtherwise(partner client.Timeline, same offset) bool {
-	ours, theirs := l.rank.Opening, partner.Rank.Opening
-	if ours == theirs || ours == (media.Opening{}) || theirs == (media.Opening{}) {
-		return false
-	}
-	apart, interval := ours.Apart(theirs), l.group
-	if len(l.keys) > 1 {
-		interval = l.keys[1] - l.keys[0]
-	}
-	if missed := apart.Round(interval); missed > 0 && (apart-missed).Abs() <= slack {
-		return false
-	}
-	return apart <= maxReorder || l.offBeat(partner, same) // B-frames move an encoder's first timestamp
-}
-
-// offBeat reports whether a partner's offset would put none of the input's keyframes on a boundary.
-func (l *timeline) offBeat(partner client.Timeline, same offset) bool {
-	return partner.At != 0 && l.key != nil && !slices.ContainsFunc(l.keys, func(key time.Duration) bool {
-		return l.onBeat(partner.At - key - same.total())
-	})
-}
-
 // predatesStep reports whether a partner's word is for a picture from before a step that this source has had while it waited.
 func (l *timeline) predatesStep(partner client.Timeline, same offset) bool {
 	at := partner.At - same.total()
@@ -93,7 +58,7 @@ func (l *timeline) predatesStep(partner client.Timeline, same offset) bool {
 }
 
 // fallIn puts an input that shares no times with its partner on that one's boundaries, as near to the clock as it can.
-// A failover then goes on at once, within half a group, and their unlike shifts raise the alarm.
+// Their unlike shifts raise the alarm.
 func (l *timeline) fallIn(partner client.Timeline) offset {
 	var phase time.Duration
 	if boundary := cmp.Or(partner.At, l.mesh.Partner().Timestamp); l.key != nil && boundary != 0 {
@@ -155,13 +120,6 @@ func (l *timeline) countsFromStart() bool { return l.countsFrom(0) }
 
 func (l *timeline) countsFrom(start time.Duration) bool {
 	return *l.first > start-time.Second && *l.first < start+ownStart
-}
-
-// noteOpening takes the sample by which a partner can tell whether it has the same encoder.
-func (l *timeline) noteOpening(s fmp4.Sample) {
-	if l.countsFromStart() || l.countsFrom(gstreamerStart) {
-		l.rank.Opening = media.Opening{At: uint32(s.PTS().Milliseconds()), Sum: crc32.ChecksumIEEE(s.Data)}
-	}
 }
 
 func sinceEpoch() time.Duration { return time.Duration(time.Now().UnixNano()) }

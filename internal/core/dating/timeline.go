@@ -25,18 +25,14 @@ func (e *Edge) changesPublisher(g *feed.Copy) bool {
 	return e.position.shown.Run != 0 && g.Life != e.supplier
 }
 
-// Repeats reports whether a copy has pictures that viewers have had under another number.
+// Repeats reports whether a copy may have pictures that viewers have had under another number.
 func (e *Edge) Repeats(c *Feed, g *feed.Copy) bool {
 	return e.changesPublisher(g) && c.stretch(g).Repeats(e.position.shown)
 }
 
-// FollowsOn reports whether nothing is missing between the last group and a copy, though numbers may be.
+// FollowsOn reports whether nothing could come between the last group and a copy, though numbers may be.
 func (e *Edge) FollowsOn(c *Feed, g *feed.Copy) bool {
-	if !e.changesPublisher(g) {
-		return false
-	}
-	after, known := c.stretch(g).After(e.position.shown)
-	return known && after > 0 && after < e.Period*3/2
+	return e.changesPublisher(g) && c.stretch(g).FollowsOn(e.position.shown)
 }
 
 // numberedAhead returns how much higher than another k numbers the same picture, as a time. It is 0 unless both state that.
@@ -58,12 +54,8 @@ func (k *Clock) numberedAhead(other *Clock) time.Duration {
 	return 0
 }
 
-// OtherFeed reports whether two sources state unlike shifts for one group. Their numbers then agree only by the clock. Either may be nil.
-func (k *Clock) OtherFeed(other *Clock) bool {
-	return k != nil && other != nil && k.Seq == other.Seq && k.OtherShift(other)
-}
-
-// OtherShift is OtherFeed for their latest groups. It also holds for one feed, while only one source has reached a step.
+// OtherShift reports whether two sources state unlike shifts for their latest groups. Their numbers then agree only by the clock.
+// It also holds for one feed, while only one source has reached a step. Either may be nil.
 func (k *Clock) OtherShift(other *Clock) bool {
 	return k != nil && other != nil && k.feed.Stated && other.feed.Stated && (k.feed.Shift-other.feed.Shift).Abs() > LagStep
 }

@@ -51,6 +51,8 @@ type Entry struct {
 	// Manual lets a failover stand until an operator ends it, which spares viewers a source that comes back black. It is off so
 	// that a mesh recovers unattended. Turn it on where operators watch. It has no gain to measure. See journal/master-control.md.
 	Manual bool `json:"manual,omitempty"`
+	// Encoders is told to each source by its ingress. Its groups then carry it to edges and libraries.
+	Encoders media.Encoders `json:"-"`
 	// Bridge is the tracks that any viewer may have from the standby. Each edge goes by its own line-up.
 	// It cuts a low-latency player's freeze at a source's failure from up to 2.6 s to under 0.07 s. It is off because each such
 	// viewer then takes those tracks too, at a second relay, and can see a source that is not on the air. Turn it on, with a

@@ -47,6 +47,9 @@ func (s *Splicer) sinks(now time.Time) bool {
 
 // hasOvertaken reports whether a standby of another source is on time, and has brought more of the group than the active route, but for its usual lag.
 func (s *Splicer) hasOvertaken(now time.Time, standby *candidate) bool {
+	if g := standby.Hold.Copy(s.output.Next); g != nil && s.edge.Repeats(standby.Feed, g) {
+		return false // so a late group is better than none
+	}
 	lacks := func(c *candidate) time.Duration { return s.lacks(c, c.Hold.Copy(s.output.Next)) }
 	lag := min(max(s.edge.Trails(standby.Feed)-s.edge.Trails(s.active.Feed), 0), media.MaxSkew)
 	return standby.Source != s.active.Source && lacks(standby)-lag < lacks(s.active) && !s.late(now, standby) && !s.isNoWider(now, standby)

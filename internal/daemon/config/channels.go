@@ -73,10 +73,12 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 			}
 		case "bridge":
 			bridge = f
+		case "encoders":
+			r.Encoders = media.Encoders(p.word(f, []string{string(media.SharedEncoders), string(media.SeparateEncoders)}))
 		case "failback":
 			r.Manual = p.word(f, []string{"auto", "manual"}) == "manual"
 		default:
-			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback", "bridge")
+			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback", "encoders", "bridge")
 		}
 	}
 	if len(r.Prefer) > media.MaxName || r.Prefer != "" && len(r.Sources) > 0 && r.RelaysOf(r.Prefer) == nil {

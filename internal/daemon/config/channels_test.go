@@ -83,6 +83,7 @@ func TestMistakesInALineupAreNamed(t *testing.T) {
 		"{match: /}":                   `"**" matches every channel`,
 		"{match: a*b*}":                "match: a pattern may have one *",
 		"{match: x, fallback: manual}": "fallback: unknown key",
+		"{match: x, encoders: locked}": "is not one of shared, separate",
 		"{match: x, failback: never}":  "is not one of auto, manual",
 		"{match: x, sources: {main: a}, prefer: mian}":                      "is not one of this entry's sources",
 		"{match: x, bridge: video2}":                                        "list two sources or more",

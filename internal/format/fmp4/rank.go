@@ -21,14 +21,23 @@ func WithRank(fragment []byte, r media.Rank) []byte {
 
 // RankOf returns what WithRank put in a frame, or the zero Rank.
 func RankOf(frame []byte) media.Rank {
+	body := tagged(frame, rankTag)
+	if len(body) < 16 {
+		return media.Rank{}
+	}
+	r := media.Rank{Count: int64(binary.BigEndian.Uint64(body)), Since: int64(binary.BigEndian.Uint64(body[8:]))}
+	if len(body) >= 24 {
+		r.Opening = media.Opening{At: binary.BigEndian.Uint32(body[16:]), Sum: binary.BigEndian.Uint32(body[20:])}
+	}
+	return r
+}
+
+// tagged returns what follows the tag in a frame's first "skip" box that begins with it, or nil.
+func tagged(frame []byte, tag string) []byte {
 	for kind, body, rest := cutBox(frame); kind != nil; kind, body, rest = cutBox(rest) {
-		if body, ok := bytes.CutPrefix(body, []byte(rankTag)); ok && string(kind) == "skip" && len(body) >= 16 {
-			r := media.Rank{Count: int64(binary.BigEndian.Uint64(body)), Since: int64(binary.BigEndian.Uint64(body[8:]))}
-			if len(body) >= 24 {
-				r.Opening = media.Opening{At: binary.BigEndian.Uint32(body[16:]), Sum: binary.BigEndian.Uint32(body[20:])}
-			}
-			return r
+		if body, ok := bytes.CutPrefix(body, []byte(tag)); ok && string(kind) == "skip" {
+			return body
 		}
 	}
-	return media.Rank{}
+	return nil
 }

@@ -1,0 +1,172 @@
+package feeds
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// otherBytes has the receiver's encoder make the same pictures with bytes of its own.
+func (r *receiver) otherBytes() {
+	r.loses = func(sample *fmp4.Sample) bool {
+		sample.Data = append(bytes.Clone(sample.Data), 0, 0, 0, 2, 0x0c, 0x80)
+		return false
+	}
+}
+
+// excuseChange lets the viewer lack what a change to an encoder with no common clock must cost, if its source dies now. The next
+// group that it gets is the survivor's first to reach its relay a whole skew after the last one ended, since any before may repeat.
+func (st *station) excuseChange(dying, survivor *receiver) {
+	st.play(ms) // so that both encoders have made what is due
+	ended := dying.encoder.groupBegan()
+	for ended+dying.skew+2*frame > st.now() {
+		ended -= dying.encoder.group
+	}
+	next := survivor.encoder.groupBegan() - 2*survivor.encoder.group
+	for next+survivor.skew < ended+dying.skew+media.MaxSkew {
+		next += survivor.encoder.group
+	}
+	st.viewer.excuse(ended, next)
+}
+
+// change kills a source in the middle of a group.
+func (st *station) change(dying, survivor *receiver) {
+	st.play(dying.encoder.groupBegan() + 3*s - st.now())
+	st.excuseChange(dying, survivor)
+	dying.kill()
+}
+
+func eachPhase[T any](t *testing.T, kinds []T, run func(*testing.T, T, time.Duration)) {
+	t.Helper()
+	t.Parallel()
+	for _, kind := range kinds {
+		for _, phase := range phases {
+			t.Run(fmt.Sprint(kind, " ", phase), func(t *testing.T) {
+				t.Parallel()
+				run(t, kind, phase)
+			})
+		}
+	}
+}
+
+// An encoder that takes longer than the other looks like one whose keyframes come later.
+func TestAFailoverBetweenEncodersThatShareNoClockRepeatsNothing(t *testing.T) {
+	eachPhase(t, []time.Duration{-480 * ms, 0, 480 * ms}, func(t *testing.T, lag, phase time.Duration) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.main.skew, st.backup.skew = max(-lag, 0), max(lag, 0)
+			st.play(2*s + phase)
+			st.backup.otherBytes()
+			st.backup.startOwnEncoder(fromStart)
+			st.play(8 * s)
+			st.change(st.main, st.backup)
+		})
+	})
+}
+
+// The survivor is the older source, and has had no reason to move its times.
+func TestAFailoverFromAnEncoderThatHasRestartedRepeatsNothing(t *testing.T) {
+	eachPhase(t, []string{"on its connection"}, func(t *testing.T, _ string, phase time.Duration) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.backup.ownEncoder()
+			st.backup.otherBytes()
+			st.backup.encoder.stop()
+			st.play(4*s + phase)
+			st.backup.encoder.start(fromStart)
+			st.play(10 * s)
+			st.change(st.main, st.backup)
+		})
+	})
+}
+
+// Each counts from its own start, so their times are near. The main source is the later.
+func TestEncodersThatStartAMomentApartRepeatNothing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		apart  time.Duration
+		rtmp   bool
+		stated media.Encoders
+	}{{720 * ms, false, ""}, {1320 * ms, false, ""}, {200 * ms, true, ""}, {1320 * ms, true, ""}, {200 * ms, false, media.SeparateEncoders}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			fromTheStart(t, pal, fromStart, func(st *station) {
+				st.state(c.stated)
+				st.main.kill()
+				st.backup.kill()
+				st.main.afresh, st.backup.afresh = c.rtmp, c.rtmp
+				st.backup.start()
+				st.play(c.apart)
+				st.main.startOwnEncoder(fromStart)
+				st.viewer.excuse(0, 20*s) // the viewer may change to the main source
+				st.play(24 * s)
+				st.change(st.main, st.backup)
+			})
+		})
+	}
+}
+
+// Their times count from no known start, so without the line-up they pass for one feed, which the standby gets late.
+func TestEncodersThatAreStatedSeparateAreNotOneFeed(t *testing.T) {
+	eachPhase(t, []time.Duration{10 * s}, func(t *testing.T, behind, phase time.Duration) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.state(media.SeparateEncoders)
+			st.backup.kill()
+			st.play(2*s + phase)
+			st.backup.name = "spare" // of which no relay remembers anything
+			st.backup.startOwnEncoder(st.encoder.next() - behind)
+			st.play(8 * s)
+			st.change(st.main, st.backup)
+		})
+	})
+}
+
+func TestEncodersThatAreStatedSharedLoseNothingOverRTMP(t *testing.T) {
+	each(t, []time.Duration{-400 * ms, 0, 400 * ms}, func(st *station, lag time.Duration) {
+		st.state(media.SharedEncoders)
+		st.drift(lag)
+		st.backup.otherBytes()
+		for _, r := range []*receiver{st.backup, st.main} {
+			r.kill()
+			st.play(3500 * ms)
+			r.connectByRTMP()
+			st.play(10 * s)
+		}
+		st.failOver()
+	})
+}
+
+// Their first pictures differ, and the standby's is late from then on.
+func TestEncodersThatAreStatedSharedShowNothingTwiceThoughOneIsLate(t *testing.T) {
+	t.Parallel()
+	fromTheStart(t, pal, fromStart, func(st *station) {
+		st.state(media.SharedEncoders)
+		st.backup.otherBytes()
+		st.backup.skew = 10 * s
+		st.play(20 * s)
+		st.viewer.excuse(st.now()-2*s, time.Hour)
+		st.main.kill()
+	})
+}
+
+// Each source has a relay of its own, and the viewer's dies with its source.
+func TestAViewerThatMovesToAnotherEncoderGetsNothingTwice(t *testing.T) {
+	eachPhase(t, []time.Duration{480 * ms}, func(t *testing.T, lag, phase time.Duration) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.backup.skew = lag
+			st.play(2*s + phase)
+			st.backup.otherBytes()
+			st.backup.startOwnEncoder(fromStart)
+			st.main.site.spare = st.backup.site
+			st.viewer = st.newViewer(st.main.site)
+			st.viewer.excuse(0, st.now())
+			st.play(8 * s)
+			st.change(st.main, st.backup)
+			st.main.site.kill()
+		})
+	})
+}
