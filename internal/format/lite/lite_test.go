@@ -143,7 +143,7 @@ func FuzzNotice(f *testing.F) {
 	}
 	seed := lite.Notice{
 		Kind: lite.NoticeGroup, Now: time.Hour, Path: "a", Track: "v", Next: time.Second,
-		Seq: 1 << 40, Age: 2 * time.Second, Frames: 60, Code: lite.CodeCut, Text: "main",
+		Seq: 1 << 40, Age: 2 * time.Second, Frames: 60, Code: lite.CodeCut, Text: "main", Doubt: time.Second / 2,
 	}
 	if got, err := lite.ParseNotice(append(payload(seed), "a later field"...)); err != nil || got != seed {
 		f.Fatalf("got %+v, %v", got, err)

@@ -23,7 +23,7 @@ const (
 	// subscription; Seq is that update's start group, and Frames the number of viewers.
 	// To a publisher, Text names the relay's side of any partition, and Age says how long that has been so.
 	NoticeClock NoticeKind = iota
-	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code, Only.
+	// NoticeGroup vouches for a whole group: Seq, Age, Frames, Text (the source's name), Next, Code, Only, Doubt.
 	NoticeGroup
 	// NoticeOpen precedes the frames of an unfinished group in stream delivery: Seq, Age, Next.
 	// To a viewer who has stated its buffer, Text is its source, or from an older relay the latest whole group's.
@@ -100,6 +100,8 @@ type Notice struct {
 	// Only says that no other copy of this whole group was begun on the subscription. A stream that has brought
 	// so many Frames therefore holds all of it, though its end may never come.
 	Only bool
+	// Doubt is the part of a whole group's Age that allows for an earlier source which the relay has not seen.
+	Doubt time.Duration
 }
 
 // ChangedNotice returns a NoticeChanged. Text has the revision's process in hex, and Frames its number.
@@ -130,6 +132,11 @@ func (m *Notice) AppendFrame(b []byte, v Version) []byte {
 	b = appendUint(appendUint(b, m.Frames), uint64(m.Code))
 	if b = appendDuration(appendString(b, m.Text), m.Period, time.Microsecond); m.Only {
 		b = append(b, 1)
+	} else if m.Doubt > 0 {
+		b = append(b, 0)
+	}
+	if m.Doubt > 0 {
+		b = appendDuration(b, m.Doubt, time.Microsecond)
 	}
 	return sized(b, start)
 }
@@ -144,6 +151,8 @@ func ParseNotice(payload []byte) (Notice, error) {
 		Seq: media.Seq(f.uint()), Age: f.duration(time.Microsecond),
 		Frames: f.uint(), Code: f.code(), Text: f.string(), Period: f.duration(time.Microsecond),
 	}
-	m.Only = len(f.b) > 0 && f.b[0] == 1
+	if m.Only = len(f.b) > 0 && f.byte() == 1; len(f.b) > 0 {
+		m.Doubt = f.duration(time.Microsecond)
+	}
 	return m, f.err
 }
