@@ -34,7 +34,7 @@ An independent check found three bugs with one cause. Which of two connections h
 
 Times still could not tell a publisher that had moved from a second process. So each publisher now states a random id, which its words carry, and any other connection is a process of its own. A finish covers its own process's connections whenever they come, and another's only if that had been silent.
 
-The rule by times stays for the moved connections of c47ae07b's publishers, which state no id. Without it, one that left a paused relay and then finished would get `unavailable`. Silence stays too: a process that crashed with its connection open must not keep its successor from ending the channel. So the id deleted less than was hoped. Protocol 6 has one bit for it, so a word that passes an older relay covers only silent connections.
+The rule by times stays for the moved connections of c47ae07b's publishers, which state no id. Without it, one that left a paused relay and then finished would get `unavailable`. Silence stays too: a process that crashed with its connection open must not keep its successor from ending the channel. So the id deleted less than was hoped. Protocol 6 has one bit for it, so a word that passes an older relay goes by times too. A first version let it cover only silent connections, and on real processes a publisher that left a paused relay then got `unavailable` across an older one.
 
 Health records were not used as the sign of life. They change only every ten minutes, and show a stall seconds late.
 

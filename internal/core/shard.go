@@ -46,7 +46,7 @@ type Shard struct {
 func newShard(c *common, out Output, index, count int) *Shard {
 	s, cfg := &Shard{common: c, lineup: c.cfg.Lineup, channels: map[string]*channel{}}, &c.cfg
 	s.Sources = ingress.NewTable(ingress.Config{
-		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish, HadPartner: s.hadPartner, Void: s.void,
+		Name: cfg.Name, Incarnation: cfg.Incarnation, Lost: s.lost, Alone: s.alone, Publish: s.publish, HadPartner: s.hadPartner, Void: s.void, Reached: s.reached,
 		Heard: s.heard, HeardEvery: route.HeardEvery,
 		Withdraw:  func(now time.Time, channel, source string) { s.withdraw(now, channel, source, false) },
 		Finish:    func(now time.Time, channel, source string) { s.withdraw(now, channel, source, true) },

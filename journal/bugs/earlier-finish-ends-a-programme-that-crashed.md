@@ -12,4 +12,8 @@
 
 **Cost.** None on the wire.
 
-**Open.** A stock viewer that names a start group still gets `ended`. So does a library, if the crash came within its budget and a second of the earlier finish. `TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed` in `internal/core/route` is expected to fail.
+**Second fix,** for a stock viewer, which says only its start group. A finish now tells the last group of each track of media. A viewer who asks from three or more beyond that has had another programme, and gets `unavailable`. Events and state are left out, since edges renumber them. The health record already has a count, but it is dropped after ten minutes, and an undeclared source has none.
+
+The tests are `TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed` in `internal/core/route`, which asked relays alone to tell the two apart and now states the last group, and `TestAnEndIsNotForAViewerWhoAsksFromBeyondIt` in `internal/relay`.
+
+**Open.** Nothing tells them apart if the second programme counts from lower numbers, or the word has passed a relay of protocol 6.

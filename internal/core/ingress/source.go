@@ -28,6 +28,7 @@ type Source struct {
 	refused   bool      // by the line-up, or for its timing
 	gone      bool
 	declared  map[string]media.Declaration // by track
+	reached   map[string]media.Seq         // likewise, for Config.Reached
 	silence
 
 	trial    *trial    // nil once it is over
@@ -76,6 +77,10 @@ func (s *Source) Begin(now time.Time, track string, seq media.Seq) {
 		s.hold(h, 0, func() { s.Begin(now, track, seq) })
 	} else if k := s.track(track); k != nil {
 		k.begin(now, seq)
+		_, known := s.reached[track]
+		if !k.feed.HoldsState() && !k.holdsEvents() && (known || len(s.reached) < media.MaxTracks) { // edges number those others in their own way
+			s.reached[track] = max(s.reached[track], seq)
+		}
 	}
 }
 
@@ -176,6 +181,9 @@ func (s *Source) Leave(now time.Time, clean bool) {
 		withdraw = cfg.Finish
 	} else if s.unnamed {
 		s.table.vacate(now, s)
+	}
+	if clean && cfg.Reached != nil {
+		cfg.Reached(s.key.channel, s.key.name, s.reached)
 	}
 	if s.refused && s.heard.IsZero() && cfg.Void != nil {
 		cfg.Void(s.key.channel, s.key.name)

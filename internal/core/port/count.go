@@ -48,6 +48,12 @@ type Namesakes interface {
 	Namesake(channel, source string) (relay string)
 }
 
+// Delimiter is a Concluder that is told, just before each Over, the last group of the programme that has finished.
+type Delimiter interface {
+	// Reached is given false if that is not known.
+	Reached(last media.Seq, known bool)
+}
+
 // Recounter is a Puller that may know, as it leaves, that its source's times have gone back.
 type Recounter interface {
 	// CountOver reports whether the source has said that its numbers will not go on from where they are.

@@ -43,7 +43,7 @@ const (
 	kindFailure
 	kindVouched
 	kindNumbered // a take again, from a peer of protocol version 6; the next kind is wire.FirstItemOf7
-	kindProcess
+	kindDetail
 )
 
 const (
@@ -272,8 +272,8 @@ func (r *reader) item() (item, error) {
 		it = r.parting()
 	case kindWord:
 		it = r.word()
-	case kindProcess:
-		it = r.process()
+	case kindDetail:
+		it = r.detail()
 	case kindWorded:
 		it = wordedItem{lifeID(r.fixed()), r.number("version", math.MaxInt64)}
 	case kindUnsaved:

@@ -74,10 +74,11 @@ func (w *Word) finishes(o *Word) bool {
 }
 
 // covers reports whether w is a finish that also stands for the connection of another word: one of its own process, or one
-// that had fallen silent. A finish that names no process is taken for that of any earlier connection with no sign of life since.
+// that had fallen silent. If a publisher or a relay of protocol version 6 leaves the process unknown, times must tell a move.
 func (w *Word) covers(o *Word) bool {
 	silent := !o.silent.IsZero() && o.silent.Before(w.At)
-	moved := w.process == 0 && o.connected.Before(w.connected) && o.alive.Before(w.At)
+	rival := w.process > someProcess || w.process == someProcess && o.alive.After(w.connected)
+	moved := !rival && o.connected.Before(w.connected) && o.alive.Before(w.At)
 	return w.finishes(o) || w.Fate == Finished && (silent || moved) && o.At.Sub(w.At) < deadConnection
 }
 
@@ -122,7 +123,7 @@ func (t *Table) outlasts(channel string, own, theirs *Word) bool {
 	case own.Fate == Finished:
 		return theirs.Fate != Finished && own.covers(theirs)
 	case own.Fate == Lost:
-		return theirs.Fate == Finished && (own.alive.After(theirs.At) || theirs.process != 0 && own.silent.After(theirs.At))
+		return theirs.Fate == Finished && (own.alive.After(theirs.At) || theirs.process > someProcess && own.silent.After(theirs.At))
 	}
 	r := t.self.records.all[sourceKey{channel, own.Source}]
 	return theirs.connected.Before(own.connected) && (r == nil || !t.outlived(r, theirs))

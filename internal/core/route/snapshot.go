@@ -45,7 +45,8 @@ type Listing struct {
 	// FinishedAt is what Table.FinishedAt returns.
 	FinishedAt time.Time
 
-	Known []string // the sources that have a word
+	Reached Reached  // by the sources that have finished, if FinishedAt is set
+	Known   []string // the sources that have a word
 
 	departed departures
 	sources  []listedSource // only with Plan
@@ -62,6 +63,9 @@ func (t *Table) Listing(channel string, withPlan bool) Listing {
 	l.Paired = l.Routed && len(t.channels[channel].records) > 1
 	l.departed, l.FinishedAt = t.departures(channel), t.FinishedAt(channel)
 	words := t.words.byChannel[channel]
+	if !l.FinishedAt.IsZero() {
+		l.Reached = reachedBy(words)
+	}
 	for _, w := range words {
 		l.Known = append(l.Known, w.Source)
 	}

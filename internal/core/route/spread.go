@@ -32,10 +32,11 @@ type wordedItem struct {
 	seq  uint64
 }
 
-// processItem comes just ahead of a word, and names its process. Protocol version 7 added it.
-type processItem struct {
+// detailItem comes just ahead of a word, with what protocol version 7 added to it.
+type detailItem struct {
 	wordID
 	process uint64
+	reached Reached
 }
 
 type wordID struct {
@@ -44,18 +45,18 @@ type wordID struct {
 	generation uint64
 }
 
-// encodedWord is a wordItem, and any processItem.
-type encodedWord struct{ word, process []byte }
+// encodedWord is a wordItem, and any detailItem.
+type encodedWord struct{ word, detail []byte }
 
 func (p *peer) putWord(e encodedWord) {
-	if p.words.add(e.word); e.process != nil {
-		p.processes.add(e.process)
+	if p.words.add(e.word); e.detail != nil {
+		p.details.add(e.detail)
 	}
 }
 
 func (t *Table) encodeWord(channel string, w Word, flooded bool) (e encodedWord) {
-	if w.process > someProcess {
-		e.process = processItem{wordID{sourceKey{channel, w.Source}, w.life, w.generation}, w.process}.append(nil)
+	if w.process > someProcess || len(w.reached) > 0 {
+		e.detail = detailItem{wordID{sourceKey{channel, w.Source}, w.life, w.generation}, w.process, w.reached}.append(nil)
 	}
 	it := wordItem{channel: channel, Word: w, flooded: flooded, span: max(t.now.Sub(cmp.Or(w.connected, w.At)), 0)}
 	it.aliveAfter, it.silentAfter = sinceConnected(&w, w.alive), sinceConnected(&w, w.silent)
@@ -131,8 +132,8 @@ func (t *Table) spreadLastWords(n *node) {
 func (t *Table) receiveWord(from *peer, it wordItem) {
 	key, theirs := sourceKey{it.channel, it.Source}, it.Word
 	id := wordID{key, it.life, it.generation}
-	theirs.process = cmp.Or(from.identified[id], theirs.process)
-	if delete(from.identified, id); t.shuns(it.Ingress) {
+	theirs.process, theirs.reached = cmp.Or(from.detailed[id].process, theirs.process), from.detailed[id].reached
+	if delete(from.detailed, id); t.shuns(it.Ingress) {
 		return
 	}
 	theirs.At, theirs.Health.Made, theirs.HealthUntil = t.now.Add(-it.age), t.now.Add(-it.healthAge), t.now.Add(-it.healthIdle)
@@ -155,9 +156,14 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	if t.hasBetterHealth(&theirs, &ours) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}
-	if known && order == 0 && min(ours.process, theirs.process) <= someProcess { // one copy has come without it
-		merged.process = max(ours.process, theirs.process)
-		theirs.process = merged.process
+	if known && order == 0 { // either copy may have passed an older relay, and lost its detail
+		if ours.process <= someProcess {
+			merged.process = max(ours.process, theirs.process)
+		}
+		if ours.reached == nil {
+			merged.reached = theirs.reached
+		}
+		theirs.process, theirs.reached = merged.process, merged.reached
 	}
 	if known && order == 0 && theirs.redates(&ours) {
 		order, theirs.Replaced, theirs.dismissed = 1, theirs.Replaced || ours.Replaced, max(theirs.dismissed, ours.dismissed)
@@ -263,14 +269,14 @@ func (r *reader) word() (it wordItem) {
 	return it
 }
 
-func (it processItem) append(b []byte) []byte {
-	b = appendString(appendString(appendHead(b, kindProcess, it.life, it.generation), it.channel), it.source)
-	return binary.BigEndian.AppendUint64(b, it.process)
+func (it detailItem) append(b []byte) []byte {
+	b = appendString(appendString(appendHead(b, kindDetail, it.life, it.generation), it.channel), it.source)
+	return it.reached.append(binary.BigEndian.AppendUint64(b, it.process))
 }
 
-func (r *reader) process() (it processItem) {
+func (r *reader) detail() (it detailItem) {
 	it.life, it.generation = lifeID(r.fixed()), r.number("generation", math.MaxInt64)
 	it.channel, it.source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
-	it.process = r.fixed()
+	it.process, it.reached = r.fixed(), r.reached()
 	return it
 }

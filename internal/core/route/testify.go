@@ -24,6 +24,8 @@ func (t *Table) nextWord(r *record, fate Fate) Word {
 	}
 	if w.alive = r.alive; fate == Lost {
 		w.At, w.silent = cmp.Or(r.left, t.now), r.silent()
+	} else if fate == Finished {
+		w.reached = r.reached
 	}
 	return w
 }

@@ -2,10 +2,11 @@ package route_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/route"
 )
 
 func (m mesh) exitCleanly(source string) {
@@ -175,10 +176,26 @@ func TestAnIngressKnowsOfAnotherProcessWithItsSourcesName(t *testing.T) {
 	}
 }
 
-// The libraries say when their programme was on the air. A stock viewer has only the word.
+// The source left a relay that was paused. That one wakes to its last frames, and to its loss.
+func TestASourceThatHasMovedEndsItsChannelAcrossAnOlderRelay(t *testing.T) {
+	m := start(t, "a-e-b")
+	m.Host("e").LinkTo("a").Version = 6
+	m.publishAs(7, "main@a")
+	m.publishAs(7, "main@b")
+	m.exitCleanly("main@b")
+	m.Run(5 * time.Second)
+	m.at("a").Heard(m.Now(), "c", "main")
+	m.Withdraw(m.source("main@a"))
+	if m.Run(time.Second); m.at("e").FinishedAt("c").IsZero() {
+		t.Errorf("the loss stands: %+v", m.at("e").Words("c"))
+	}
+}
+
+// No relay has word of the second programme, but its viewers have had later groups than the finish tells of.
+// TestAnEndIsNotForAViewerWhoAsksFromBeyondIt, in package relay, goes on from here.
 func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
-	knownbug.Always(t, "the earlier finish stands")
 	m := start(t, "a-e", "main@a")
+	m.at("a").Reach("c", "main", route.Reached{"video": 1000})
 	m.exitCleanly("main@a")
 	m.Run(time.Second)
 	m.whileApart("a", "e", func() {
@@ -188,8 +205,23 @@ func TestAnEarlierProgrammesFinishDoesNotEndOneThatCrashed(t *testing.T) {
 		m.Host("a").Crash()
 	})
 	m.Host("a").Start()
-	if m.Run(5 * time.Second); !m.at("a").FinishedAt("c").IsZero() {
-		t.Errorf("the earlier finish stands: %+v", m.at("a").Words("c"))
+	m.Run(5 * time.Second)
+	for _, relay := range []string{"a", "e"} {
+		if l := m.at(relay).Listing("c", false); !l.FinishedAt.IsZero() && l.Reached["video"] != 1000 {
+			t.Errorf("at %s the earlier finish stands for any group: %+v", relay, m.at(relay).Words("c"))
+		}
+	}
+}
+
+func TestAnEndReachesAsFarAsItsFurthestSource(t *testing.T) {
+	m := start(t, "a-e-b", "main@a", "spare@b")
+	m.at("a").Reach("c", "main", route.Reached{"video": 10, "audio": 12, "video1": 10})
+	m.at("b").Reach("c", "spare", route.Reached{"video": 11, "audio": 11})
+	m.exitCleanly("main@a")
+	m.exitCleanly("spare@b")
+	m.Run(time.Second)
+	if got := m.at("e").Listing("c", false).Reached; !maps.Equal(got, route.Reached{"video": 11, "audio": 12}) {
+		t.Errorf("it reaches %v", got)
 	}
 }
 

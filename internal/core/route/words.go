@@ -59,6 +59,7 @@ type Word struct {
 	newcomer   bool      // nobody knows of an earlier source of its name, and it has replaced none
 	partnered  bool      // see Table.HadPartner
 	process    uint64    // see Table.Identify
+	reached    Reached   // of a finish
 	connected  time.Time // later than the truth, as At is
 	alive      time.Time // likewise: when it is last known to have sent frames, if ever
 	silent     time.Time // likewise: if it was lost, since when it is known to have sent none
@@ -107,7 +108,7 @@ func (s *words) count(channel string, w *Word, sign int) {
 		return
 	}
 	key := sourceKey{channel, w.Source}
-	s.departedBytes += sign * (wordOverhead + len(channel) + len(w.Source) + len(w.Ingress))
+	s.departedBytes += sign * (wordOverhead + len(channel) + len(w.Source) + len(w.Ingress) + w.reached.size())
 	if s.bereft[channel] += sign; s.bereft[channel] == 0 {
 		delete(s.bereft, channel)
 	}

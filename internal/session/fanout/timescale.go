@@ -101,6 +101,12 @@ func (c *converter) Over(at time.Time) {
 	}
 }
 
+func (c *converter) Reached(last media.Seq, known bool) {
+	if next, ok := c.next.(port.Delimiter); ok {
+		c.do(func() { next.Reached(last, known) })
+	}
+}
+
 func (c *converter) From(source string) {
 	if next, ok := c.next.(port.Attributor); ok {
 		c.do(func() { next.From(source) })

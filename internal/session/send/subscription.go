@@ -248,7 +248,7 @@ func (s *Subscription) setTerms(terms lite.Terms) {
 	if s.seen = (fanout.Seen{Any: awaits || terms.Start > lite.At(0)}); awaits {
 		terms.End = 0
 	}
-	if ago > 0 {
+	if s.seen.Next, _ = terms.Start.Seq(); ago > 0 {
 		s.seen.OnAir = s.asked.Add(-ago)
 	}
 	if s.track.IsState {
