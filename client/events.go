@@ -2,22 +2,21 @@ package client
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/event"
 	"github.com/hitless/hitless/internal/format/media"
-	"github.com/hitless/hitless/internal/format/scte35"
 )
 
 const (
 	// largestEvent is the most bytes in a group that is sent again for a whole budget.
 	largestEvent = 16 << 10
-	// onArrival is so little lateness that an event's arrival dates it.
-	onArrival = 100 * time.Millisecond
-	// maxCues is how many delivered cues a subscription remembers.
-	maxCues = 256
+	onArrival    = timetable.OnArrival
 )
 
 // lateness is how far behind its timetable a Publisher's most punctual track is being written. Its events are as late.
@@ -69,25 +68,12 @@ func (l *lateness) read(now time.Time) (by time.Duration, known, current bool) {
 func (t *Track) dateEvent(g *outgoing) {
 	if late, known, current := t.p.lateness.read(g.born); known && !t.cfg.State && !strings.HasPrefix(t.cfg.Name, "video") && !strings.HasPrefix(t.cfg.Name, "audio") {
 		g.event, g.dated, g.born = true, current, g.born.Add(-late)
-		t.events.date(g, media.TimeOf(g.timestamp, t.cfg.Timescale), &t.p.lateness)
-	}
-}
-
-// eventClock dates the events of a pause by their timestamps, since they may be written before the media's backlog or after it.
-type eventClock struct {
-	born    time.Time // of the last event that the media dated
-	stamp   time.Duration
-	trusted bool // its timestamp had kept time since the one before
-}
-
-func (c *eventClock) date(g *outgoing, stamp time.Duration, l *lateness) {
-	stamped, passed := stamp-c.stamp, g.born.Sub(c.born)
-	due := c.born.Add(stamped)
-	switch {
-	case c.trusted && stamped > 0 && passed-stamped > onArrival && (!g.dated || l.explains(g.written.Sub(due))):
-		g.born = due
-	case g.dated:
-		*c = eventClock{g.born, stamp, !c.born.IsZero() && (stamped-passed).Abs() < passed/2}
+		stamp := media.TimeOf(g.timestamp, t.cfg.Timescale)
+		if due, late := t.events.Due(g.born, stamp); late && (!current || t.p.lateness.explains(g.written.Sub(due))) {
+			g.born = due
+		} else if current {
+			t.events.Note(g.born, stamp)
+		}
 	}
 }
 
@@ -109,19 +95,19 @@ func (u *uplink) firstEvent(t *Track) (seq uint64, ok bool) {
 	return 0, false
 }
 
-// cue is one that a subscription has had. Two relays may give it different numbers.
-type cue struct {
-	scte35.Identity
-	at time.Duration
-}
-
-// cue returns the group as one, if it is.
-func (f *flight) cue() (c cue, ok bool) {
-	if r := f.request; r.sub.track == catalog.CueTrack && len(f.frames) > 0 && !f.state {
-		c.Identity, ok = scte35.Identify(f.frames[0].Payload)
-		c.at = media.TimeOf(f.frames[0].Timestamp, r.timescale)
+// hear enters a whole group in the subscription's ledger, if it is an event. Two relays may give one different numbers.
+func (f *flight) hear() *event.Event {
+	r, s := f.request, f.request.sub
+	cues := s.track == catalog.CueTrack
+	if f.state || !s.sparse && !cues {
+		return nil
 	}
-	return c, ok
+	born := f.bornAt()
+	e := &event.Event{Sender: event.Sender{Relay: strconv.Itoa(r.conn.id), Serial: r.id}, Source: f.source, Seq: media.Seq(f.seq), Born: born, Made: born}
+	if len(f.frames) > 0 {
+		e.Stamp = media.TimeOf(f.frames[0].Timestamp, r.timescale)
+		e.Says(f.frames[0].Payload, cues)
+	}
+	s.events.Hear(e)
+	return e
 }
-
-func (c cue) repeats(old cue) bool { return c.Same(old.Identity, c.at-old.at) }

@@ -66,7 +66,7 @@ type Track struct {
 	timetable       timetable.Timetable
 	timed           bool          // that has had a frame
 	late, endedLate time.Duration // its latest frame, and the last of the group before
-	events          eventClock
+	events          timetable.Events
 	soonest         madeFrame // for its timestamp, of those given to Made
 }
 

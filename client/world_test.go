@@ -181,6 +181,7 @@ type relay struct {
 	padding   int               // bytes added to each frame
 	first     media.Seq
 	catalog   string
+	revision  media.Revision            // of that
 	language  func(track string) string // if set, its tracks are sound
 	run       fmp4.Run                  // that its groups state, if any
 	timescale uint64                    // 0 means 1,000
@@ -282,7 +283,10 @@ func (r *relay) Watch(channel, track string, _ time.Duration, sink port.Sink) (p
 	sink.Info(media.Info{Timescale: cmp.Or(r.timescale, 1000)})
 	groups := r.whole
 	if d.state {
-		groups = []*media.Group{{Born: time.Now(), Frames: []media.Frame{media.AppendFrame(nil, 0, []byte(r.catalog))}}}
+		groups = []*media.Group{{Born: time.Now(), Frames: []media.Frame{media.AppendFrame(nil, 0, []byte(r.catalog))}, Revision: r.revision}}
+		if r.revision.Process != 0 {
+			groups[0].Changed = time.Now()
+		}
 	}
 	for _, g := range groups {
 		replay(sink, g)

@@ -3,9 +3,9 @@ import type { Frame } from "./event.ts";
 // This is scte35.Identity in Go. Two relays may give one cue different numbers, so it is known by what it says.
 
 export const cueTrack = "scte35";
-const [repeatWindow, sameSplice, sameSection, maxCues] = [10_000, 100, 4000, 256];
+const [repeatWindow, sameSplice, sameSection] = [10_000, 100, 4000];
 
-interface Cue {
+export interface Cue {
   says: string;
   timed: boolean;
   section: string;
@@ -24,19 +24,9 @@ export function cueOf(frame: Frame | undefined): Cue | undefined {
   return { says: [...says.subarray(0, 5), flags & top].join(), timed: !(flags & immediate), at, section };
 }
 
-/** The latest cues that a watch has had. */
-export class Cues {
-  #had: Cue[] = [];
-
-  has({ says, timed, at, section }: Cue): boolean {
-    return this.#had.some((old) => {
-      const apart = Math.abs(at - old.at);
-      if (old.section === section && apart < sameSection) return true;
-      return old.says === says && old.timed === timed && (timed ? apart <= sameSplice : apart < repeatWindow);
-    });
-  }
-
-  add(cue: Cue): void {
-    this.#had = [...this.#had.slice(1 - maxCues), cue];
-  }
+/** Whether two sections are one cue. */
+export function sameCue(a: Cue, b: Cue): boolean {
+  const apart = Math.abs(a.at - b.at);
+  if (a.section === b.section && apart < sameSection) return true;
+  return a.says === b.says && a.timed === b.timed && (a.timed ? apart <= sameSplice : apart < repeatWindow);
 }

@@ -520,3 +520,33 @@ test("a watch keeps its language at a relay where its track's name stands for an
   }
   assert.equal(story(), "7@x 8@y 10@y");
 });
+
+test("captions come once and upwards, however the next relay numbers them", async (t) => {
+  const { story, send, wait, welcome, video, notices } = await scene(t, "x y", { kind: "sparse" });
+  await send("x", 7, { age: 1 });
+  await wait(1000);
+  video.close();
+  notices.close();
+  await welcome("y");
+  await send("y", 2, { age: 1001 });
+  await send("y", 3, { age: 1 });
+  assert.equal(story(), "7@x 8@y");
+});
+
+test("a lower revision of a state is not taken from the next relay", async (t) => {
+  const { story, relay, wait, welcome, video, notices } = await scene(t, "x y", { kind: "state" });
+  const revise = async (name: string, sequence: number, revision: number) => {
+    relay(name).begin(sequence, revision).close();
+    await relay(name).say({ kind: Kind.changed, sequence, frames: revision, text: "c0ffee" });
+    await relay(name).say({ kind: Kind.group, sequence, frames: revision });
+  };
+  await revise("x", 7, 2);
+  await wait(100);
+  video.close();
+  notices.close();
+  await welcome("y");
+  await wait(200);
+  await revise("y", 8, 1);
+  await revise("y", 9, 3);
+  assert.equal(story(), "7@x 9@y");
+});

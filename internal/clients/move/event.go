@@ -77,7 +77,8 @@ const (
 	Reset EventKind = "reset"
 	// Changed says when the state that follows reached the mesh: Age before At.
 	Changed EventKind = "changed"
-	// Group is a whole group: Seq, At (its birth), State or Cue, Same (as the last state, or as some cue), Rival (a state from another source than the last).
+	// Group is a whole group: Seq, At (its birth), State or Event, Same (as the last state, or as some event),
+	// Rival (a state from another source than the last), Outdated (a lower revision than one that was delivered).
 	Group EventKind = "group"
 	// Closing says that the relay is ending the request, and promises no more.
 	Closing EventKind = "closing"
@@ -88,35 +89,36 @@ const (
 // Event is something that a viewer has seen. The application numbers subscriptions
 // and the Policy numbers connections, both from 1.
 type Event struct {
-	Kind    EventKind   `json:"kind"`
-	Sub     int         `json:"sub,omitempty"`
-	Conn    int         `json:"conn,omitempty"`
-	Channel string      `json:"channel,omitempty"`
-	Budget  Time        `json:"budget,omitempty"`
-	Seq     uint64      `json:"seq,omitempty"`
-	At      Time        `json:"at,omitempty"`
-	Age     Time        `json:"age,omitempty"`
-	Promise Time        `json:"promise,omitempty"` // the relay speaks of the track again by then; 0 promises nothing
-	Period  Time        `json:"period,omitempty"`  // of the track's groups; 0 if the relay does not say
-	Bytes   int         `json:"bytes,omitempty"`
-	Viewers int         `json:"viewers,omitempty"` // the relay's
-	Cause   Cause       `json:"cause,omitempty"`
-	Retry   Time        `json:"retry,omitempty"` // the wait that a refusal asked for
-	Name    string      `json:"name,omitempty"`  // the relay's, in the mesh
-	Near    []Neighbour `json:"near,omitempty"`  // best first
-	Shed    bool        `json:"shed,omitempty"`  // the viewer should move to the first, to even the load
-	Park    bool        `json:"park,omitempty"`  // or park a spare there
-	Held    bool        `json:"held,omitempty"`
-	Early   bool        `json:"early,omitempty"`
-	Sparse  bool        `json:"sparse,omitempty"` // long silences are normal
-	Loose   bool        `json:"loose,omitempty"`  // the relay's clock is still known only roughly
-	Whole   bool        `json:"whole,omitempty"`  // the relay reaches the whole mesh
-	Spare   bool        `json:"spare,omitempty"`
-	Full    bool        `json:"full,omitempty"` // the relay's neighbours have no room for the viewer
-	State   bool        `json:"state,omitempty"`
-	Cue     bool        `json:"cue,omitempty"`
-	Rival   bool        `json:"rival,omitempty"`
-	Same    bool        `json:"same,omitempty"`
+	Kind     EventKind   `json:"kind"`
+	Sub      int         `json:"sub,omitempty"`
+	Conn     int         `json:"conn,omitempty"`
+	Channel  string      `json:"channel,omitempty"`
+	Budget   Time        `json:"budget,omitempty"`
+	Seq      uint64      `json:"seq,omitempty"`
+	At       Time        `json:"at,omitempty"`
+	Age      Time        `json:"age,omitempty"`
+	Promise  Time        `json:"promise,omitempty"` // the relay speaks of the track again by then; 0 promises nothing
+	Period   Time        `json:"period,omitempty"`  // of the track's groups; 0 if the relay does not say
+	Bytes    int         `json:"bytes,omitempty"`
+	Viewers  int         `json:"viewers,omitempty"` // the relay's
+	Cause    Cause       `json:"cause,omitempty"`
+	Retry    Time        `json:"retry,omitempty"` // the wait that a refusal asked for
+	Name     string      `json:"name,omitempty"`  // the relay's, in the mesh
+	Near     []Neighbour `json:"near,omitempty"`  // best first
+	Shed     bool        `json:"shed,omitempty"`  // the viewer should move to the first, to even the load
+	Park     bool        `json:"park,omitempty"`  // or park a spare there
+	Held     bool        `json:"held,omitempty"`
+	Early    bool        `json:"early,omitempty"`
+	Sparse   bool        `json:"sparse,omitempty"` // long silences are normal
+	Loose    bool        `json:"loose,omitempty"`  // the relay's clock is still known only roughly
+	Whole    bool        `json:"whole,omitempty"`  // the relay reaches the whole mesh
+	Spare    bool        `json:"spare,omitempty"`
+	Full     bool        `json:"full,omitempty"` // the relay's neighbours have no room for the viewer
+	State    bool        `json:"state,omitempty"`
+	Event    bool        `json:"event,omitempty"`
+	Outdated bool        `json:"outdated,omitempty"`
+	Rival    bool        `json:"rival,omitempty"`
+	Same     bool        `json:"same,omitempty"`
 }
 
 // Neighbour is a relay that is near the one that names it.

@@ -34,28 +34,48 @@ func (w *world) loseFirstRelay() {
 func TestCuesComeOnceThoughTheNextRelayNumbersThemDifferently(t *testing.T) {
 	w := resting(t)
 	born := w.now
-	w.bring(move.Event{Kind: move.Group, Seq: 900, At: born, Cue: true})
+	w.bring(move.Event{Kind: move.Group, Seq: 900, At: born, Event: true})
 	w.loseFirstRelay()
 	if start := w.conns[0].requests[0].next; start > 900 {
 		t.Errorf("the viewer asked from %d", start)
 	}
-	w.bring(move.Event{Kind: move.Group, Seq: 900, At: born, Cue: true}, move.Event{Kind: move.Group, Seq: 901, At: born, Cue: true, Same: true},
-		move.Event{Kind: move.Group, Seq: 990, At: w.now, Cue: true, Same: true})
+	w.bring(move.Event{Kind: move.Group, Seq: 900, At: born, Event: true}, move.Event{Kind: move.Group, Seq: 901, At: born, Event: true, Same: true},
+		move.Event{Kind: move.Group, Seq: 990, At: w.now, Event: true, Same: true})
 	w.expect("cues", w.others, "900@a 901@b")
 	w.share("cues")
 }
 
-func TestAMoverIsToldAtOnceOfEventsThatCountLower(t *testing.T) {
+func TestEventsGoOnUpwardsAtARelayThatCountsLower(t *testing.T) {
 	w := resting(t)
 	born := w.now
-	w.bring(move.Event{Kind: move.Group, Seq: 102, At: born})
+	w.bring(move.Event{Kind: move.Group, Seq: 102, At: born, Event: true})
 	w.loseFirstRelay()
-	w.bring(move.Event{Kind: move.Group, Seq: 2, At: born + 400})
+	w.bring(move.Event{Kind: move.Group, Seq: 2, At: born + 400, Event: true, Same: true})
 	w.until(4000)
+	w.bring(move.Event{Kind: move.Group, Seq: 3, At: w.now, Event: true}, move.Event{Kind: move.Over, Cause: move.Renumbered})
+	w.until(9000)
+	w.bring(move.Event{Kind: move.Group, Seq: 0, At: w.now, Event: true})
 	w.expect("signals", w.story, "")
-	w.bring(move.Event{Kind: move.Group, Seq: 3, At: w.now})
-	w.expect("signals", w.story, "renumbered")
+	w.expect("events", w.others, "102@a 103@b 104@b")
 	w.share("events-count-lower")
+}
+
+func TestALowerRevisionIsNeverTaken(t *testing.T) {
+	w := resting(t)
+	w.bring(move.Event{Kind: move.Group, Seq: 14, At: w.now, State: true})
+	w.until(10_000)
+	w.loseFirstRelay()
+	asked := w.requests
+	for range 3 {
+		w.bring(move.Event{Kind: move.Group, Seq: 20, At: w.now, State: true, Outdated: true})
+		w.until(w.now - joinsAt + 4500)
+	}
+	if w.expect("states", w.others, "14@a"); w.requests != asked+3 {
+		t.Errorf("the viewer asked again %d times", w.requests-asked)
+	}
+	w.bring(move.Event{Kind: move.Group, Seq: 20, At: w.now, State: true})
+	w.expect("states", w.others, "14@a 20@b")
+	w.share("state-outdated")
 }
 
 func TestStateDoesNotGoBackAtAMove(t *testing.T) {

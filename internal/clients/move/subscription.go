@@ -18,7 +18,7 @@ const (
 	renumberedBeyond Time = 30_000
 	// Two relays' dates for one group differ by less than misdated.
 	misdated Time = 4000
-	// Two sources send one event, or one change of state, within skewed of each other.
+	// Two sources send one change of state within skewed of each other.
 	skewed Time = 1000
 )
 
@@ -72,7 +72,7 @@ func (s *subscription) restful() bool { return s.state || s.sparse }
 // signal the channel may be back with lower numbers, which must not go unseen.
 func (s *subscription) start() uint64 {
 	if s.sparse && !s.state && s.lastBorn != longAgo {
-		return max(s.first, 1) // another relay's source may number events lower, so all that are fresh are compared
+		return max(s.first, 1) // another relay may number events lower, so all that are fresh are compared
 	}
 	if s.state || s.signalled != "" && s.lastBorn != longAgo {
 		return 0
@@ -96,6 +96,8 @@ func (s *subscription) arrived(l *leg, e Event) {
 		// A relay serves the last state even as it says that the channel is off the air.
 		l.recheck = min(l.recheck, s.p.now+retryInterval)
 		return
+	case e.State && !e.Same && e.Outdated:
+		l.recheck, born = min(l.recheck, s.p.now+misdated), s.p.now // another source may come to say the same
 	case e.State && !e.Same && s.goesBack(l, e.Rival):
 		l.recheck, born = min(l.recheck, s.changed+misdated), s.p.now
 	case e.State:
@@ -108,8 +110,8 @@ func (s *subscription) arrived(l *leg, e Event) {
 	case age > s.budget:
 		l.conn.ask() // the estimate of its clock may be at fault
 		return
-	case e.Cue:
-		// So does each number cues, if its sources have not seen the same ones.
+	case e.Event:
+		// So may each number events.
 		if !e.Same {
 			s.lastBorn = born
 			s.deliver(max(e.Seq, s.next))
@@ -125,10 +127,7 @@ func (s *subscription) arrived(l *leg, e Event) {
 		}
 		s.ages, s.lastBorn = append(s.ages[max(len(s.ages)-2, 0):], age), born
 		s.deliver(e.Seq)
-	case s.sparse && s.isNewEvent(e) && !s.anyLeg(func(other *leg) bool { return other != l && other.proven && !other.doubted() }):
-		s.signal(Renumbered)
-		return
-	case s.signalled == "" || s.sparse:
+	case s.signalled == "":
 		// Another leg was quicker, but this one works too.
 	case s.lastBorn != longAgo && s.next-e.Seq > uint64(max(s.worthWaiting(e.Seq, born)/max(s.periodOr(age), 1), 1)):
 		s.signal(Renumbered)
@@ -137,12 +136,6 @@ func (s *subscription) arrived(l *leg, e Event) {
 		return // a source that merely lags will soon reach the next group
 	}
 	s.flowing(l, born)
-}
-
-// isNewEvent reports whether a group whose number has been passed was made after the last one delivered.
-func (s *subscription) isNewEvent(e Event) bool {
-	since := e.At - s.lastBorn
-	return s.lastBorn != longAgo && (since > misdated || since > skewed && e.Seq+1 < s.next)
 }
 
 // goesBack reports whether a leg's state may be from before the last one, which its relay has yet to get.
@@ -244,7 +237,7 @@ func (s *subscription) told(l *leg, cause Cause) {
 	s.offAir = s.state && cause != Renumbered
 	s.rejecters = without(s.rejecters, l.conn.relay) // it has taken the token since
 	switch {
-	case cause == Renumbered && (s.state || s.next == 0):
+	case cause == Renumbered && (s.restful() || s.next == 0):
 		// No number that was handed over can fall, so simply ask again.
 	case cause == Renumbered && s.signalled == "" && s.p.known() > 1:
 		// This relay may merely have lost its path to the sources that count as before.

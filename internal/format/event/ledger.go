@@ -160,12 +160,19 @@ func (l *Ledger) match(e, old *Event) likeness {
 	case e.Source == old.Source:
 		same = e.isSentAgain(old, k)
 	default:
-		same = e.isPartners(old, k, l.usual(e.Sender, old.Sender))
+		same = e.isPartners(old, k, l.usual(e.Sender, old.Sender)) && !l.hadAnother(e, old)
 	}
 	if !same {
 		return 0
 	}
 	return k
+}
+
+// hadAnother reports whether a source has said something else in an event's place, on an earlier connection.
+func (l *Ledger) hadAnother(e, old *Event) bool {
+	return e.words != old.words && slices.ContainsFunc(l.heard, func(its *Event) bool {
+		return its.twin == old && its.Source == e.Source && its.Sender != e.Sender && its.words != e.words
+	})
 }
 
 // usual returns what all of two senders' latest twins have in common.
@@ -250,7 +257,7 @@ func (l *Ledger) Last(sender Sender) *Event {
 // the same speech in its own way, as a second captioner does: the two are not mixed. more says that it may go on.
 func (l *Ledger) IsOverruled(e *Event, more bool) bool {
 	if e.isCue {
-		return nil != l.latest(func(old *Event) bool {
+		return slices.ContainsFunc(l.heard, func(old *Event) bool {
 			return old.given && old.Sender != e.Sender && old.cue.Voids(e.cue, old.Stamp-e.Stamp) && e.after(old).Abs() <= lasts
 		})
 	}

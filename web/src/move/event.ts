@@ -60,7 +60,8 @@ export interface Event {
   spare?: boolean;
   full?: boolean;
   state?: boolean;
-  cue?: boolean;
+  event?: boolean;
+  outdated?: boolean;
   rival?: boolean;
   same?: boolean;
 }

@@ -99,13 +99,15 @@ export class Subscription {
   }
 
   /** Takes a whole group from one leg. */
-  arrived(leg: Leg, { seq = 0, at: born = 0, state, cue, rival = false, same }: Event): void {
+  arrived(leg: Leg, { seq = 0, at: born = 0, state, event, rival = false, outdated, same }: Event): void {
     const age = this.p.now - born;
     if (state && same && this.search.offAir) {
       leg.request.recheck = Math.min(leg.request.recheck, this.p.now + retryInterval);
       return;
     }
-    if (state && !same && this.#changed && this.#goesBack(leg, rival)) {
+    if (state && !same && outdated) {
+      [leg.request.recheck, born] = [Math.min(leg.request.recheck, this.p.now + misdated), this.p.now];
+    } else if (state && !same && this.#changed && this.#goesBack(leg, rival)) {
       [leg.request.recheck, born] = [Math.min(leg.request.recheck, this.#changed.at + misdated), this.p.now];
     } else if (state) {
       if (!this.state || !same || this.signalled) {
@@ -116,7 +118,7 @@ export class Subscription {
     } else if (age > this.budget) {
       leg.conn.ask();
       return;
-    } else if (cue) {
+    } else if (event) {
       if (!same) {
         this.lastBorn = born;
         this.#deliver(Math.max(seq, this.next));
@@ -125,12 +127,6 @@ export class Subscription {
       if (!this.periodTold && this.lastBorn !== longAgo && seq === this.next && !this.signalled) this.period = Math.max(born - this.lastBorn, 0);
       [this.#ages, this.lastBorn] = [[...(this.search.waitedInVain ? [] : this.#ages.slice(-2)), age], born];
       this.#deliver(seq);
-    } else if (this.sparse) {
-      const served = this.legs.some((other) => other !== leg && other.proven && !other.doubt);
-      if (this.lastBorn !== longAgo && born - this.lastBorn > (seq + 1 === this.next ? misdated : skewed) && !served) {
-        this.#signal("renumbered");
-        return;
-      }
     } else if (this.signalled) {
       // A number that no count begun since the last group could have reached may be a lagging source's, which its relay dates as new.
       const since = born - this.lastBorn;
@@ -169,7 +165,7 @@ export class Subscription {
     const { p, search } = this;
     search.offAir = this.state && cause !== "renumbered";
     search.rejecters.delete(leg.conn.relay); // it has taken the token since
-    if (cause === "renumbered" && (this.state || this.next === 0)) return;
+    if (cause === "renumbered" && (this.restful || this.next === 0)) return;
     if (cause === "renumbered" && !this.signalled && known(p) > 1) {
       [leg.verdict, search.renumbered] = ["unavailable", Math.min(search.renumbered, p.now)];
     } else if (cause !== "unavailable" && this.healthy) {

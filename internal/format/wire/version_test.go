@@ -1,0 +1,15 @@
+package wire
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestAPeerOfVersion6IsSentNoProcess(t *testing.T) {
+	plain := Progress{ID: 3, Report: Report{State: Live, Head: 9}}
+	stated := plain
+	stated.Process = 7
+	if !bytes.Equal(encode(ForVersion(stated, 6)), encode(plain)) || bytes.Equal(encode(ForVersion(stated, 7)), encode(plain)) {
+		t.Error("only version 7 is to have the process")
+	}
+}
