@@ -37,6 +37,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [declared-time](declared-time.md) | Sources declare their timing, and guessing is fenced off |
 | [one-clock](one-clock.md) | Each track has one clock, chosen by what is declared |
 | [counts](counts.md) | Whose numbers count when a source restarts them |
+| [events-by-content](events-by-content.md) | An event is known by its time and content, and its number may be raised |
 | [events-follow-the-lead](events-follow-the-lead.md) | Events and state follow the picture's source |
 | [names-of-sound](names-of-sound.md) | What a sound track's name means follows from the sources' records |
 
@@ -167,9 +168,10 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A browser's track that has not started is called ended](bugs/track-that-has-not-started-is-called-ended.md)
 - [A browser's watch stops for good at one group that has no notice](bugs/browser-watch-stops-at-a-group-with-no-notice.md)
 - [A cancelled break is played](bugs/cancelled-break-is-played.md)
-- [A caption beyond a cut is overtaken by a later one (open)](bugs/caption-beyond-a-cut-is-overtaken.md)
+- [A caption beyond a cut is overtaken by a later one (open in part)](bugs/caption-beyond-a-cut-is-overtaken.md)
 - [A caption is lost between a reconnect and a crash](bugs/caption-is-lost-between-a-reconnect-and-a-crash.md)
 - [A catalog goes back for a moment when its source changes relay](bugs/catalog-goes-back-when-a-source-changes-relay.md)
+- [A catalog goes back to an earlier revision](bugs/catalog-goes-back-to-an-earlier-revision.md)
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)

@@ -17,7 +17,7 @@ Events have their own step in the splicer. Every route carries them, since fetch
 
 A standby's cue waits for the lead's, for their skew and 150 ms. While it was delivered at once, a standby that had missed the first of two cues put them in the wrong order.
 
-Cues are compared by content, but other events by number, since two sources may word a caption differently. Raising every event's number would have made `renumbered` needless, but an application's numbers may mean something.
+Cues were compared by content, but other events by number, since two sources may word a caption differently. [That was later undone](events-by-content.md).
 
 Misalignment could have come from health records. A field in the feed's own report was chosen, because it arrives before the event that it judges.
 It was first sent on catalogs too. That added messages for every watched channel, and shifted the simulator's random draws, so that five of its cases with guessed sources failed. Catalogs no longer have it.

@@ -144,7 +144,7 @@ The rules were unchanged, and each seed ran once, seven or ten side by side. See
 | 6210 | A taken source was back 28 s after the last fault, where the rule allows 25. |
 | 6213 | Three lone sources had left a draining relay, and their only other one then paused. The first still ran, but refused them, so their channels were dark for 10 s. |
 | 6219, 7304 | An HLS player that joined had no playlist or signal for 11.3 and 11.7 s. In the first, the channel had just ended. |
-| 7308 | A library viewer got a catalog's older version after the newer. |
+| 7308 | A library viewer got a catalog's older version after the newer. [Two ways to that](bugs/catalog-goes-back-to-an-earlier-revision.md) have since been closed. |
 
 Only 6213 was traced then. The HLS joiner has [since been mended](bugs/hls-joiner-after-the-end-gets-no-picture.md).
 

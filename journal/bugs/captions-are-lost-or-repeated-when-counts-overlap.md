@@ -6,11 +6,8 @@
 
 **Cause.** An event was known by its number alone. A number that the partner had used in the last 20 s was taken for the same event, and the next number always for a new one.
 
-**Fix.** A copy that says what another source's event said at that time, under another number, is a repeat. It also shows that the two count differently, so their equal numbers then mean nothing, and a lower one gives `renumbered`.
-The first version still lost a caption that came within the skew of the last. Its place after that one's copy now shows that it is new.
+**Fix.** The first one compared content, and gave `renumbered` at a lower count. It still lost captions that were both worded and counted apart. Events are now paired by time and content, and their numbers are raised; see [the design](../events-by-content.md).
 
-**Test.** `TestEventsOfSourcesWhoseCountsOverlapComeOnceEach` and `own_counts_test.go` in `internal/core`.
+**Test.** `TestEventsOfSourcesWhoseCountsOverlapComeOnceEach`, `TestCaptionsThatAreWordedAndCountedApartSurviveAFailover`, `own_counts_test.go` and `paired_events_test.go` in `internal/core`.
 
 **Cost.** An edge hashes a standby's events.
-
-**Open.** Sources that both word and count their events differently look like a pair of which one is late. `TestCaptionsThatAreWordedAndCountedApartSurviveAFailover` is marked as expected to fail.

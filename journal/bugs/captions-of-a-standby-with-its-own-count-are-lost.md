@@ -6,10 +6,8 @@
 
 **Cause.** Only a source that counted as the lead does could fill a gap, since the standby's number for the missing caption was the lead's for the next.
 
-**Fix.** Two different captions that both have sent show how far apart the counts are. The standby's then fill the lead's gaps, under the lead's numbers.
+**Fix.** At first the edge learnt how far apart the counts were. Now it pairs events by time and content; see [the design](../events-by-content.md). The standby's fill the lead's gaps, under the lead's numbers.
 
 **Test.** `TestAStandbyThatCountsOtherwiseSuppliesWhatTheLeadLeavesOut` in `internal/core`.
 
-**Cost.** An edge hashes up to eight more events for each that comes, and more while a pair's differ.
-
-**What no rule can tell.** Before two have been shared, the standby's caption 11 arrives just as another wording of the lead's 11 would, so it can still be lost.
+**What no rule can tell.** Until the two have sent one event in common, a standby's caption under a number that the lead has passed looks like a late copy. It waits for that, and is lost if it goes stale first.

@@ -6,8 +6,8 @@
 
 **Cause.** Each track judged its own count, by rules that need a period. The libraries acted on lower numbers only after a signal.
 
-**Fix.** Events are renumbered with their video, and also when the lead sends a new event below the last. A library that moves asks for all fresh events, and signals a lower number that was born after its last. See [the design](../events-follow-the-lead.md).
+**Fix.** At first such tracks were told `renumbered`. Now edges and libraries raise the numbers, and a library that moves asks for all fresh events; see [the design](../events-by-content.md).
 
-**Test.** `TestCuesAreRenumberedWithTheirChannel`, `TestARestartedCountOfEventsIsRenumbered` and `TestEventsThatEachSourceCountsItsOwnWayComeFromTheLead` in `core`. `TestAMoverIsToldAtOnceOfEventsThatCountLower` in `clients/move`.
+**Test.** `TestCuesGoOnWhenTheirChannelsTimesGoBack`, `TestEventsGoOnWhenTheirCountRestarts` and `TestEventsThatEachSourceCountsItsOwnWayComeFromTheLead` in `core`. `TestEventsGoOnUpwardsAtARelayThatCountsLower` in `clients/move`.
 
 **Cost.** A mover is sent up to 4 s of events again.

@@ -19,7 +19,6 @@
 
 **Cost.** The two waits above, and one more report when events wait for a group of media. Behind a slow link, a lost standby's last state is served less readily.
 
-**Still open.** With those fixed, 1 of 2,500 fresh runs with mixed sources lost an event, and none of 2,500 with declared ones. After `renumbered`, a caption that is made within a skew of the last one delivered passes for the old count's (seed 9600252).
-Sparing those of the last one's source, as cues are spared, did not mend it, and was undone. `TestTheFirstCaptionAfterARenumberingComes` is marked as expected to fail.
-
-The next 2,500 lost one cue (seed 9800325), of a new count's first group, while the old count's source had stalled and still sent cues. No fix has been tried. `TestACueOfANewCountsFirstGroupComesBesideAStalledSource` is marked too.
+**Two more.** After `renumbered`, a caption within a skew of the last passed for the old count's (seed 9600252), and so did a cue of the new count's first group beside a stalled source (seed 9800325).
+Both came from a date that parted the counts. That went with `renumbered` for events, as did the first wait above; see [the design](../events-by-content.md).
+The tests are `TestTheFirstCaptionAfterARenumberingComes` and `TestACueOfANewCountsFirstGroupComesBesideAStalledSource`.

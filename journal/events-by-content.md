@@ -1,0 +1,30 @@
+# An event is known by its time and content
+
+**The problem.** An edge knew a caption by its source's number, and a number could be used once. So a fresh caption was dropped if a standby counted lower, if a later one had overtaken it, or near a `renumbered`. Each earlier fix had added a rule: learnt offsets between counts, kin, heirs, a former ledger, and a wait for the first pictures. Four tests were still marked for it, and the simulator's judge excused the overtaken ones.
+
+## The design
+
+Package `event` has a ledger of every copy that has been heard, and pairs each sender's copies one to one with those that viewers have had. It sees no routes. An edge's senders are its sources' connections, and a library's are its subscriptions at relays, so both use it. The browser library has a port, and one file of stories holds the two alike.
+
+A copy with no twin is new. It keeps its number if that rises, and otherwise takes the next. The evidence for a twin, best first, is the same words, the same instant, the same timestamp, the same number, and a birth within the skew. A better copy displaces a worse, which is then new after all. Weak evidence counts only between senders whose last twins had nothing better.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| Content alone | Not built. The simulator's and the recorded check's sources each word a caption in their own way, so every one would come twice. |
+| The likest copy, with no other rule | Passed every existing story, and the four marked ones. But two captioners who divide speech differently were mixed in 3 of 20 runs, even with a first guard. |
+| A standby fills in only once the pair has been seen to agree | 3 of 200 such runs had a stray. But by its rule, two sources that send in turn would lose the standby's. Not kept. |
+| It fills in unless the pair has been seen to disagree | 6 of 941 captions were strays or lost. Chosen. |
+| The same number within the skew always pairs | 5 of 1,500 random pairs lost a caption, where each source had missed one and so their counts met again. With timestamps allowed to deny that, 1 did, which had none. |
+| An event that was too old stays a candidate | A wrong guess. The margin for viewers' lines shrinks after a first delivery, so the oldest event of a backlog then came second. Numbers were raised in 13 of 400 seeds, and in 10 of 800 once it counted as given. |
+| A standby's new connection pairs with any event in the skew | Seed 7730002392 lost a caption that was dated 450 ms early. A source that has had one twin of an event now gets no other. |
+
+An edge also dated a standby's event by the lead's last, if the lead had passed its number. That made a lower count stale, and is gone. In its place such an event waits until the two have been paired.
+
+## What it costs
+
+- **Two relays' numbers can differ.** After one raise, consecutive numbers stay raised at that edge until they leap, or nobody there watches. A library of c47ae07b that then moves can miss or repeat as many captions as the raise, where it used to lose that many at the fault or get `renumbered`. Raising numbers for each viewer would avoid it, but viewers share a group's bytes and its place in the cache. Not built.
+- **A standby that words its captions otherwise, has no timestamps in common and sends them seconds late** looks like one that counts lower. Time now wins, so a few of its captions can be repeats. Numbers used to win.
+- A late caption comes after later ones.
+- An edge hashes every source's events, and keeps a minute of them, up to 1,024.
