@@ -38,6 +38,9 @@ type Mesh struct {
 	// It saves open files, so set it in a process that holds thousands of viewers. It is
 	// off because one viewer gains nothing. No gain was measured, and it has no journal entry.
 	Sockets *Sockets
+	// BeforeDial, if set, runs before each dial, and may wait until ctx ends. It lets a process with thousands of viewers
+	// recover from a stall, and is off because it can only delay one viewer. See journal/stalled-load.md.
+	BeforeDial func(ctx context.Context)
 	// Logger is told of moves between relays and why. Nil means silence.
 	Logger *slog.Logger
 

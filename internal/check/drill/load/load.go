@@ -23,6 +23,7 @@ type Mesh struct {
 	Network Network
 
 	sockets *client.Sockets // for the QUIC viewers
+	brake   brake
 	pulse
 }
 
@@ -34,7 +35,7 @@ func (m *Mesh) url(relay int, over plan.Transport) string {
 
 // through returns the library's settings for some relays, reached over a line. The Home is zero on this machine's network.
 func (m *Mesh) through(relays []int, over plan.Transport, l *line, h Home) client.Mesh {
-	mesh := client.Mesh{InOrder: true, Token: m.Token, TLS: m.TLS, Sockets: m.sockets, Dial: l.from(h, nil), ListenPacket: h.ListenPacket, Logger: h.Logger}
+	mesh := client.Mesh{InOrder: true, Token: m.Token, TLS: m.TLS, Sockets: m.sockets, Dial: l.from(h, nil), ListenPacket: h.ListenPacket, Logger: h.Logger, BeforeDial: m.awaitDial}
 	for _, r := range relays {
 		mesh.Relays = append(mesh.Relays, m.url(r, over))
 	}

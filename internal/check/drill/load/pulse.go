@@ -43,6 +43,7 @@ func (m *Mesh) takePulse(ctx context.Context, from time.Duration, pauses []*plan
 			late(period)
 		}
 		m.probed.Store(int64(t))
+		m.brake.ease(now - t)
 		m.caughtUp.Store(max(m.caughtUp.Load(), int64(now+now-t)))
 	}
 	return lag, steps
@@ -69,5 +70,10 @@ func (p *pulse) latest() record.Period {
 // lag returns how far the process is behind. A stall is still felt for as long
 // again after it, while the goroutines that it held up take their turns.
 func (p *pulse) lag(now time.Duration) time.Duration {
-	return max(now-time.Duration(p.probed.Load())-lagStep, time.Duration(p.caughtUp.Load())-now, 0)
+	return max(p.overdue(now), time.Duration(p.caughtUp.Load())-now, 0)
+}
+
+// overdue returns how late the next probe is.
+func (p *pulse) overdue(now time.Duration) time.Duration {
+	return now - time.Duration(p.probed.Load()) - lagStep
 }

@@ -113,6 +113,7 @@ func (p *stockPlayer) connect(ctx context.Context) (transport.Session, error) {
 			query.Set(key, value)
 		}
 	}
+	p.awaitDial(ctx)
 	session, err := p.dialer.Dial(transport.RankFinishes(ctx), p.url(p.Relays[0], p.Transport)+"?"+query.Encode())
 	p.ledger.dialled(p.Clock.Now(), err == nil)
 	if err != nil {
