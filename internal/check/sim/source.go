@@ -321,7 +321,7 @@ const readTime = 20 * time.Microsecond
 
 func (s *source) sendFrame(t, frame int) {
 	k := s.tracks[t] // as it is now, since the ingress may be paused
-	at, seq, payload := (s.frameTime(frame) - s.frameTime(s.stampZero)), k.seq, stamp{s.Index, s.life, t, frame}.payload(s.spec.FrameSize(frame%s.frames))
+	at, seq, payload := (s.frameTime(frame) - s.frameTime(s.stampZero)), k.seq, stamp{s.Index, s.life, t, frame}.payload(s.spec.FrameSize(0, frame%s.frames))
 	s.send(func(conn *ingress.Source, now time.Time) {
 		if s.Unstamped {
 			at = max(s.Elapsed(), *k.stamp+readTime)

@@ -30,7 +30,7 @@ func takeCensus(p *plan.Plan) *census {
 		relay, first := v.Relays[0], v.Stays[0]
 		c.viewers++
 		c.joined = max(c.joined, first.From)
-		c.burst[relay] += first.Channel.GroupSize() * len(first.Channel.Tracks)
+		c.burst[relay] += first.Channel.PeriodSize()
 		for _, stay := range v.Stays {
 			at := c.watched[stay.Channel.Index]
 			at[relay] = unite(at[relay], period{stay.From, stay.To})
@@ -92,7 +92,7 @@ func (w *world) oneCopy(from time.Duration) (bytes float64) {
 	step := max((w.Duration-from)/32, time.Millisecond)
 	for t := from + step/2; t < w.Duration; t += step {
 		for _, c := range w.Channels {
-			bytes += float64(len(w.tree(c, t))*len(c.Tracks)*c.GroupSize()) * float64(step) / float64(c.Group)
+			bytes += float64(len(w.tree(c, t))*c.PeriodSize()) * float64(step) / float64(c.Group)
 		}
 	}
 	return bytes
@@ -115,7 +115,7 @@ func (w *world) refetch(f *plan.Fault) refetch {
 		before := w.tree(c, f.At-1)
 		for h := range w.tree(c, f.At) {
 			if _, position := c.GroupAt(max(f.At-h.source.Skew, 0)); !before[h] {
-				bytes[h.link] += position * float64(len(c.Tracks)*c.GroupSize())
+				bytes[h.link] += position * float64(c.PeriodSize())
 			}
 		}
 	}

@@ -101,7 +101,7 @@ func (t *trial) measureJoin() {
 	if len(t.deliveries) == 0 || t.windowAt(t.asked) != nil || !t.servable(t.asked, t.deliveries[0].At) || t.ranLate(t.asked, t.deliveries[0].At) {
 		return
 	}
-	took := t.deliveries[0].At - t.asked - t.Viewer.Audience.Transfer(t.Channel.GroupSize()) - t.Viewer.Audience.RTT()
+	took := t.deliveries[0].At - t.asked - t.Viewer.Audience.Transfer(t.Channel.GroupSize(t.Track)) - t.Viewer.Audience.RTT()
 	if t.world.census.carried(t.Channel, t.From) {
 		t.record.WarmJoin.Add(took)
 	} else {

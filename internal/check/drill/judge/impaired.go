@@ -27,7 +27,9 @@ const (
 // everyChannel returns the rate of one copy of each.
 func everyChannel(p *plan.Plan) (all scenario.Rate) {
 	for _, c := range p.Channels {
-		all += c.Bitrate * scenario.Rate(len(c.Tracks))
+		for track := range c.Tracks {
+			all += c.Rate(track)
+		}
 	}
 	return all
 }

@@ -41,7 +41,7 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 			}
 			// In a burst, up to half of the groups have come and are not yet checked.
 			if len(v.Stays) > 0 {
-				each += int64(v.Stays[0].Channel.GroupSize() / 2)
+				each += int64(v.Stays[0].Channel.GroupSize(0) / 2)
 			}
 			size += each
 		}

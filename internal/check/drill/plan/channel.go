@@ -27,9 +27,17 @@ type Channel struct {
 	Takes   []*Fault // in order of time
 }
 
-// FrameSize returns the length of a group's i-th frame.
-func (c *Channel) FrameSize(i int) int {
-	unit := float64(c.Bitrate) / 8 * c.Group.Seconds() / float64(c.Keyframe+c.Frames-1)
+// Rate returns a track's bitrate. A catalog, which follows the listed tracks, counts as the usual one.
+func (c *Channel) Rate(track int) scenario.Rate {
+	if track >= len(c.Tracks) {
+		return c.Bitrate
+	}
+	return cmp.Or(c.Bitrates[c.Tracks[track]], c.Bitrate)
+}
+
+// FrameSize returns the length of the i-th frame in a track's group.
+func (c *Channel) FrameSize(track, i int) int {
+	unit := float64(c.Rate(track)) / 8 * c.Group.Seconds() / float64(c.Keyframe+c.Frames-1)
 	if i == 0 {
 		unit *= float64(c.Keyframe)
 	}
@@ -37,20 +45,28 @@ func (c *Channel) FrameSize(i int) int {
 }
 
 // FrameSizeIn is FrameSize in one group, which may be a quiet one.
-func (c *Channel) FrameSizeIn(group, i int) int {
+func (c *Channel) FrameSizeIn(track, group, i int) int {
 	for _, q := range c.Quiet {
 		if at := time.Duration(group) * c.Group; q.During.Min <= max(at, 0) && at < q.During.Max {
-			return max(int(float64(q.Share)*float64(c.FrameSize(i))), MinFrame)
+			return max(int(float64(q.Share)*float64(c.FrameSize(track, i))), MinFrame)
 		}
 	}
-	return c.FrameSize(i)
+	return c.FrameSize(track, i)
 }
 
-// GroupSize returns the sum of a group's frames' lengths.
-func (c *Channel) GroupSize() int {
-	size := c.FrameSize(0) + (c.Frames-1)*c.FrameSize(1)
+// GroupSize returns the sum of the frames' lengths in a track's group.
+func (c *Channel) GroupSize(track int) int {
+	size := c.FrameSize(track, 0) + (c.Frames-1)*c.FrameSize(track, 1)
 	if c.CMAF {
 		size += c.Frames * fragmentSize
+	}
+	return size
+}
+
+// PeriodSize returns the size of one group of every track.
+func (c *Channel) PeriodSize() (size int) {
+	for track := range c.Tracks {
+		size += c.GroupSize(track)
 	}
 	return size
 }

@@ -1,6 +1,7 @@
 package probe
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -21,7 +22,7 @@ var (
 
 // Header describes a track of such a channel. It counts in microseconds.
 func Header(c *plan.Channel, track string) *fmp4.Track {
-	h := &fmp4.Track{ID: 1, Timescale: uint32(time.Second / time.Microsecond), Codec: picture, Bitrate: int64(c.Bitrate)}
+	h := &fmp4.Track{ID: 1, Timescale: uint32(time.Second / time.Microsecond), Codec: picture, Bitrate: int64(cmp.Or(c.Bitrates[track], c.Bitrate))}
 	if plan.IsSound(track) {
 		h.Codec = sound
 	}
@@ -57,7 +58,7 @@ func (c *Check) fragments(b []byte) {
 		for len(data) > 0 && c.flaw == "" {
 			size := len(data)
 			if size >= labelSize {
-				size = min(size, c.channel.FrameSizeIn(int(parse(data).Group), c.frames))
+				size = min(size, c.channel.FrameSizeIn(c.track, int(parse(data).Group), c.frames))
 			}
 			c.frame(data[:size])
 			data = data[size:]

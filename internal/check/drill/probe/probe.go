@@ -44,7 +44,7 @@ func (l Label) filler(frame int, late record.Period) []byte {
 
 // Frame returns the payload of the group's frame with that number.
 func (l Label) Frame(c *plan.Channel, frame int, late record.Period) []byte {
-	b := make([]byte, 0, c.FrameSizeIn(int(l.Group), frame))
+	b := make([]byte, 0, c.FrameSizeIn(int(l.Track), int(l.Group), frame))
 	b = binary.BigEndian.AppendUint32(b, l.Channel)
 	b = append(b, l.Track, l.Source)
 	b = binary.BigEndian.AppendUint16(b, l.Life)
@@ -126,7 +126,7 @@ func (c *Check) inspect(b []byte) string {
 		return fmt.Sprintf("frame %d came in place of frame %d", n, c.frames)
 	}
 	c.Late = parseLate(b)
-	intact := len(b) == c.channel.FrameSizeIn(int(l.Group), c.frames)
+	intact := len(b) == c.channel.FrameSizeIn(c.track, int(l.Group), c.frames)
 	for fill, rest := l.filler(c.frames, c.Late), b[plan.MinFrame:]; intact && len(rest) > 0; {
 		n := min(len(fill), len(rest))
 		intact, rest = bytes.Equal(rest[:n], fill[:n]), rest[n:]

@@ -52,3 +52,18 @@ func TestEveryKindOfDamageIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestATrackIsHeldToItsOwnBitrate(t *testing.T) {
+	c := &plan.Channel{Sources: make([]*plan.Source, 1), Channels: &scenario.Channels{
+		Tracks: []string{"video", "audio"}, Bitrate: 4e6, Bitrates: map[string]scenario.Rate{"audio": 128e3}, Group: 2e9, Frames: 1, Keyframe: 1,
+	}}
+	for track, want := range []int{1_000_000, 32_000} {
+		frame, check := probe.Label{Track: uint8(track)}.Frame(c, 0, record.Period{}), probe.NewCheck(c, track, 0)
+		if check.Frame(frame); len(frame) != want || check.Flaw() != "" {
+			t.Errorf("%s has %d bytes, want %d; flaw %q", c.Tracks[track], len(frame), want, check.Flaw())
+		}
+	}
+	if size := c.PeriodSize(); size != 1_032_000 {
+		t.Errorf("the judge allows for %d bytes a period", size)
+	}
+}

@@ -84,6 +84,10 @@ func (c *checker) channels(set *Channels) {
 	c.require(set.Name != "", "name", "is required")
 	c.require(set.Path == "" || set.Count == 1, "path", "is for a single channel")
 	c.require(set.Bitrate <= maxBitrate, "bitrate", "must be at most 200Mbit")
+	for track, rate := range set.Bitrates {
+		c.require(slices.Contains(set.Tracks, track), "bitrates", "%q is not among the tracks", track)
+		c.require(rate > 0 && rate <= maxBitrate, "bitrates", "must be above 0, and at most 200Mbit")
+	}
 	between(c, "count", set.Count, 1, maxChannels)
 	between(c, "group", set.Group, minInterval, 30*time.Second)
 	between(c, "frames", set.Frames, 1, maxFrames)

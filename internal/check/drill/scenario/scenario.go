@@ -95,6 +95,8 @@ type Channels struct {
 	Bitrate Rate          `yaml:"bitrate,omitempty"`
 	Group   time.Duration `yaml:"group,omitempty"`
 	Frames  int           `yaml:"frames,omitempty"`
+	// Bitrates are those of the tracks that differ from Bitrate, by name.
+	Bitrates map[string]Rate `yaml:"bitrates,omitempty"`
 	// Keyframe is how many times larger a group's first frame is than the others.
 	Keyframe int `yaml:"keyframe,omitempty"`
 	// Stagger spreads the channels' group boundaries evenly, so that one fault
