@@ -3,6 +3,9 @@
 // Fanoutbench measures how many viewers a busy core carries. Run it through
 // bench/fanout.
 //
+// By default the relay is an edge that gets 200 channels of uneven popularity over a link,
+// each with sound and captions. The channels' cost counts, so compare only equal numbers of viewers.
+//
 // Each subject runs in turn on the same cores, with the same groups, and its
 // viewers compare every byte. The figure is viewers divided by the cores that the
 // server used, kernel time included. On loopback that time also holds part of the
@@ -10,6 +13,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,19 +52,18 @@ func main() {
 }
 
 func run() error {
-	var usual []string
+	var all []string
 	for _, s := range subjects {
-		if s.name != "mixed" && s.name != "transit" {
-			usual = append(usual, s.name)
-		}
+		all = append(all, s.name)
 	}
 	o := new(options)
-	names := pflag.StringSlice("subjects", usual, "what to measure; there are also mixed (half TLS, half QUIC), transit, tls-ahead, and with a 300 ms buffer tls-low, webtransport-low and tls-few-low (one viewer in ten)")
-	quick := pflag.Bool("quick", false, "one round of limit and tls")
-	cores := pflag.Int("cores", 0, "cores for the server (default 2, or 1 on a small machine); the load has the rest")
-	bitrate := pflag.Int("bitrate", 3_000_000, "bit/s of each channel")
+	names := pflag.StringSlice("subjects", []string{"tls-ahead"}, "what to measure, of "+strings.Join(all, ", ")+"; ahead is as the libraries ask, and low has a 300 ms buffer")
+	one := pflag.Bool("one-channel", false, "short for --channels 1 --tracks 1, with limit and tls as the default subjects")
+	cores := pflag.Int("cores", 1, "cores for the server; the load has the rest")
+	bitrate := pflag.Int("bitrate", 3_000_000, "bit/s of each channel's pictures")
 	pflag.IntVar(&o.viewers, "viewers", 0, "viewers (default: enough to keep the cores nearly half busy, as far as open files allow)")
-	pflag.IntVar(&o.Channels, "channels", 1, "channels, over which viewers are spread evenly")
+	pflag.IntVar(&o.Channels, "channels", 200, "channels; each has a viewer, and a few have most of them")
+	pflag.IntVar(&o.Tracks, "tracks", len(tracks), "1 is pictures alone, 2 adds sound, and 3 captions too")
 	pflag.IntVar(&o.Frames, "frames", 60, "frames in each 2 s group")
 	pflag.Float64Var(&o.Line.Bitrate, "line", 100e6, "bit/s of each QUIC viewer's line")
 	pflag.DurationVar(&o.Line.RTT, "rtt", 20*time.Millisecond, "its round trip")
@@ -77,13 +80,20 @@ func run() error {
 	if *spec != "" {
 		return runJob(*spec)
 	}
-	if *quick {
-		*names, o.rounds, o.groups = []string{"limit", "tls"}, 1, 3
+	if *one {
+		o.Channels, o.Tracks = 1, 1
+		if !pflag.CommandLine.Changed("subjects") {
+			*names = []string{"limit", "tls"}
+		}
+	}
+	if o.Tracks < 1 || o.Tracks > len(tracks) {
+		return fmt.Errorf("--tracks must be from 1 to %d", len(tracks))
 	}
 	if min(o.Channels, o.Frames, o.rounds, int(o.groups), int(o.warmup)) < 1 || *bitrate < 8*o.Frames {
 		return errors.New("--channels, --frames, --rounds, --groups, --warmup and --bitrate must be positive")
 	}
 	o.FrameSize = *bitrate / 8 * int(period/time.Second) / o.Frames
+	_, _ = rand.Read(o.Seed[:])
 	o.init()
 	if err := errors.Join(o.choose(*names, *others), o.divideCores(*cores)); err != nil {
 		return err
@@ -129,13 +139,16 @@ func (o *options) choose(names, others []string) error {
 			return fmt.Errorf("--subjects: there is no %q; see --help", name)
 		}
 		s := &subjects[i]
+		if !s.ours() && o.Tracks > 1 {
+			return fmt.Errorf("--subjects: %s carries only pictures; add --one-channel or --tracks 1", name)
+		}
 		if _, err := exec.LookPath(s.needs); s.needs != "" && err != nil {
 			fmt.Printf("%s is left out: %s is not on PATH\n", name, s.needs)
 			continue
 		}
 		o.chosen = append(o.chosen, s)
 		for _, binary := range others {
-			if other := *s; s.needs == "" && !strings.HasPrefix(name, "limit") {
+			if other := *s; s.ours() {
 				other.name, other.binary = name+"@"+binary, binary
 				o.chosen = append(o.chosen, &other)
 			}
@@ -154,9 +167,6 @@ func (o *options) divideCores(server int) error {
 		if set.IsSet(i) {
 			cores = append(cores, i)
 		}
-	}
-	if server == 0 {
-		server = min(2, max(1, len(cores)/3))
 	}
 	if server < 1 || server >= len(cores) {
 		return fmt.Errorf("--cores: %d of %d leaves none for the server or for the load", server, len(cores))
@@ -182,7 +192,6 @@ func (o *options) compare() error {
 			}
 			// Only what was delivered counts.
 			figure := float64(len(r.late)) / float64(o.groups) / r.cores
-			perCore[s.name] = append(perCore[s.name], figure)
 			fmt.Printf(row, s.name, r.viewers, fmt.Sprintf("%.2f", r.cores), int(figure),
 				fmt.Sprintf("%.2f", figure*8*float64(o.groupSize())/period.Seconds()/1e9),
 				int(r.memory/1024), quantiles(r.late, "%.0f/%.0f"), r.missing)
@@ -198,7 +207,9 @@ func (o *options) compare() error {
 			if r.missing > 0 {
 				fmt.Printf("  first problem: %q\n%s\n", r.problem, r.log)
 				failed = append(failed, s.name)
+				continue // it did less work, so its figure would flatter it
 			}
+			perCore[s.name] = append(perCore[s.name], figure)
 		}
 	}
 	o.summarize(perCore)
@@ -210,12 +221,17 @@ func (o *options) compare() error {
 }
 
 func (o *options) summarize(perCore map[string][]float64) {
-	fmt.Println("\nviewers a busy core: median (range)")
+	fmt.Println("\nviewers a busy core: median (range), of the runs that delivered everything")
 	medians := map[string]float64{}
 	for _, s := range o.chosen {
 		if runs := slices.Sorted(slices.Values(perCore[s.name])); len(runs) > 0 {
 			medians[s.name] = runs[(len(runs)-1)/2]
 			fmt.Printf("%-32s %.0f (%.0f-%.0f)\n", s.name, medians[s.name], runs[0], runs[len(runs)-1])
+		}
+	}
+	for _, s := range o.chosen {
+		if usual, _, other := strings.Cut(s.name, "@"); other && medians[usual] > 0 && medians[s.name] > 0 {
+			fmt.Printf("ratio-to-%s %.3f\n", s.name, medians[usual]/medians[s.name])
 		}
 	}
 	if medians["limit"] > 0 && medians["tls"] > 0 {

@@ -77,8 +77,11 @@ func (w *work) answer(s transport.Session, st transport.Stream, channel int) {
 		_ = st.WriteFrames(info.Append(nil), nil, true)
 		st.Stop(0)
 	case lite.StreamSubscribe:
-		if request, err := r.Subscribe(); err == nil && request.Track == track {
-			w.publish(s, st, request.ID, channel)
+		request, err := r.Subscribe()
+		for i, track := range tracks[:w.Tracks] {
+			if err == nil && request.Track == track.name {
+				w.track(i).publish(s, st, request.ID, channel)
+			}
 		}
 		fallthrough
 	default:

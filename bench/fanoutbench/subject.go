@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/localmesh"
@@ -37,11 +38,14 @@ var subjects = []subject{
 	{name: "tls", start: startHitless, urls: []string{"tls://%s/"}, notices: true, perCore: 600},
 	{name: "limit-stream", start: startLimit(streamBatches), urls: []string{"bare://%s"}, perCore: 1200},
 	{name: "tls-stream", start: startHitless, urls: []string{"tls://%s/?delivery=stream"}, notices: true, perCore: 1200},
-	{name: "tls-ahead", start: startHitless, urls: []string{"tls://%s/?ahead=1"}, notices: true, perCore: 600},
+	{name: "tls-ahead", start: startHitless, urls: []string{"tls://%s/?ahead=1"}, notices: true, perCore: 800},
 	{name: "tls-low", start: startHitless, urls: []string{"tls://%s/?buffer=300"}, notices: true, perCore: 500},
 	{name: "tls-few-low", start: startHitless, urls: append(slices.Repeat([]string{"tls://%s/?ahead=1"}, 9), "tls://%s/?delivery=stream&buffer=300"), notices: true, perCore: 600},
 	{name: "webtransport-low", start: startHitless, urls: []string{"https://%s/?buffer=300"}, notices: true, perCore: 130},
 	{name: "wss", start: startHitless, urls: []string{"wss://%s/"}, perCore: 400},
+	{name: "wss-ahead", start: startHitless, urls: []string{"wss://%s/?ahead=1"}, notices: true, perCore: 400},
+	{name: "quic-ahead", start: startHitless, urls: []string{"moqt://%s/?ahead=1"}, notices: true, perCore: 300},
+	{name: "webtransport-ahead", start: startHitless, urls: []string{"https://%s/?ahead=1"}, notices: true, perCore: 300},
 	{name: "limit-quic", start: startLimitQUIC, urls: []string{"bare-quic://%s"}, perCore: 130},
 	{name: "quic", start: startHitless, urls: []string{"moqt://%s/"}, perCore: 130},
 	{name: "webtransport", start: startHitless, urls: []string{"https://%s/"}, perCore: 130},
@@ -54,6 +58,9 @@ var subjects = []subject{
 	// requires. Its QMux on TCP has no encryption.
 	{name: "moq-relay-workers", start: startMoqWorkers, needs: "moq-relay", urls: []string{"moqt://%s/"}, perCore: 150},
 }
+
+// ours reports whether the server is our relay. The others have no link, and carry only pictures.
+func (s *subject) ours() bool { return s.needs == "" && !strings.HasPrefix(s.name, "limit") }
 
 // listening waits until addr accepts connections.
 func listening(addr string) (err error) {
@@ -123,12 +130,16 @@ func (t *trial) startRelays(topology string) (*localmesh.Relay, error) {
 	return measured, nil
 }
 
+// startHitless measures an edge, whose channels come over a link from their ingress.
 func startHitless(t *trial) (*localmesh.Process, string, error) {
-	r, err := t.startRelays("measured")
+	r, err := t.startRelays("ingress-measured")
 	if err != nil {
 		return nil, "", err
 	}
-	return r.Process, r.Addr, t.startSources(r.Addr)
+	if err := t.startSources(t.mesh.Relay("ingress").Addr); err != nil {
+		return nil, "", err
+	}
+	return r.Process, r.Addr, t.routed()
 }
 
 // routed waits until every relay knows every channel. Before that it would

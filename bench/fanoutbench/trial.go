@@ -91,7 +91,7 @@ func (w *worker) report(into any) error {
 }
 
 func (t *trial) startSources(addr string) error {
-	w, err := t.startWorker(t.sourceCores, job{Role: "sources", URL: "wss://" + addr + "/"})
+	w, err := t.startWorker(t.sourceCores, job{Role: "sources", URL: "wss://" + addr + "/?events=captions"})
 	if err != nil {
 		return err
 	}
@@ -157,6 +157,9 @@ func mostViewers() int {
 
 func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*result, error) {
 	r := &result{viewers: cmp.Or(t.viewers, min(s.perCore*len(t.serverCores), mostViewers()), t.Channels)}
+	if r.viewers < t.Channels {
+		return nil, fmt.Errorf("%d viewers leave some of %d channels unwatched; raise --viewers", r.viewers, t.Channels)
+	}
 	_, idle := usage(server.Pid())
 	workers, err := t.startViewers(s, addr, r.viewers)
 	if err != nil {
@@ -189,6 +192,7 @@ func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*re
 	}
 	r.cores, r.memory = (after-before)/span.Seconds(), float64(resident-idle)/float64(r.viewers)
 
+	r.missing = r.viewers * t.Tracks * int(t.groups)
 	for _, w := range workers {
 		var seen tally
 		if err := w.report(&seen); err != nil {
@@ -198,11 +202,11 @@ func (t *trial) measure(s *subject, server *localmesh.Process, addr string) (*re
 			return nil, fmt.Errorf("%w (%s)", errWrong, seen.Problem)
 		}
 		r.late = append(r.late, seen.Late...)
+		r.missing -= len(seen.Late) + seen.Others
 		r.refused, r.packets, r.acks = r.refused+seen.Refused, r.packets+seen.Packets, r.acks+seen.Acks
 		r.problem = cmp.Or(r.problem, seen.Problem)
 	}
 	slices.Sort(r.late)
-	r.missing = r.viewers*int(t.groups) - len(r.late)
 	if r.missing > 0 {
 		r.log = server.Log()
 	}

@@ -30,7 +30,8 @@ import (
 
 // tally is what a process of viewers saw of the measured groups.
 type tally struct {
-	Late          []time.Duration          // for each group delivered: how long after it was whole
+	Late          []time.Duration          // for each group of pictures delivered: how long after it was whole
+	Others        int                      // groups of the other tracks
 	Timed         map[string]time.Duration // for each frame, if asked for: how long after it was emitted
 	Problem       string                   // the first thing that went wrong
 	Wrong         bool
@@ -79,8 +80,9 @@ func runViewers(j *job) error {
 	if j.TimeFrames { // neighbours' frames come at the same moment, and would be one sample
 		stride = j.Channels / j.Viewers
 	}
+	watched := j.watched()
 	for i := range j.Viewers {
-		g.Go(func() error { return join((j.FirstViewer + i*stride) % j.Channels) })
+		g.Go(func() error { return join(watched(j.FirstViewer + i*stride)) })
 	}
 	if err := g.Wait(); err != nil {
 		return err
@@ -109,7 +111,7 @@ func runViewers(j *job) error {
 func (a *audience) complete() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return len(a.Late) >= a.Viewers*int(a.Groups)
+	return len(a.Late)+a.Others >= a.Viewers*a.Tracks*int(a.Groups)
 }
 
 func (a *audience) measured(seq uint64) bool {
@@ -117,23 +119,27 @@ func (a *audience) measured(seq uint64) bool {
 	return first != 0 && seq >= first && seq < first+a.Groups
 }
 
-// record notes the outcome of one group at one viewer.
-func (a *audience) record(channel int, seq uint64, err error) {
+// record notes the outcome of one group of pictures at one viewer.
+func (a *audience) record(channel int, seq uint64, err error) { a.recordTrack(channel, 0, seq, err) }
+
+func (a *audience) recordTrack(channel, track int, seq uint64, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err == nil && a.measured(seq) {
+	switch {
+	case err != nil || !a.measured(seq):
+	case track == 0:
 		a.Late = append(a.Late, time.Since(a.whole(channel, seq)))
+	default:
+		a.Others++
 	}
 	if err != nil && a.Problem == "" {
-		a.Problem = fmt.Sprintf("%.1f s into the measurement, after %d groups: %v", time.Since(began(a.first.Load()+1)).Seconds(), len(a.Late), err)
+		a.Problem = fmt.Sprintf("%.1f s into the measurement, after %d groups, in %s: %v", time.Since(began(a.first.Load()+1)).Seconds(), len(a.Late), tracks[track].name, err)
 	}
 	a.Wrong = a.Wrong || errors.Is(err, errWrong)
 }
 
-const (
-	mediaSubscription = iota
-	noticeSubscription
-)
+// noticeSubscription follows the tracks', whose IDs are their places in tracks.
+var noticeSubscription = uint64(len(tracks))
 
 func (a *audience) joinLite(channel int) error {
 	s, err := connect(&a.dialer, a.URL)
@@ -148,16 +154,17 @@ func (a *audience) joinLite(channel int) error {
 			return
 		}
 		header, err := r.GroupHeader()
-		if err != nil || header.Subscription != mediaSubscription {
+		if err != nil || header.Subscription >= uint64(a.Tracks) {
 			_, _ = io.Copy(io.Discard, st)
 			return
 		}
-		if err = a.readFrames(st, r, channel, uint64(header.Seq)); err == nil {
-			if _, twice := seen.LoadOrStore(header.Seq, true); twice {
+		track := int(header.Subscription)
+		if err = a.readFrames(st, r, channel, track, uint64(header.Seq)); err == nil {
+			if _, twice := seen.LoadOrStore([2]uint64{header.Subscription, uint64(header.Seq)}, true); twice {
 				err = fmt.Errorf("%w: a group came twice", errWrong)
 			}
 		}
-		a.record(channel, uint64(header.Seq), err)
+		a.recordTrack(channel, track, uint64(header.Seq), err)
 	}, func(st transport.Stream) {
 		if kind, _ := st.ReadByte(); kind == lite.StreamAnnounce {
 			_, _ = st.Write(lite.AnnounceOK{Hop: 1 << 40}.Append(nil))
@@ -175,13 +182,18 @@ func (a *audience) subscribe(s transport.Session, channel int) error {
 			return err
 		}
 	}
-	return a.ask(s, channel)
+	for track := range a.Tracks {
+		if err := a.ask(s, channel, track); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// ask subscribes to a channel. Until the measurement it asks again if the relay is full, as a player would.
-func (a *audience) ask(s transport.Session, channel int) error {
+// ask subscribes to a track. Until the measurement it asks again if the relay is full, as a player would.
+func (a *audience) ask(s transport.Session, channel, track int) error {
 	terms := lite.Terms{Ordered: true, MaxLatency: 2 * period}
-	st, err := send(s, lite.Subscribe{ID: mediaSubscription, Path: channelPath(channel), Track: track, Terms: terms}.Append(nil))
+	st, err := send(s, lite.Subscribe{ID: uint64(track), Path: channelPath(channel), Track: tracks[track].name, Terms: terms}.Append(nil))
 	if err != nil {
 		return err
 	}
@@ -193,30 +205,31 @@ func (a *audience) ask(s transport.Session, channel int) error {
 			a.mu.Unlock()
 			st.Reset(0)
 			time.Sleep(period/2 + rand.N(period/2))
-			if err = a.ask(s, channel); err == nil {
+			if err = a.ask(s, channel, track); err == nil {
 				return
 			}
 		}
-		a.record(channel, 0, errors.Join(errors.New("a subscription ended"), err))
+		a.recordTrack(channel, track, 0, errors.Join(errors.New("a subscription ended"), err))
 	}()
 	return nil
 }
 
-func (a *audience) readFrames(st io.Reader, r *lite.Reader, channel int, seq uint64) error {
+func (a *audience) readFrames(st io.Reader, r *lite.Reader, channel, track int, seq uint64) error {
+	w := a.track(track)
 	for i := 0; ; i++ {
 		_, size, err := r.FrameHeader()
 		switch {
-		case errors.Is(err, io.EOF) && i == a.Frames:
+		case errors.Is(err, io.EOF) && i == w.Frames:
 			return nil
-		case errors.Is(err, io.EOF) || err == nil && (size != a.FrameSize || i == a.Frames):
+		case errors.Is(err, io.EOF) || err == nil && (size != w.FrameSize || i == w.Frames):
 			return fmt.Errorf("%w: at frame %d", errWrong, i)
 		case err != nil:
 			return err
 		}
-		if err := expect(st, a.frame(channel, seq, i)); err != nil {
+		if err := expect(st, w.frame(channel, seq, i)); err != nil {
 			return err
 		}
-		if a.TimeFrames && a.measured(seq) {
+		if a.TimeFrames && track == 0 && a.measured(seq) {
 			delay := time.Since(a.emitted(channel, seq, i))
 			a.mu.Lock()
 			a.Timed[fmt.Sprint(channel, seq, i)] = delay

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,25 +19,60 @@ const (
 	// variants is how many different groups a channel cycles through, which lets
 	// nginx serve them from files written beforehand.
 	variants = 16
-	track    = "video"
 )
 
 // work is what every subject has to deliver. Group n of each channel runs from
 // n periods after the Unix epoch, so all processes agree on it without talking.
 type work struct {
 	Channels  int
+	Tracks    int // of each channel: the first so many of tracks
 	Frames    int // in a group
 	FrameSize int
+	Seed      [32]byte // of the payloads
 	Line      lineSpec // on QUIC
 
 	noise []byte
 }
 
+// tracks are a channel's picture, whose shape the flags give, its sound at 128 kbit/s, and its captions.
+var tracks = []struct {
+	name         string
+	frames, size int
+}{{name: "video"}, {"audio", 94, 340}, {"captions", 1, 60}}
+
+// track returns the work of one of a channel's tracks. That of the picture is w.
+func (w *work) track(i int) *work {
+	if i == 0 {
+		return w
+	}
+	other := *w
+	other.Frames, other.FrameSize, other.noise = tracks[i].frames, tracks[i].size, w.noise[i*noiseSlack:]
+	return &other
+}
+
+// watched returns a function that gives each viewer's channel. Every channel has one viewer. Of the
+// others 40% watch the first, and the rest follow Zipf's law with an exponent of 0.8, as in the drills.
+func (w *work) watched() func(viewer int) int {
+	const hot, zipf = 0.4, 0.8
+	upTo := make([]float64, w.Channels)
+	for rank := 1; rank < w.Channels; rank++ {
+		upTo[rank] = upTo[rank-1] + math.Pow(float64(rank+1), -zipf)
+	}
+	return func(viewer int) int {
+		if viewer < w.Channels {
+			return viewer
+		}
+		_, place := math.Modf(float64(viewer) * math.Phi) // even over any run of viewers
+		channel, _ := slices.BinarySearch(upTo, (place-hot)/(1-hot)*upTo[w.Channels-1])
+		return channel
+	}
+}
+
 const noiseSlack = 1 << 16
 
 func (w *work) init() {
-	w.noise = make([]byte, w.groupSize()+noiseSlack)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(w.noise)
+	w.noise = make([]byte, w.groupSize()+(len(tracks)+1)*noiseSlack)
+	_, _ = rand.NewChaCha8(w.Seed).Read(w.noise)
 }
 
 func (w *work) groupSize() int { return w.Frames * w.FrameSize }

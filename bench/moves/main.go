@@ -55,12 +55,14 @@ func main() {
 		r.tls.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
 	defer startProfile("viewers")()
+	var dearest time.Duration
 	for scheme := range strings.SplitSeq(*schemes, ",") {
 		fmt.Printf("%-5s", scheme)
 		measureLine(r, scheme)
-		measureCPU(r, scheme)
+		dearest = max(dearest, measureCPU(r, scheme))
 		measureParked(r, scheme)
 	}
+	fmt.Printf("the dearest join: %d µs of the relay's CPU\n", dearest.Microseconds())
 }
 
 // measureLine follows one viewer over a line that delays and counts.
@@ -81,9 +83,9 @@ func measureLine(r *relay, scheme string) {
 		took.Seconds()/rtt.Seconds(), up.packets, down.packets, up.bytes, down.bytes)
 }
 
-// measureCPU reports the median round. Each begins just after a group, so that no
+// measureCPU reports the median round, and returns the relay's CPU in it. Each begins just after a group, so that no
 // later one is counted.
-func measureCPU(r *relay, scheme string) {
+func measureCPU(r *relay, scheme string) time.Duration {
 	var here, there []time.Duration
 	var allocated uint64
 	for range *rounds {
@@ -115,6 +117,7 @@ func measureCPU(r *relay, scheme string) {
 	slices.Sort(there)
 	fmt.Printf(" CPU µs %d relay %d viewer, relay allocates %d KB",
 		there[len(there)/2].Microseconds(), here[len(here)/2].Microseconds(), allocated>>10)
+	return there[len(there)/2]
 }
 
 // arrive returns a viewer once it has its first group.
