@@ -19,6 +19,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill"
 	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/drill/lastmile"
+	"github.com/hitless/hitless/internal/check/drill/load"
 	"github.com/hitless/hitless/internal/check/drill/plan"
 )
 
@@ -63,7 +64,7 @@ The subcommands run one part each, for a drill across many machines.`,
 		}
 		return nil
 	}
-	cmd.AddCommand(newDrillCredentials(), newDrillRelays(), newDrillSources(), newDrillViewers(), newDrillJudge())
+	cmd.AddCommand(newDrillMachine(), newDrillCredentials(), newDrillRelays(), newDrillSources(), newDrillViewers(), newDrillJudge())
 	return cmd
 }
 
@@ -210,6 +211,25 @@ func newDrillViewers() *cobra.Command {
 		job.Shard.Audience = *audience
 		return job.Viewers(ctx)
 	})
+}
+
+func newDrillMachine() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "machine", Args: cobra.NoArgs,
+		Short: "Check that this machine is steady enough for a part of a drill",
+		Long: `Keep every core busy, and print their speed and how much of them a virtual machine's
+host withholds. It exits with 1 if the machine should be replaced before a drill.`,
+	}
+	length := cmd.Flags().Duration("for", 10*time.Second, "how long to measure")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *length < time.Second {
+			return usagef("--for must be a second at least")
+		}
+		fitness := load.MeasureMachine(cmd.Context(), *length)
+		fmt.Fprintln(cmd.OutOrStdout(), fitness)
+		return cmp.Or(cmd.Context().Err(), fitness.Check())
+	}
+	return cmd
 }
 
 func newDrillCredentials() *cobra.Command {

@@ -1,6 +1,10 @@
 package cores
 
-import "github.com/prometheus/procfs"
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
 
 // Steal follows the time that a virtual machine's host withholds from it. The zero value is ready.
 type Steal struct{ stolen, ran float64 }
@@ -22,4 +26,14 @@ func (s *Steal) next(t procfs.CPUStat) float64 {
 		return 0
 	}
 	return (s.stolen - before.stolen) / (s.ran - before.ran)
+}
+
+// Stolen returns how long a virtual machine's host has so far withheld each of its cores, on average.
+func Stolen() time.Duration {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat() // as above
+	return time.Duration(stat.CPUTotal.Steal / float64(max(len(stat.CPU), 1)) * float64(time.Second))
 }

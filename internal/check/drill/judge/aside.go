@@ -73,6 +73,8 @@ type LatePart struct {
 	Max   float64        `json:"max_ms"`
 	When  record.Periods `json:"when"`
 	Worst record.Stall   `json:"worst"`
+	// Withheld is as in record.Lag.
+	Withheld float64 `json:"withheld"`
 }
 
 // judgeLoad says how late the load ran, and whether too much was set aside for that.
@@ -81,7 +83,7 @@ func (r *Report) judgeLoad(sum *record.Record) {
 		lag := sum.Lags[part]
 		r.LoadLag, r.LoadLagP99 = max(r.LoadLag, ms(lag.Timers.Max)), max(r.LoadLagP99, ms(lag.Timers.Quantile(0.99)))
 		if len(lag.Late) > 0 {
-			r.Late = append(r.Late, LatePart{part, ms(lag.Timers.Max), lag.Late, lag.Worst})
+			r.Late = append(r.Late, LatePart{part, ms(lag.Timers.Max), lag.Late, lag.Worst, lag.Withheld})
 		}
 	}
 	if share := r.asideShare(); share > maxAsideTime {
@@ -110,15 +112,20 @@ func (r *Report) asideRows() []string {
 	if a == (record.Aside{}) && breaches+len(r.Late) == 0 {
 		return nil
 	}
+	var raw record.Trouble
+	for _, step := range r.Timeline {
+		raw.Add(step.Trouble)
+	}
 	rows := []string{
 		fmt.Sprintf("SET ASIDE, as the load ran late: %.0f of %.0f viewer-seconds (%.2f%%; void over %g%%)",
 			a.ViewerTime.Seconds(), r.ViewerTime.Seconds(), 100*r.asideShare(), 100*maxAsideTime),
 		fmt.Sprintf("  %d breaches, %d needless switches, and %d groups, of which %d were skipped and %d froze a player",
 			breaches, a.Needless, a.Groups, a.Skipped, a.Froze),
+		fmt.Sprintf("  with those, %d groups were skipped and %d froze a player", raw.Skipped, raw.Froze),
 	}
 	for _, l := range r.Late[:min(len(r.Late), maxListed)] {
-		rows = append(rows, fmt.Sprintf("  %s ran late %d times from %.1fs to %.1fs, by up to %.0f ms; at %.1fs it used %.0f%% of its cores and the kernel %.0f%%, with %d page faults, %d reads from disk and %d collections",
-			l.Part, len(l.When), l.When[0].From.Seconds(), l.When[len(l.When)-1].To.Seconds(), l.Max,
+		rows = append(rows, fmt.Sprintf("  %s ran late %d times from %.1fs to %.1fs, by up to %.0f ms and with up to %.0f%% of its cores withheld; at %.1fs it used %.0f%% of its cores and the kernel %.0f%%, with %d page faults, %d reads from disk and %d collections",
+			l.Part, len(l.When), l.When[0].From.Seconds(), l.When[len(l.When)-1].To.Seconds(), l.Max, 100*l.Withheld,
 			l.Worst.From.Seconds(), 100*l.Worst.User, 100*l.Worst.Kernel, l.Worst.PageFaults, l.Worst.PageReads, l.Worst.Collections))
 	}
 	return append(rows, more(len(r.Late))...)

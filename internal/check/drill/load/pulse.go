@@ -19,11 +19,18 @@ type pulse struct {
 	lastLate atomic.Pointer[record.Period] // the latest time that it ran too late
 }
 
-// takePulse runs from a time until the drill ends, and calls late whenever it ran too late.
+// takePulse runs from a time until the drill ends, and calls late whenever it ran too late, or its host withheld too much.
 // A pause that the scenario asks for is no lateness.
 func (m *Mesh) takePulse(ctx context.Context, from time.Duration, pauses []*plan.Fault, late func(record.Period)) (lag record.Lag, steps record.Timeline) {
 	steps = record.NewTimeline(m.Plan.Duration)
 	var before effort
+	host := host{stolen: m.stolen()}
+	ranLate := func(p record.Period) {
+		lag.Late = lag.Late.With(p)
+		period := lag.Late[len(lag.Late)-1]
+		m.lastLate.Store(&period)
+		late(period)
+	}
 	for t := from; t < m.Plan.Duration && m.Clock.Wait(ctx, t); t += lagStep {
 		now := m.Clock.Now()
 		t = afterPauses(pauses, t, now)
@@ -37,10 +44,11 @@ func (m *Mesh) takePulse(ctx context.Context, from time.Duration, pauses []*plan
 		step.Lag = max(step.Lag, now-t)
 		// The probes that a stall held up run in a row, and only the first is news.
 		if last := len(lag.Late) - 1; now-t >= record.TooLate && (last < 0 || now > lag.Late[last].To+lagStep) {
-			lag.Late = lag.Late.With(record.Period{From: t, To: now})
-			period := lag.Late[len(lag.Late)-1]
-			m.lastLate.Store(&period)
-			late(period)
+			ranLate(record.Period{From: t, To: now})
+		}
+		during, share := host.withheld(now)
+		if lag.Withheld = max(lag.Withheld, share); share >= record.TooWithheld {
+			ranLate(during)
 		}
 		m.probed.Store(int64(t))
 		m.brake.ease(now - t)

@@ -10,6 +10,10 @@ import (
 // aside. Anything less counts against the mesh.
 const TooLate = 250 * time.Millisecond
 
+// TooWithheld is the share of its machine's cores that a host must withhold for a second, for the same. Packets
+// then wait on that machine, though its timers may not.
+const TooWithheld = 1.0 / 3
+
 // Period is a stretch of a drill's time.
 type Period struct {
 	From time.Duration `json:"from_ns"`
@@ -69,10 +73,12 @@ func (ps Periods) Latest(at time.Duration) (Period, bool) {
 // Lag tells how late one process of the load ran its timers.
 type Lag struct {
 	Timers Histogram `json:"timers"`
-	// Late is when they were overdue by TooLate or more.
+	// Late is when they were overdue by TooLate or more, or TooWithheld of the cores were.
 	Late Periods `json:"late"`
 	// Worst is the longest that one was overdue.
 	Worst Stall `json:"worst"`
+	// Withheld is the largest share of its machine's cores that the host withheld in a second.
+	Withheld float64 `json:"withheld,omitempty"`
 }
 
 // Stall says what a process did while its timers waited. One that used little of
