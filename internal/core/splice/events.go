@@ -27,6 +27,13 @@ type events struct {
 	raised media.Seq // by how much the lead's last number was
 }
 
+// offer is a route's copy of an event. The event is nil until a frame has come.
+type offer struct {
+	route *candidate
+	group *feed.Copy
+	event *event.Event
+}
+
 func (s *Splicer) holdsCues() bool { return s.track == catalog.CueTrack }
 
 // stepEvents serves a track whose groups come when there is something to say.
@@ -42,11 +49,11 @@ func (s *Splicer) stepEvents(now time.Time) {
 		return
 	}
 	s.edge.Compare(now)
-	s.hearEvents()
-	for next := s.nextEvent(now); next.group != nil; next = s.nextEvent(now) {
-		s.deliverEvent(now, next.route, next.group)
+	offers := s.hearEvents()
+	for next := s.nextEvent(now, offers); next.group != nil; next = s.nextEvent(now, offers) {
+		s.deliverEvent(now, next)
 	}
-	s.streamEvent(now)
+	s.streamEvent(now, offers)
 	if s.keepWitness(now); s.lacksPath(now) {
 		s.failover.helpless = cmp.Or(s.failover.helpless, now)
 		s.seekPath(now)
@@ -56,22 +63,29 @@ func (s *Splicer) stepEvents(now time.Time) {
 }
 
 // hearEvents enters the routes' copies in the ledger, as soon as their first frames say what they are.
-func (s *Splicer) hearEvents() {
+// It returns those that viewers lack.
+func (s *Splicer) hearEvents() (offers []offer) {
 	l, floor := &s.events.ledger, s.output.Floor()
 	l.Begun = s.created
 	l.Forget(latest(s.channel.renumbers, s.condition.endedAt).Add(-s.budget))
 	for _, c := range s.candidates {
 		for _, g := range c.Hold.Copies() {
-			if e := s.eventOf(c, g); e != nil {
-				l.Redate(e, s.bornOf(c, g), c.Birth(g))
-			} else if g.Whole || !g.Dead && len(g.Frames) > 0 {
+			e := l.Find(c.sender(g.Life), g.Seq)
+			switch said := g.Whole || len(g.Frames) > 0; {
+			case g.Dead || e == nil && !l.Reaches(c.Birth(g)):
+				continue
+			case e == nil && said:
 				if e = s.describeEvent(c, g); l.Hear(e) && floor != s.events.floor && g.Seq < floor {
 					l.Give(e) // the track was not yet known for one of events
 				}
+			case said && !e.Had():
+				l.Redate(e, s.bornOf(c, g), c.Birth(g))
 			}
+			offers = append(offers, offer{c, g, e})
 		}
 	}
 	s.events.floor = floor
+	return slices.DeleteFunc(offers, func(o offer) bool { return o.event.Had() })
 }
 
 func (s *Splicer) describeEvent(c *candidate, g *feed.Copy) *event.Event {
@@ -86,11 +100,6 @@ func (s *Splicer) describeEvent(c *candidate, g *feed.Copy) *event.Event {
 
 func (c *candidate) sender(life wire.Life) event.Sender {
 	return event.Sender{Relay: c.Source.Ingress, Serial: uint64(life)}
-}
-
-// eventOf returns nil for a copy that is not in the ledger.
-func (s *Splicer) eventOf(c *candidate, g *feed.Copy) *event.Event {
-	return s.events.ledger.Find(c.sender(g.Life), g.Seq)
 }
 
 // goToLead makes the lead's route the active one, or else the best that runs.
@@ -120,22 +129,22 @@ func (s *Splicer) goToLead(now time.Time) {
 // leads reports whether c comes from the source whose events go first.
 func (s *Splicer) leads(c *candidate) bool { return c.Source.Name == s.active.Source.Name }
 
-// waiting returns c's first event that viewers may yet be given, whole or not, or nil.
-func (s *Splicer) waiting(now time.Time, c *candidate) *feed.Copy {
+// waiting returns c's first event that viewers may yet be given, whole or not. Its group is nil if there is none.
+func (s *Splicer) waiting(now time.Time, c *candidate, offers []offer) offer {
 	if !c.Aligned() || s.holdsCues() && s.hasOtherFeed(now, c) {
-		return nil
+		return offer{}
 	}
-	for _, g := range c.Hold.Copies() {
-		switch e := s.eventOf(c, g); {
-		case g.Dead || (g.Whole || len(g.Frames) > 0) && !s.events.ledger.IsNew(e):
+	for _, o := range offers {
+		switch g, e := o.group, o.event; {
+		case o.route != c || e != nil && !s.events.ledger.IsNew(e):
 		case !g.Whole && (g.Life != c.Report.Life || !c.Live() || s.wholeElsewhere(c, g)):
 		case !s.fresh(now, s.bornOf(c, g)) || s.sound.Refuses(s.channel.Names(), c.Source, g):
 		case e != nil && (s.isOutOfTurn(now, c, e) || s.events.ledger.IsOverruled(e, !s.leads(c) && s.runs(s.active))):
 		default:
-			return g
+			return o
 		}
 	}
-	return nil
+	return offer{}
 }
 
 // wholeElsewhere reports whether another path has brought all of a copy that c has begun.
@@ -173,16 +182,16 @@ func (s *Splicer) isOutOfTurn(now time.Time, c *candidate, e *event.Event) bool 
 }
 
 // nextEvent returns the copy to deliver now, if there is one.
-func (s *Splicer) nextEvent(now time.Time) choice {
-	var own, other choice
+func (s *Splicer) nextEvent(now time.Time, offers []offer) offer {
+	var own, other offer
 	for _, c := range s.candidates {
 		first := &other
 		if s.leads(c) {
 			first = &own
 		}
-		g := s.waiting(now, c)
-		if g != nil && (first.group == nil || g.Seq < first.group.Seq || g.Seq == first.group.Seq && g.Whole && (!first.group.Whole || c == s.active)) {
-			*first = choice{route: c, group: g}
+		o := s.waiting(now, c, offers)
+		if g := o.group; g != nil && (first.group == nil || g.Seq < first.group.Seq || g.Seq == first.group.Seq && g.Whole && (!first.group.Whole || c == s.active)) {
+			*first = o
 		}
 	}
 	switch {
@@ -191,14 +200,14 @@ func (s *Splicer) nextEvent(now time.Time) choice {
 	case own.group != nil && own.group.Whole && !s.awaitsPartner(now, own):
 		return own
 	}
-	return choice{}
+	return offer{}
 }
 
 // leadLacks reports whether another source's event is to be delivered before own, which is the lead's next if it has one.
-func (s *Splicer) leadLacks(now time.Time, own, other choice) bool {
+func (s *Splicer) leadLacks(now time.Time, own, other offer) bool {
 	c, g := other.route, other.group
 	if own.group != nil && own.group.Whole {
-		return s.events.ledger.Precedes(s.eventOf(c, g), s.eventOf(own.route, own.group))
+		return s.events.ledger.Precedes(other.event, own.event)
 	}
 	from := g.Grew
 	if own.group != nil {
@@ -209,13 +218,13 @@ func (s *Splicer) leadLacks(now time.Time, own, other choice) bool {
 
 // awaitsPartner reports whether the lead has left out a number, which another source has yet to reach.
 // Its own may be just behind too: a link that has been slow sends the newest first.
-func (s *Splicer) awaitsPartner(now time.Time, own choice) bool {
+func (s *Splicer) awaitsPartner(now time.Time, own offer) bool {
 	g := own.group
 	if s.holdsCues() || !s.events.byOne || g.Seq+s.events.raised <= s.output.Floor() {
 		return false
 	}
 	return !s.passed(now, g.Grew.Add(firstTransit)) || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return !s.leads(c) && s.runs(c) && s.events.ledger.CopyOf(s.eventOf(own.route, g), c.sender(c.Report.Life)) == nil && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
+		return !s.leads(c) && s.runs(c) && s.events.ledger.CopyOf(own.event, c.sender(c.Report.Life)) == nil && !s.passed(now, g.Grew.Add(trailsBy(c, own.route)))
 	})
 }
 
@@ -228,8 +237,8 @@ func trailsBy(c, other *candidate) time.Duration {
 	return min(max(lead, 0), media.MaxSkew) + firstTransit
 }
 
-func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
-	l, e, o := &s.events.ledger, s.eventOf(c, g), &s.output
+func (s *Splicer) deliverEvent(now time.Time, next offer) {
+	l, o, c, g, e := &s.events.ledger, &s.output, next.route, next.group, next.event
 	seq := max(g.Seq, o.Floor())
 	if s.leads(c) {
 		s.events.raised = seq - g.Seq
@@ -243,12 +252,12 @@ func (s *Splicer) deliverEvent(now time.Time, c *candidate, g *feed.Copy) {
 }
 
 // streamEvent shows the sink the lead's unfinished event.
-func (s *Splicer) streamEvent(now time.Time) {
+func (s *Splicer) streamEvent(now time.Time, offers []offer) {
 	c := s.active
 	if c.Live() {
 		s.describe(c)
 	}
-	if g := s.waiting(now, c); g != nil && !g.Whole && !s.holdsCues() && s.condition.now <= port.CutOff {
+	if g := s.waiting(now, c, offers).group; g != nil && !g.Whole && !s.holdsCues() && s.condition.now <= port.CutOff {
 		s.output.show(s.sink, c, g, max(g.Seq, s.output.Floor()), s.bornOf(c, g))
 	} else {
 		s.output.cut(s.sink)

@@ -7,6 +7,7 @@ package event
 
 import (
 	"crypto/sha256"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -48,6 +49,7 @@ type Event struct {
 	late  bool     // its sender has turned out to be, so it is older than it seems
 	twin  *Event   // another sender's copy, which has been given
 	like  likeness // to that
+	twins []*Event // the copies whose twin it is
 }
 
 // Says takes the payload of the event's first frame. On the track of cues it is read as SCTE-35.
@@ -64,6 +66,32 @@ func (e *Event) IsCue() bool { return e.isCue }
 
 // Had reports whether viewers have been given the event, in this copy or another.
 func (e *Event) Had() bool { return e != nil && (e.given || e.twin != nil) }
+
+func (e *Event) setTwin(twin *Event) {
+	if e == nil {
+		return
+	}
+	if old := e.twin; old != nil {
+		old.twins = slices.DeleteFunc(old.twins, func(its *Event) bool { return its == e })
+	}
+	if e.twin = twin; twin != nil && !e.isCue { // a cue may be announced many times
+		twin.twins = append(twin.twins, e)
+	}
+}
+
+func (e *Event) twinFrom(sender Sender) *Event {
+	if i := slices.IndexFunc(e.twins, func(its *Event) bool { return its.Sender == sender }); i >= 0 {
+		return e.twins[i]
+	}
+	return nil
+}
+
+// hadAnother reports whether a source has said something else in an event's place, on an earlier connection.
+func (e *Event) hadAnother(old *Event) bool {
+	return e.words != old.words && slices.ContainsFunc(old.twins, func(its *Event) bool {
+		return its.Source == e.Source && its.Sender != e.Sender && its.words != e.words
+	})
+}
 
 // after returns how much later than another the event is. Timestamps say, if the births show them to be of one clock.
 func (e *Event) after(other *Event) time.Duration {

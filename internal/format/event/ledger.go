@@ -35,9 +35,12 @@ type key struct {
 // Find returns a copy that has been heard, or nil.
 func (l *Ledger) Find(sender Sender, seq media.Seq) *Event { return l.index[key{sender, seq}] }
 
-// Hear takes a new copy. It refuses one that is too old to be compared.
+// Reaches reports whether a copy that was made at a time is recent enough to be compared.
+func (l *Ledger) Reaches(made time.Time) bool { return made.After(l.forgotten) }
+
+// Hear takes a new copy, if the ledger reaches it.
 func (l *Ledger) Hear(e *Event) bool {
-	if !e.Made.After(l.forgotten) {
+	if !l.Reaches(e.Made) {
 		return false
 	}
 	if l.index == nil {
@@ -73,6 +76,9 @@ func (l *Ledger) forgetFirst() {
 		l.forgotten = old.Made
 	}
 	delete(l.index, key{old.Sender, old.Seq})
+	if t := old.twin; t != nil { // which may stay for long
+		t.twins = slices.DeleteFunc(t.twins, func(its *Event) bool { return its == old })
+	}
 }
 
 // IsNew reports whether viewers lack an event that has been heard.
@@ -110,29 +116,38 @@ func (l *Ledger) give(e *Event) {
 
 // pair makes the likest of some copies e's twin, unless it has a liker one. A copy that this displaces looks for another.
 func (l *Ledger) pair(e *Event, among []*Event) {
-	var displaced *Event
+	for n := 0; e != nil && n < fewHeard; n++ {
+		e, among = l.pairOnce(e, among, n+1 < fewHeard), l.heard
+	}
+}
+
+func (l *Ledger) pairOnce(e *Event, among []*Event, mayDisplace bool) (displaced *Event) {
+	twin, best := e.twin, fit{}
+	if twin != nil {
+		best = e.fits(twin, e.like)
+	}
 	for _, old := range slices.Backward(among) {
-		if !old.given {
+		if !old.given || old.Sender == e.Sender {
 			continue
 		}
-		k := l.match(e, old)
-		if k == 0 || e.twin != nil && !e.fits(old, k).beats(e.fits(e.twin, e.like)) {
-			continue
-		}
-		rival := l.latest(func(other *Event) bool { return other.twin == old && other.Sender == e.Sender && !e.isCue })
-		if rival == nil || e.fits(old, k).beats(rival.fits(old, rival.like)) {
-			e.twin, e.like, displaced = old, k, rival
+		if f := e.fits(old, e.likeness(old)); (f.like != 0 || e.isCue) && (twin == nil || f.beats(best)) {
+			rival := old.twinFrom(e.Sender)
+			if (rival == nil || mayDisplace && f.beats(rival.fits(old, rival.like))) && l.match(e, old, f.like) {
+				twin, best, displaced = old, f, rival
+			}
 		}
 	}
-	if e.like > withinSkew && e.twin != nil && e.after(e.twin) > skew && !e.isCue {
+	if twin == e.twin {
+		return nil
+	}
+	displaced.setTwin(nil)
+	e.setTwin(twin)
+	if e.like = best.like; e.like > withinSkew && e.after(twin) > skew && !e.isCue {
 		for _, before := range l.heard {
 			before.late = before.late || before.Sender == e.Sender && before.Seq < e.Seq
 		}
 	}
-	if displaced != nil {
-		displaced.twin = nil
-		l.pair(displaced, l.heard)
-	}
+	return displaced
 }
 
 // fit is how well a copy would do as another's twin.
@@ -145,34 +160,19 @@ func (e *Event) fits(old *Event, k likeness) fit { return fit{k, e.after(old).Ab
 
 func (f fit) beats(g fit) bool { return f.like > g.like || f.like == g.like && f.apart < g.apart }
 
-// match returns the likeness of two copies if they can be one event, or else 0.
-func (l *Ledger) match(e, old *Event) likeness {
-	if e.Sender == old.Sender || e.isCue != old.isCue {
-		return 0
-	}
-	same, k := false, e.likeness(old)
+// match reports whether two copies of such a likeness can be one event.
+func (l *Ledger) match(e, old *Event, k likeness) bool {
 	switch {
-	case k == 0 && !e.isCue:
+	case e.isCue != old.isCue:
+		return false
 	case e.after(old).Abs() > lasts: // a stock source begins each connection with its last event, however old
-		same = e.Source == old.Source && e.isSentAgain(old, k) && old == l.latest(func(its *Event) bool { return its.given && its.Source == e.Source })
+		return e.Source == old.Source && e.isSentAgain(old, k) && old == l.latest(func(its *Event) bool { return its.given && its.Source == e.Source })
 	case e.isCue:
-		same, k = e.isSameCue(old, k), sameWords
+		return e.isSameCue(old, k)
 	case e.Source == old.Source:
-		same = e.isSentAgain(old, k)
-	default:
-		same = e.isPartners(old, k, l.usual(e.Sender, old.Sender)) && !l.hadAnother(e, old)
+		return e.isSentAgain(old, k)
 	}
-	if !same {
-		return 0
-	}
-	return k
-}
-
-// hadAnother reports whether a source has said something else in an event's place, on an earlier connection.
-func (l *Ledger) hadAnother(e, old *Event) bool {
-	return e.words != old.words && slices.ContainsFunc(l.heard, func(its *Event) bool {
-		return its.twin == old && its.Source == e.Source && its.Sender != e.Sender && its.words != e.words
-	})
+	return e.isPartners(old, k, l.usual(e.Sender, old.Sender)) && !e.hadAnother(old)
 }
 
 // usual returns what all of two senders' latest twins have in common.
@@ -214,7 +214,7 @@ func (l *Ledger) CopyOf(e *Event, sender Sender) (best *Event) {
 	var fits fit
 	for _, its := range l.heard {
 		if its.Sender == sender && (its.twin == e || !its.Had()) {
-			if f := its.fits(e, l.match(its, e)); f.like != 0 && f.beats(fits) {
+			if f := its.fits(e, its.likeness(e)); f.like != 0 && f.beats(fits) && l.match(its, e, f.like) {
 				best, fits = its, f
 			}
 		}

@@ -37,11 +37,11 @@ func TestEachEventIsNewOnceAcrossAMove(t *testing.T) {
 		for _, line := range lines {
 			var sign, relay, source, words string
 			var seq media.Seq
-			var born, stamp time.Duration
+			var born, stamp int64
 			if _, err := fmt.Sscan(line, &sign, &relay, &source, &seq, &born, &stamp, &words); err != nil {
 				t.Fatal(line, err)
 			}
-			if offer(&l, relay, source, seq, born*time.Millisecond, stamp*time.Millisecond, words) != (sign == "+") {
+			if offer(&l, relay, source, seq, time.Duration(born)*time.Millisecond, time.Duration(stamp)*time.Millisecond, words) != (sign == "+") {
 				t.Errorf("%s: wrong at %q", name, line)
 			}
 		}

@@ -22,7 +22,7 @@ func (had Revisions) Outdate(r Revision) bool {
 // Add takes one that viewers have had.
 func (had *Revisions) Add(r Revision) {
 	if r.Process != 0 && !had.Outdate(r) {
-		others := slices.DeleteFunc(*had, func(old Revision) bool { return old.Process == r.Process })
-		*had = append(others[max(len(others)+1-maxRevisions, 0):], r)
+		*had = append(slices.DeleteFunc(*had, func(old Revision) bool { return old.Process == r.Process }), r)
+		*had = (*had)[max(len(*had)-maxRevisions, 0):]
 	}
 }
