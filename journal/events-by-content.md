@@ -19,6 +19,7 @@ A copy with no twin is new. It keeps its number if that rises, and otherwise tak
 | The same number within the skew always pairs | 5 of 1,500 random pairs lost a caption, where each source had missed one and so their counts met again. With timestamps allowed to deny that, 1 did, which had none. |
 | An event that was too old stays a candidate | A wrong guess. The margin for viewers' lines shrinks after a first delivery, so the oldest event of a backlog then came second. Numbers were raised in 13 of 400 seeds, and in 10 of 800 once it counted as given. |
 | A standby's new connection pairs with any event in the skew | Seed 7730002392 lost a caption that was dated 450 ms early. A source that has had one twin of an event now gets no other. |
+| A pair that was made by time alone stands | Seed 7740001551 lost two captions of a returning standby, which seemed 2.4 s late for a moment. Such a pair is now undone when its date moves. |
 
 An edge also dated a standby's event by the lead's last, if the lead had passed its number. That made a lower count stale, and is gone. In its place such an event waits until the two have been paired.
 
@@ -27,4 +28,4 @@ An edge also dated a standby's event by the lead's last, if the lead had passed 
 - **Two relays' numbers can differ.** After one raise, consecutive numbers stay raised at that edge until they leap, or nobody there watches. A library of c47ae07b that then moves can miss or repeat as many captions as the raise, where it used to lose that many at the fault or get `renumbered`. Raising numbers for each viewer would avoid it, but viewers share a group's bytes and its place in the cache. Not built.
 - **A standby that words its captions otherwise, has no timestamps in common and sends them seconds late** looks like one that counts lower. Time now wins, so a few of its captions can be repeats. Numbers used to win.
 - A late caption comes after later ones.
-- An edge hashes every source's events, and keeps a minute of them, up to 1,024.
+- An edge hashes every source's events, and keeps a minute of them, up to 1,024. With a pair that sends 25 a second, three simulated relays spend 0.2 ms on each, against 0.3 to 0.5 before. At 100 or 1,000 a second it is 0.4 to 0.5 ms, against 0.1 to 0.4 (one run each, on a busy machine).

@@ -343,3 +343,27 @@ faults:
 		t.Error(err, r.Breach)
 	}
 }
+
+// The standby's first pictures come at once, so that for a moment its captions seem as old as the main source's last.
+func TestAReturningStandbysCaptionsAreNotTakenForEarlierOnes(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r2, r0], rtt: 8ms}
+    - {between: [r6, r0], rtt: 12ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r6], guessed: true}
+      - {name: spare, at: [r2], skew: 466ms, url: true, batch: 20}
+viewers:
+  - {at: [r2], join: 1.689s}
+faults:
+  - {do: exit, sources: {name: spare}, at: 13.345s, for: 8.816s}
+  - {do: kill, sources: {name: main}, at: 22.302s, for: 4.635s}`)
+}

@@ -78,7 +78,7 @@ func (s *Splicer) hearEvents() (offers []offer) {
 				if e = s.describeEvent(c, g); l.Hear(e) && floor != s.events.floor && g.Seq < floor {
 					l.Give(e) // the track was not yet known for one of events
 				}
-			case said && !e.Had():
+			case said && !e.IsSettled():
 				l.Redate(e, s.bornOf(c, g), c.Birth(g))
 			}
 			offers = append(offers, offer{c, g, e})

@@ -67,6 +67,11 @@ func (e *Event) IsCue() bool { return e.isCue }
 // Had reports whether viewers have been given the event, in this copy or another.
 func (e *Event) Had() bool { return e != nil && (e.given || e.twin != nil) }
 
+// IsSettled reports whether viewers have had the event, on better evidence than its date.
+func (e *Event) IsSettled() bool {
+	return e.given || e.twin != nil && (e.isCue || e.like.has(sameWords|sameStamp|sameNumber))
+}
+
 func (e *Event) setTwin(twin *Event) {
 	if e == nil {
 		return

@@ -54,11 +54,11 @@ func (l *Ledger) Hear(e *Event) bool {
 	return true
 }
 
-// Redate corrects the dates of a copy that viewers lack.
+// Redate corrects the dates of a copy that is not settled.
 func (l *Ledger) Redate(e *Event, born, made time.Time) {
-	moved := born.Sub(e.Born).Abs() > instant || !made.Equal(e.Made)
-	if moved && !e.Had() {
+	if born.Sub(e.Born).Abs() > instant || !made.Equal(e.Made) {
 		e.Born, e.Made = born, made
+		e.setTwin(nil)
 		l.pair(e, l.heard)
 	}
 }
