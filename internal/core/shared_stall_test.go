@@ -36,3 +36,21 @@ func TestAnOutageOfBothSourcesLeavesNoEdgeOnTheStandby(t *testing.T) {
 		}
 	}
 }
+
+// From the third on, both sources stay listed while they are away, and only their records go.
+func TestRepeatedOutagesOfBothSourcesCostNeitherItsPlace(t *testing.T) {
+	m, main, backup, viewer := onAir(t, manual)
+	m.take("in1", "backup")
+	for range 4 {
+		m.run(11 * time.Second)
+		backup.leave(false)
+		m.run(100 * time.Millisecond)
+		main.leave(false)
+		m.run(7 * time.Second)
+		main, backup = m.encodeNews("in1", "main", 0), m.encodeNews("in2", "backup", 5)
+	}
+	if m.run(6 * time.Second); !strings.HasSuffix(viewer.sources(), "backup") {
+		t.Errorf("the viewer has seen %q", viewer.sources())
+	}
+	m.mustKnowNoFailure()
+}

@@ -12,4 +12,6 @@ It was not kept. Real failovers on narrow links are that late too, and would the
 **Fix.** A failover lasts only if the standby's ingress says that it had been sending for a group by then. The edge decides 2 s later, since a record can be a second old (`settleStays`). Delay on links has no part in that.
 Asking whether both sources had lapsed also passed, but it needs a memory of its own, and misses an outage in which both disconnect. The edge already had the means to follow who works since when.
 
-**Tests.** `TestAStallOfBothSourcesLeavesNoEdgeOnTheStandby` and `TestAnOutageOfBothSourcesLeavesNoEdgeOnTheStandby`, in `internal/core`.
+**A second cause** showed in one of 40 random runs of outages. From the third outage in 40 s, both sources stay listed while they are away, and only their records go. Nothing was told of a record that went, so an ingress took the partner for working, and its own source lost its place, though it was taken.
+
+**Tests.** `shared_stall_test.go`, in `internal/core`.
