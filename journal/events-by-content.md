@@ -20,6 +20,7 @@ A copy with no twin is new. It keeps its number if that rises, and otherwise tak
 | An event that was too old stays a candidate | A wrong guess. The margin for viewers' lines shrinks after a first delivery, so the oldest event of a backlog then came second. Numbers were raised in 13 of 400 seeds, and in 10 of 800 once it counted as given. |
 | A standby's new connection pairs with any event in the skew | Seed 7730002392 lost a caption that was dated 450 ms early. A source that has had one twin of an event now gets no other. |
 | A pair that was made by time alone stands | Seed 7740001551 lost two captions of a returning standby, which seemed 2.4 s late for a moment. Such a pair is now undone when its date moves. |
+| Only births tell the time | Seed 7740000200 repeated a caption, when two restarted counts made one source seem 2 s late. Copies with one number that arrive together now count as of one instant. |
 
 An edge also dated a standby's event by the lead's last, if the lead had passed its number. That made a lower count stale, and is gone. In its place such an event waits until the two have been paired.
 

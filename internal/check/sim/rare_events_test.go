@@ -367,3 +367,28 @@ faults:
   - {do: exit, sources: {name: spare}, at: 13.345s, for: 8.816s}
   - {do: kill, sources: {name: main}, at: 22.302s, for: 4.635s}`)
 }
+
+// The main source's new count is two behind the standby's, so its events are dated 2 s early.
+func TestCaptionsThatComeTogetherUnderOneNumberAreOneWhateverTheirDates(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 18ms}
+    - {between: [r2, r0], rtt: 2ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2]}
+      - {name: spare, at: [r1], guessed: true}
+viewers:
+  - {at: [r2], join: 6.193s}
+faults:
+  - {do: renumber, sources: {name: spare}, at: 3.595s}
+  - {do: drop, sources: {name: main}, at: 4.261s, for: 975ms}
+  - {do: renumber, sources: {name: main}, at: 5.273s, for: 6.24s}`)
+}

@@ -89,7 +89,7 @@ func (s *Splicer) hearEvents() (offers []offer) {
 }
 
 func (s *Splicer) describeEvent(c *candidate, g *feed.Copy) *event.Event {
-	e := &event.Event{Sender: c.sender(g.Life), Joined: c.created, Source: c.Source.Name, Seq: g.Seq, Born: s.bornOf(c, g), Made: c.Birth(g)}
+	e := &event.Event{Sender: c.sender(g.Life), Joined: c.created, Source: c.Source.Name, Seq: g.Seq, Born: s.bornOf(c, g), Made: c.Birth(g), Came: g.Grew}
 	if len(g.Frames) > 0 {
 		stamp, payload, _ := g.Frames[0].Split()
 		e.Stamp = media.TimeOf(stamp, max(c.Report.Timescale, 1))

@@ -39,6 +39,7 @@ type Event struct {
 	Stamp  time.Duration // of its first frame; 0 tells no time
 	Born   time.Time
 	Made   time.Time // Born, before any allowance for a source that seems late
+	Came   time.Time // to an edge. A library has no use for it: the next relay sends its past at once
 
 	words    [sha256.Size]byte
 	isCue    bool
@@ -128,6 +129,9 @@ func (k likeness) has(some likeness) bool { return k&some != 0 }
 
 func (e *Event) likeness(other *Event) (k likeness) {
 	apart := e.after(other).Abs()
+	if came := e.Came.Sub(other.Came).Abs(); e.Seq == other.Seq && !e.Came.IsZero() {
+		apart = min(apart, came) // one source's dates may be out
+	}
 	for i, holds := range [...]bool{
 		apart <= skew, e.Seq == other.Seq, e.Stamp != 0 && (e.Stamp-other.Stamp).Abs() < time.Millisecond, apart <= instant, e.words == other.words,
 	} {
