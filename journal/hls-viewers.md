@@ -44,9 +44,9 @@ In virtual time, with `scenarios/hls`, over five seeds for those that fail and t
 | Scenario | Result |
 |---|---|
 | `sources`, `edge-crash`, `edge-drain`, `edge-silence` | Nobody froze or skipped. |
-| `full-edge`, `bursts` | The same. The full edge admitted about 165 of 300 viewers, or half of its port. |
+| `full-edge`, `bursts` | The same. The full edge kept 138 of 300 viewers waiting, at half of its port. |
 | `rush` | The HLS viewers were unharmed, but 5 to 11 of the 36 others skipped, first with no fault. With library viewers in the players' place nobody did. |
-| `edge-silence-defaults` | Every player at that relay froze, for 6 to 10 s, and 7 to 19 of about 50 skipped. |
+| `edge-silence-defaults` | Every player at that relay froze, for up to 10 s, and 7 to 19 of about 50 skipped. |
 | `edge-cut-off` | hls.js moved unharmed. Every Shaka stayed, dark. |
 | `outage` | 2 to 5 of 96 froze once more, for up to 1 s, since hls.js resumes with one segment. |
 

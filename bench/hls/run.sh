@@ -24,7 +24,7 @@ for program in $programs; do
   servers+=("$program $! $port")
   for channel in tv open; do
     ffmpeg -nostdin -v error -re -stream_loop -1 -i clip.mp4 -c copy -output_ts_offset 1000 -f mp4 -movflags empty_moov+default_base_moof+frag_discont -frag_duration 1 - |
-      "$program" publish --ca ca.crt --token "$token" --relay "tls://127.0.0.1:$port" $channel 2>/dev/null &
+      "$program" publish --ca ca.crt --token "$token" --relay "tls://127.0.0.1:$port" --source main $channel 2>/dev/null &
   done
   port=$((port + 2))
 done

@@ -181,7 +181,7 @@ func (o *operated) hlsChannel() (newest func() string) {
 	const encode = "-loglevel error -re -f lavfi -i testsrc2=size=320x180:rate=25 -c:v libx264 -preset ultrafast -g 50 " +
 		"-b:v 3M -minrate 3M -maxrate 3M -bufsize 3M -x264-params nal-hrd=cbr -f mp4 -movflags empty_moov+frag_every_frame+default_base_moof -"
 	ffmpeg := exec.CommandContext(o.t.Context(), "ffmpeg", strings.Fields(encode)...)
-	publish := o.Command("publish", "--ca", o.dir.Path("ca.crt"), "--relay", "tls://"+o.Relay("a").Addr, "--token", o.run("token", "--publish", "free"), "free/hls")
+	publish := o.Command("publish", "--ca", o.dir.Path("ca.crt"), "--relay", "tls://"+o.Relay("a").Addr, "--token", o.run("token", "--publish", "free"), "--source", "main", "free/hls")
 	pipe, err := ffmpeg.StdoutPipe()
 	o.check(err)
 	publish.Stdin = pipe

@@ -94,13 +94,13 @@ for (const [fault, signal] of [["crashes", "SIGKILL"], ["goes silent", "SIGSTOP"
         pairs.push({ name, turns, read: await follow(page) });
       }
     }
-    const times = [];
+    const times: [number, number][] = [];
     for (const [inflict, wait] of [[() => main.kill("SIGKILL"), 6], [() => own.process.kill(signal), signal === "SIGSTOP" ? 19 : 9]] as const) {
       await midGroup(Number(process.env.PHASE ?? 0.3));
       const from = Date.now();
       inflict();
       await sleep(1000 * wait);
-      times.push([from, Date.now()] as const);
+      times.push([from, Date.now()]);
     }
 
     for (const { name, turns, read } of pairs) {

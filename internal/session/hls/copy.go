@@ -56,5 +56,5 @@ func (l links) toCopy(n name, c copyName) string {
 	if n.packed {
 		suffix = packedSuffix
 	}
-	return l.media(n.track, "."+strconv.FormatUint(uint64(n.number), 10)+"_"+n.variant.String()+suffix, variant{period: n.counted})
+	return l.media(n.track, "."+strconv.FormatUint(uint64(n.number), 10)+"_"+n.String()+suffix, variant{period: n.counted})
 }

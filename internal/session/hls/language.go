@@ -8,7 +8,7 @@ import (
 )
 
 // languageParam is the part of a playlist's URL that has its sound's label. A player keeps that URL when it
-// goes to another relay, where the track's name may stand for another language. Older relays ignore it.
+// goes to another relay, where the track's name may stand for another language.
 const languageParam = "lang"
 
 // inLanguage returns the name under which this relay serves a sound track in some language.

@@ -11,7 +11,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// waiting is what a steering pathway's playlists ask for in an outage, in waitParam. Older relays ignore it.
+// waiting is what a steering pathway's playlists ask for in an outage, in waitParam.
 type waiting string
 
 const (

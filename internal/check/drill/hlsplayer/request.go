@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 )
@@ -22,8 +23,14 @@ type StatusError struct {
 
 func (e *StatusError) Error() string { return fmt.Sprintf("%d: %s", e.Code, e.Text) }
 
+// found is where a file was found, after any redirect.
+type found struct {
+	*url.URL
+	cacheable bool
+}
+
 // get puts a file in body, within the player's timeouts.
-func (p Profile) get(ctx context.Context, client *http.Client, link string, body *bytes.Buffer) (*http.Response, error) {
+func (p Profile) get(ctx context.Context, client *http.Client, link string, body *bytes.Buffer) (found, error) {
 	ctx, release := context.WithTimeoutCause(ctx, p.lastByte, errTimeout)
 	defer release()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -32,7 +39,7 @@ func (p Profile) get(ctx context.Context, client *http.Client, link string, body
 	defer silence.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, link, nil)
 	if err != nil {
-		return nil, err
+		return found{}, err
 	}
 	answer, err := client.Do(request)
 	if err == nil {
@@ -42,13 +49,13 @@ func (p Profile) get(ctx context.Context, client *http.Client, link string, body
 	}
 	switch {
 	case err != nil && errors.Is(context.Cause(ctx), errTimeout):
-		return nil, errTimeout
+		return found{}, errTimeout
 	case err != nil:
-		return nil, cmp.Or(ctx.Err(), err)
+		return found{}, cmp.Or(ctx.Err(), err)
 	case answer.StatusCode != http.StatusOK:
-		return nil, &StatusError{answer.StatusCode, strings.TrimSpace(body.String())}
+		return found{}, &StatusError{answer.StatusCode, strings.TrimSpace(body.String())}
 	}
-	return answer, nil
+	return found{answer.Request.URL, answer.Header.Get("Cache-Control") != "no-store"}, nil
 }
 
 // watched is a body that starts a timer anew at each read.

@@ -41,7 +41,7 @@ func (l *load) readIndex(ctx context.Context, index string) error {
 	patient := l.Profile
 	patient.firstByte = patient.lastByte // tuning is for a player that has somewhere else to go
 	var text bytes.Buffer
-	answer, err := patient.get(ctx, l.Client, index, &text)
+	at, err := patient.get(ctx, l.Client, index, &text)
 	if err != nil {
 		return err
 	}
@@ -60,7 +60,7 @@ func (l *load) readIndex(ctx context.Context, index string) error {
 		}
 		w := new(pathway)
 		for _, link := range linksOf(&parsed, parsed.Variants[i]) {
-			list, err := answer.Request.URL.Parse(link)
+			list, err := at.Parse(link)
 			if err != nil {
 				return fmt.Errorf("%w: %w", ErrBadIndex, err)
 			}

@@ -210,13 +210,13 @@ func (l *load) download(ctx context.Context, list *url.URL, link string, use fun
 	}
 	body := bodies.Get().(*bytes.Buffer)
 	defer bodies.Put(body)
-	answer, err := l.get(ctx, l.Client, target.String(), body)
+	at, err := l.get(ctx, l.Client, target.String(), body)
 	if err != nil {
 		return err
 	}
 	name := ""
-	if found := answer.Request.URL; answer.Header.Get("Cache-Control") != "no-store" {
-		name = path.Join(found.Path, found.Query().Get("from"))
+	if at.cacheable {
+		name = path.Join(at.Path, at.Query().Get("from"))
 	}
 	use(name, body.Bytes())
 	return nil
