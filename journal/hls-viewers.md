@@ -29,11 +29,14 @@ Relays serve only CMAF, so a channel that HLS viewers may watch has its frames i
 | The relay crashes | 3.8 | 3.6 | 1.9 | 2.5 |
 | It goes silent | -5.9 | -6.0 | -7.4 | -7.9 |
 | The same, tuned | 2.3 | 2.1 | 2.5 | 2.6 |
-| An outage of 20 s, run once | -14.4 | -14.6 | -19.9 | -14.7 |
+| An outage of 9 s, run once | -3.4 | -3.5 | -5.8 | -4.9 |
+| One of 20 s, run once | -14.4 | -14.6 | -14.0 | -14.9 |
+
+At three other points in the group, hls.js and its model were within 0.5 s of each other, and Shaka and its model within 2.1 s.
 
 The first model had three things wrong about Shaka. Once out of the playlist it goes on from the first segment, and not from where it would start: the model skipped 6 to 8 s for its 2. It looks for a new segment only once a second. After gaps it keeps its delay, where the model resumed at once and froze again.
 
-**Where the model is kinder than Shaka.** In an outage Shaka loses about 5 s more, and after a short one it [stopped again](bugs/shaka-stops-at-a-long-outage.md). If its relay went silent with a segment asked for, it was still stopped 24 s later in both of two pages: by its retry that segment was 15 s old, and it did not get it from the neighbour.
+**Where the model is kinder than Shaka.** It reads no dates, and so played through [a bug in them](bugs/backlog-makes-hls-dates-go-back.md) that stopped Shaka. If Shaka's relay went silent with a segment asked for, it was still stopped 24 s later in both of two pages: by its retry that segment was 15 s old, and it did not get it from the neighbour.
 
 **Not modelled:** parts and blocking reloads, a choice of renditions, a steering manifest that is fetched, and HTTP/2. Shaka bars a host's name, and the model its name and port.
 
@@ -49,5 +52,7 @@ In virtual time, with `scenarios/hls`, over five seeds for those that fail and t
 | `edge-silence-defaults` | Every player at that relay froze, for up to 10 s, and 7 to 19 of about 50 skipped. |
 | `edge-cut-off` | hls.js moved unharmed. Every Shaka stayed, dark. |
 | `outage` | 2 to 5 of 96 froze once more, for up to 1 s, since hls.js resumes with one segment. |
+
+On real processes, one run each of all but the last two gave the same verdicts. In `rush` 7 viewers skipped and 2 froze, one of them on HLS.
 
 `faults/edge.yaml` with tuned HLS viewers is worse than any one of its faults: each bars a pathway for longer than the 22 s between them, and 78 of 80 froze.

@@ -22,5 +22,3 @@ Shaka then resumed 9 s after outages of 15 and 40 s, with and without steering. 
 The three segments are not counted against the relay's memory for HLS.
 
 **Open.** A playlist must be bounded, so a longer outage still stops it. `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` is expected to fail.
-
-**After a short outage.** This is open, and not traced. A lone publisher was paused for 9 s, and two gaps were listed. Steered Shaka played on, and 12 s later stopped for the 6 s that were left of the run, in three runs of three. c47ae07b did the same. There is no test.

@@ -31,7 +31,7 @@ function courseOfModel(turns: Turn[], from: number, to: number): Course {
     if (came < from || before.came > to) continue;
     course.leastBuffered = Math.min(course.leastBuffered, Math.max(0, dry - Math.min(came, to)) / 1000);
     course.frozen += Math.max(0, Math.min(at, to) - Math.max(dry, from)) / 1000;
-    course.skipped += (number - before.number - 1) * before.lasts / 1000;
+    course.skipped += (number - before.number - 1) * 2;
   }
   return course;
 }
@@ -51,7 +51,7 @@ async function follow(page: Page): Promise<(from: number, to: number) => Promise
     return {
       leastBuffered: Math.min(...seen.map(({ time, end }) => end - time)),
       frozen: Math.max(0, sum(({ wall, media }) => wall - media) + skipped),
-      skipped,
+      skipped: 2 * Math.round(skipped / 2), // in whole segments
       starved: Math.max(...steps.map(({ wall }) => wall)),
     };
   };

@@ -24,6 +24,7 @@ type runClock struct {
 	rank          media.Rank      // that goes with it
 	next          uint64          // the number after the latest that a track has begun
 	earliest      time.Time       // the origin by the promptest sample since the last group began, if any
+	before        time.Time       // the same, for the group before
 	first, latest time.Duration   // timestamps
 	cues          scte35.Breaks   // that groups restate
 	adopted       time.Duration   // the splice of the latest that came from the channel's timeline
@@ -95,7 +96,10 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 	if seq < c.next && c.next-seq <= trailing || c.earliest.IsZero() {
 		return c.run
 	}
-	fresh := c.run.ID == 0 || c.earliest.Sub(c.run.Origin).Abs() > media.DefaultBudget
+	// A feed that has fallen behind, and does not keep pace, is a backlog. Its dates would leap ahead and then go back.
+	behind := c.earliest.Sub(c.run.Origin)
+	backlog := behind > 0 && c.next > 0 && seq >= c.next && c.earliest.Sub(c.before).Abs() > c.run.Period/4
+	fresh := c.run.ID == 0 || behind.Abs() > media.DefaultBudget && !backlog
 	if fresh {
 		c.run.ID, c.run.Origin = 1+rand.Uint32N(math.MaxUint32), c.earliest
 	}
@@ -109,7 +113,7 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 	if partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
 		c.run.Origin = partner.Origin
 	}
-	c.next, c.earliest = seq+1, time.Time{}
+	c.next, c.before, c.earliest = seq+1, c.earliest, time.Time{}
 	return c.run
 }
 
