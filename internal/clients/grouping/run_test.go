@@ -88,16 +88,16 @@ func TestGroupsRestateRecentCuesAndTheStartOfABreak(t *testing.T) {
 func TestABacklogKeepsItsDatesAndAFeedThatStaysLateGetsNewOnes(t *testing.T) {
 	const period = 2 * time.Second
 	origin := time.UnixMilli(1_800_000_000_000)
-	for _, c := range []struct{ late, want []time.Duration }{
-		{[]time.Duration{0, 0, 9, 7, 5, 3, 1, 0}, []time.Duration{0, 0, 0, 0, 0, 0, 0, 0}},
-		{[]time.Duration{0, 0, 8, 7, 6, 5, 4, 3}, []time.Duration{0, 0, 0, 0, 0, 0, 0, 0}},
-		{[]time.Duration{0, 0, 9, 9, 9}, []time.Duration{0, 0, 0, 9, 9}},
+	for _, c := range []struct{ late, want []int }{
+		{[]int{0, 0, 9, 7, 5, 3, 1, 0}, []int{0, 0, 0, 0, 0, 0, 0, 0}},
+		{[]int{0, 0, 8, 7, 6, 5, 4, 3}, []int{0, 0, 0, 0, 0, 0, 0, 0}},
+		{[]int{0, 0, 9, 9, 9}, []int{0, 0, 0, 9, 9}},
 	} {
 		clock := runClock{run: fmp4.Run{Period: period}, times: newTimeline(&word{}, period, quiet)}
 		for seq, late := range c.late {
 			at := time.Duration(seq) * period
-			clock.observe(origin.Add(at+late*time.Second), at)
-			if got := clock.begin(uint64(seq)).Origin.Sub(origin); got != c.want[seq]*time.Second {
+			clock.observe(origin.Add(at+time.Duration(late)*time.Second), at)
+			if got := clock.begin(uint64(seq)).Origin.Sub(origin); got != time.Duration(c.want[seq])*time.Second {
 				t.Errorf("with groups late by %d s, group %d is dated %v later", c.late, seq, got)
 			}
 		}
