@@ -18,6 +18,8 @@
 A relay that is asked for a copy that it lacks redirects to a path made up for that request, which any relay answers and no cache may keep. If it named its own copy, a balancer that takes turns would pass the player between two relays for ever.
 The hash takes a place in the path that older relays ignore, so they answer it too.
 
+**Cost.** With a redirect, a relay spent 290 to 312 µs on a segment of sound in place of 144 to 154, and 1,080 to 1,190 on one of 3 Mbit/s pictures in place of 950 to 1,030. That is about a quarter more for a player's segments, in three runs each on a busy machine.
+
 **What is left.** Two encoders that both have the first source's name share its URL, as do two first sources while an edit of their order spreads. Like encoders share the URL of an initialization segment, which is under a kilobyte.
 
 **Tests.** `TestASegmentsURLHasTheSameBytesAtEveryRelay` and the others in `internal/session/hls/copy_test.go`. The first used to ask two relays that each had one source for the same bytes, which none can give. It now asks five relays for every URL that any leads to.
