@@ -73,6 +73,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [cursor](cursor.md) | What a viewer is sent, as a pure state machine |
 | [thin-viewers](thin-viewers.md) | The garbage and packets of a crowd on thin channels, and of its handshakes |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
+| [hls-viewers](hls-viewers.md) | A model of hls.js and Shaka for drills, and what it found |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
 | [keeping-admission](keeping-admission.md) | Admission is tested again after it was given |
 | [hls-periods](hls-periods.md) | A player's playlist after a change of period |
@@ -912,6 +913,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A cache that ignores the query leaks a private channel](bugs/cache-leaks-a-private-channel.md)
 - [An HLS player that joins just after the end gets no picture](bugs/hls-joiner-after-the-end-gets-no-picture.md)
 - [The HLS index understates the bitrate after a still picture](bugs/hls-index-understates-the-bitrate.md)
+- [A publisher's backlog makes HLS dates go back, and Shaka stops](bugs/backlog-makes-hls-dates-go-back.md)
 - [Two relays answer one segment URL with different bytes](bugs/one-segment-url-has-two-sources-bytes.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
 - [Undeclared video that stalls on every source never gets a signal](bugs/silent-video-gets-no-signal.md)
