@@ -103,3 +103,14 @@ Six sweeps of 2,000 seeds from 8,860,000,000 had two failures, both `-crowded` a
 
 A few commits earlier, 6,000 seeds of `-narrow` from 8,830,000,000 had 38 failures, where 62320af6 has 36. Seed 8820001801 of `-sources mixed` [started a newcomer on a stray count](bugs/cold-edge-starts-on-a-stray-count.md), as 62320af6 does too.
 Its only other edge was behind a choked link. Sweeps in between found [a flag that was echoed](bugs/edge-and-ingress-echo-a-flag-for-ever.md).
+
+## Two saved scenarios pass by their seed
+
+Deleting mesh protocol 5 joined a link's first two adverts into one. That moved the simulator's random numbers, and two saved scenarios failed. The adverts are now sent as the released build sends them, and both pass again. But that is luck:
+
+| Of seeds 0 to 39, those that fail | At c47ae07b | With one advert |
+|---|---|---|
+| `first-viewer-while-a-slow-link-returns` | 3 | 6 |
+| `unstamped-whole-groups-outlast-jitter` | 6 | 8 |
+
+In the first, the round trip is 1.3 s, and a joiner's first group reaches its edge at an age of 3.8 s and is not served. `TestAFirstViewerBehindASlowLinkGetsItsFirstGroupWhateverTheJitter` is marked. The second has guessed timing, which is frozen.
