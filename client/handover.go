@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // A player's clock is set by the earliest group that it gets. So each is handed over at one age, whatever
@@ -23,10 +25,17 @@ func ageForPeriod(period time.Duration) time.Duration {
 }
 
 // handOverAge returns the age until which a whole group is kept from the application.
-// A group of one frame is taken for an event.
+// A group of one frame is taken for an event. One that follows a gap may be all that keeps the promise to resume.
 func (s *Subscription) handOverAge(f *flight) time.Duration {
-	if s.next == s.start || f.state || len(f.frames) < 2 {
+	if s.age < 0 || s.next == s.start || f.seq != s.next || f.state || len(f.frames) < 2 {
 		return 0
 	}
-	return min(cmp.Or(s.age, UsualAge), UsualAge, s.budget-leftOfBudget, ageForPeriod(f.period))
+	return min(cmp.Or(s.age, UsualAge), UsualAge, s.budget-leftOfBudget, ageForPeriod(f.period)) + f.overstated()
+}
+
+// overstated is how much of the group's age is only caution: for a source that the relay has not seen, or for a late
+// answer about its clock. That comes and goes, and a group that it brought forward would set the player's clock for good.
+func (f *flight) overstated() time.Duration {
+	clock := &f.request.conn.clock
+	return min(f.doubt+max(clock.latest.Sub(clock.earliest)-clockDoubt, 0), media.MaxSkew)
 }

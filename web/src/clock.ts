@@ -39,6 +39,11 @@ export class RelayClock {
     return this.#upper - this.#lower > doubt;
   }
 
+  /** By how much more than a long path's time that may overstate an age. */
+  get excess(): number {
+    return Math.max(this.#upper - this.#lower - doubt, 0);
+  }
+
   /** The relay wrote `relayTime` in answer to a question that we sent at `askedAt`. */
   answered(askedAt: number, relayTime: number): void {
     this.#lower = Math.max(this.#lower, askedAt - relayTime);

@@ -62,9 +62,9 @@ export class Inbox {
         this.#last = entry.type;
         return entry;
       } else if (this.#isFresh(entry)) {
-        const [{ type, sequence, frames, source, relay, born, arrived }, now] = [entry, this.#now()];
+        const [{ type, sequence, frames, source, relay, born, doubt, arrived }, now] = [entry, this.#now()];
         this.#last = type;
-        return { type, sequence, frames, source, relay, age: this.#budget === undefined ? 0 : now - born, arrived: performance.now() - (now - arrived) };
+        return { type, sequence, frames, source, relay, doubt, age: this.#budget === undefined ? 0 : now - born, arrived: performance.now() - (now - arrived) };
       } else {
         entry.onMissed?.();
         if (this.#entries.length === 0) this.#onDrop();

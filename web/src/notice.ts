@@ -37,6 +37,8 @@ export interface Notice {
   period: number;
   /** No other copy of this whole group was begun, so a stream with that many frames holds all of it. */
   only: boolean;
+  /** The part of `age` that allows for an earlier source which the relay has not seen. */
+  doubt: number;
 }
 
 const maxRetry = 60_000;
@@ -75,6 +77,7 @@ export function parseNotice(payload: Uint8Array): Notice {
     code: integer(),
     text: string(),
     period: time(),
-    only: rest[0] === 1,
+    only: rest.length > 0 && bytes(1)[0] === 1,
+    doubt: rest.length > 0 ? time() : 0,
   };
 }

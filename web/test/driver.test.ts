@@ -29,7 +29,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
     dial: (url) => {
       if (state.offline) return Promise.reject(new Error("no network"));
       const relay = fakeRelay(() => state.now);
-      state.dialled.push(url.host + url.search.replace("&ahead=1&near=1&park=1&others=", ""));
+      state.dialled.push(url.host + url.search.replace("&ahead=1&holds=1&near=1&park=1&others=", ""));
       relays.set(url.host, relay);
       return Promise.resolve(relay.connection);
     },
@@ -339,7 +339,7 @@ test("a group whose end is overdue is delivered only if it is the one copy and h
 test("a notice survives extra bytes, and no truncation of it parses", () => {
   const notice = { ...blank, kind: Kind.group, now: 5e9, path: "né/ws", sequence: 9e8, frames: 60, text: "a", period: 2000 };
   const bytes = encode(notice);
-  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 0, 1, 2])), notice);
+  assert.deepEqual(parseNotice(Uint8Array.from([...bytes, 0, 0, 1, 2])), notice);
   for (let length = 0; length < bytes.length; length++) assert.throws(() => parseNotice(bytes.subarray(0, length)));
 });
 
@@ -464,20 +464,22 @@ test("no early frame is given of a group that another relay has delivered", asyn
   assert.deepEqual([...new Set(told)], [8]);
 });
 
-for (const [name, options, period, age] of [
+for (const [name, options, period, age, doubt = 0, second = 8] of [
   ["by default", {}, 2000, 2900],
   ["with a short budget", { budget: 3400 }, 2000, 2300],
   ["if the application asks", { age: 2200 }, 2000, 2200],
   ["if they are short", {}, 1200, 2300],
+  ["if the relay has added 500 ms for caution", { age: 2200 }, 2000, 2700, 500],
+  ["after a gap", {}, 2000, 2000, 0, 9],
   ["if it asks for none", { age: 0 }, 2000, 2000],
   ["if they are events", { kind: "sparse" }, 2000, 2000],
 ] as const) {
   test(`groups after the first are handed over at the age of ${age} ms ${name}`, async (t) => {
     t.mock.timers.enable({ apis: ["setTimeout"] });
     const { state, begin, say } = await scene(t, "x", options);
-    for (const sequence of [7, 8]) {
+    for (const sequence of [7, second]) {
       begin(sequence, 2).close();
-      await say({ kind: Kind.group, sequence, frames: 2, age: 2000, next: 2000, period });
+      await say({ kind: Kind.group, sequence, frames: 2, age: 2000, next: 2000, period, doubt });
     }
     for (let i = 0; i < 10; i++) {
       state.now += 100;

@@ -4,14 +4,14 @@ import * as Moq from "@moq/net";
 import type { Clock } from "../src/clock.ts";
 import { Kind, type Notice, noticePath, noticeTrack } from "../src/notice.ts";
 
-export const blank: Notice = { kind: 0, now: 0, path: "", track: "", next: 0, sequence: 0, age: 0, frames: 0, code: 0, text: "", period: 0, only: false };
+export const blank: Notice = { kind: 0, now: 0, path: "", track: "", next: 0, sequence: 0, age: 0, frames: 0, code: 0, text: "", period: 0, only: false, doubt: 0 };
 
 export function encode(n: Notice): Uint8Array {
   const integer = (value: number) => [...Moq.Varint.encode(value)];
   const string = (text: string) => [...integer(Buffer.byteLength(text)), ...Buffer.from(text)];
   return Uint8Array.from([
     [n.kind], integer(n.now * 1000), string(n.path), string(n.track), integer(n.next * 1000),
-    integer(n.sequence), integer(n.age * 1000), integer(n.frames), integer(n.code), string(n.text), integer(n.period * 1000), n.only ? [1] : [],
+    integer(n.sequence), integer(n.age * 1000), integer(n.frames), integer(n.code), string(n.text), integer(n.period * 1000), n.only || n.doubt ? [Number(n.only)] : [], n.doubt ? integer(n.doubt * 1000) : [],
   ].flat());
 }
 

@@ -95,7 +95,7 @@ export class Intake {
     const length = (Math.max(...times) - Math.min(...times)) * (times.length / (times.length - 1));
     this.#listener.group(this, group, length || group.age);
     if (this.closed || this.onTrial) return;
-    const reading = this.#read(group);
+    const reading = this.#read({ ...group, age: group.age - (group.doubt ?? 0) }); // or the playhead would jump as that came and went
     if (reading) reading.copy.source = group.source;
     if (reading?.run !== undefined) this.#learn(group.source, reading.run);
     [this.#joining, this.next] = [false, reading?.reader.ours ? group.sequence + 1 : undefined];
