@@ -35,6 +35,7 @@ type encoder struct {
 	picture, sound fmp4.Sample   // the next of each, with the programme's times
 	offset         time.Duration // of the timestamps from those
 	sinceKey       int
+	loops          int // if set, the interval restarts after so many pictures
 	off            bool
 }
 
@@ -52,6 +53,9 @@ func (st *station) newEncoder(f format, first time.Duration) *encoder {
 // encode sends what is due.
 func (e *encoder) encode() {
 	for ; e.picture.PTS() <= e.st.now(); e.sinceKey++ {
+		if e.sinceKey == e.loops {
+			e.sinceKey = 0
+		}
 		e.picture.Key = e.sinceKey%e.interval == 0
 		e.send(&e.picture)
 	}
@@ -75,12 +79,8 @@ func (e *encoder) send(next *fmp4.Sample) {
 // step changes the timestamps, while pictures and keyframes go on as they were.
 func (e *encoder) step(by time.Duration) { e.offset += by }
 
-// forceKeyframe starts the keyframe interval anew. The rest of the group that it falls in may be lost.
-func (e *encoder) forceKeyframe() {
-	e.st.viewer.excuse(e.st.now(), e.st.now()+e.group)
-	e.st.viewer.excuseTrack("audio", e.groupBegan()+e.group, e.st.now()+2*e.group) // one group, which runs on to a new boundary
-	e.sinceKey = 0
-}
+// forceKeyframe starts the keyframe interval anew.
+func (e *encoder) forceKeyframe() { e.sinceKey = 0 }
 
 // splice cuts to a part with other timestamps, and the feed's counters jump. The group under way is lost.
 func (e *encoder) splice(by time.Duration) {
@@ -194,6 +194,7 @@ func (r *receiver) take(sample fmp4.Sample) {
 		if sample = *held; next.DTS > held.DTS && next.DTS-held.DTS < 1<<31 {
 			sample.Duration = uint32(next.DTS - held.DTS)
 		}
+		sample.More = !next.Key && !next.Lost
 	}
 	if r.held != nil || r.early == passed {
 		r.st.must(r.source.Write([]fmp4.Sample{sample}))

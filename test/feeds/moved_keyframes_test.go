@@ -3,15 +3,7 @@ package feeds
 import (
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
-
-// restartInterval forces a keyframe from which the encoder counts anew. The pictures from the next old boundary to the first new one are lost.
-func (st *station) restartInterval() {
-	st.viewer.excuseTrack("video", st.encoder.groupBegan()+2*s, st.now()+2*s)
-	st.encoder.sinceKey = 0
-}
 
 var lateInAGroup = []time.Duration{1100 * ms, 1500 * ms, 1800 * ms}
 
@@ -20,7 +12,7 @@ func (st *station) forceKeyframes(at time.Duration) {
 	st.main.skew = 400 * ms
 	for range 3 {
 		st.play(at)
-		st.restartInterval()
+		st.encoder.forceKeyframe()
 		st.play(10 * s)
 	}
 }
@@ -29,10 +21,8 @@ func TestAKeyframeForcedPastTheMiddleOfAGroupCostsNoSound(t *testing.T) {
 	each(t, lateInAGroup[:2], (*station).forceKeyframes)
 }
 
-// The group of sound that is open when the boundaries move runs on to the next new one, and outlasts the budget.
 func TestAKeyframeForcedLateInAGroupCostsNoSound(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `audio lacks 11\.9\d*s to 15\.\d+s`)
 	onAir(t, pal, usualStart, func(st *station) { st.forceKeyframes(1800 * ms) })
 }
 
@@ -40,7 +30,7 @@ func TestReceiversThatRestartAfterSuchKeyframesStayAPair(t *testing.T) {
 	each(t, lateInAGroup, func(st *station, at time.Duration) {
 		for range 3 {
 			st.play(at)
-			st.restartInterval()
+			st.encoder.forceKeyframe()
 			st.failOver()
 			st.play(14 * s)
 		}
@@ -50,7 +40,7 @@ func TestReceiversThatRestartAfterSuchKeyframesStayAPair(t *testing.T) {
 func (st *station) startAfterAForcedKeyframe(after time.Duration) {
 	st.backup.kill()
 	st.play(1800 * ms)
-	st.restartInterval()
+	st.encoder.forceKeyframe()
 	st.play(after)
 	st.backup.start()
 	st.failOver()
@@ -62,14 +52,13 @@ func TestAReceiverThatStartsJustAfterSuchAKeyframeJoinsItsPartner(t *testing.T) 
 
 func TestAReceiverThatStartsAtAForcedKeyframeShowsNoPictureTwice(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `video has 11\.8s to 11\.96s twice`)
 	onAir(t, pal, usualStart, func(st *station) { st.startAfterAForcedKeyframe(0) })
 }
 
 func TestAReceiverThatStartsBeyondACutAfterSuchAKeyframeJoinsItsPartner(t *testing.T) {
 	each(t, lateInAGroup, func(st *station, at time.Duration) {
 		st.play(at)
-		st.restartInterval()
+		st.encoder.forceKeyframe()
 		st.play(6 * s)
 		heal := st.rebootCutOff(st.backup)
 		st.play(10 * s)
@@ -82,7 +71,7 @@ func TestALoneReceiverThatRestartsAfterSuchAKeyframeKeepsItsNumbers(t *testing.T
 	each(t, lateInAGroup, func(st *station, at time.Duration) {
 		st.backup.kill()
 		st.play(at)
-		st.restartInterval()
+		st.encoder.forceKeyframe()
 		st.play(15 * s)
 		st.viewer.excuse(st.encoder.groupBegan(), st.now()+3*s)
 		st.main.start()
@@ -92,8 +81,7 @@ func TestALoneReceiverThatRestartsAfterSuchAKeyframeKeepsItsNumbers(t *testing.T
 func TestAnEncoderThatRestartsLongAfterSuchAKeyframeIsLive(t *testing.T) {
 	each(t, []time.Duration{s, 1500 * ms, 2 * s, 2500 * ms, 3 * s}, func(st *station, away time.Duration) {
 		st.play(1600 * ms)
-		st.viewer.excuse(st.encoder.groupBegan(), st.now()+2*s)
-		st.restartInterval()
+		st.encoder.forceKeyframe()
 		st.play(19 * s)
 		st.restartEncoder(away, fromStart)
 	})

@@ -17,7 +17,6 @@ func TestALossThatHidesAStepExactlyCostsNoSound(t *testing.T) {
 // A jump is known by its pictures coming sooner than any have, and these don't.
 func TestAShortJumpInAFeedThatHasBecomeLateCostsNothing(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `video lacks 21\.96s to 24s`)
 	onAir(t, pal, usualStart, func(st *station) {
 		st.backup.kill()
 		st.drift(-480 * ms)
@@ -29,7 +28,6 @@ func TestAShortJumpInAFeedThatHasBecomeLateCostsNothing(t *testing.T) {
 // Sound trails its picture in a feed, so the encoder stops with one group whole and the other 0.1 s short.
 func TestARestartAtAGroupsEndCostsNoMoreSoundThanPictures(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `audio lacks 11\.9\d*s to 1[56]\.`)
 	onAir(t, pal, usualStart, func(st *station) {
 		const ends, trails = 14 * s, 100 * ms
 		st.play(ends - trails - st.now())

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestARestartKeepsThePardonOfAFeedThatBecameLate(t *testing.T) {
@@ -34,9 +32,6 @@ func TestAPardonOutlastsEachKindOfStep(t *testing.T) {
 			for d := 1000 * ms; d < 1500*ms; d += 160 * ms {
 				t.Run(fmt.Sprint(late, " ", kind, " ", d), func(t *testing.T) {
 					t.Parallel()
-					if kind == "restart" { // the pardon holds, but the first new group is lost, as it is without one
-						knownbug.Always(t, `(video|audio) lacks 45\.9\d+s to 49\.\d+s`)
-					}
 					onAir(t, pal, usualStart, func(st *station) {
 						st.viewer.excuse(14*s, 40*s)
 						st.play(5200 * ms)

@@ -17,6 +17,7 @@ type span struct{ from, to time.Duration }
 // group is one that the viewer has got.
 type group struct {
 	span   // from its first sample to its last
+	seq    uint64
 	source string
 	made   []time.Duration // each sample
 	shift  time.Duration   // from the last one's place to its timestamp
@@ -76,7 +77,7 @@ func (v *viewer) note(track string, event client.Event) {
 			}
 		}
 		if len(made) > 0 {
-			v.got[track] = append(v.got[track], group{span{made[0], made[len(made)-1]}, e.Source, made, shift})
+			v.got[track] = append(v.got[track], group{span{made[0], made[len(made)-1]}, e.Seq, e.Source, made, shift})
 			v.st.log("viewer").Info("group", "track", track, "seq", e.Seq, "source", e.Source, "from", made[0], "to", made[len(made)-1], "age", e.Age)
 		}
 	}

@@ -45,6 +45,9 @@ func cutPictures(t *testing.T, fragments [][]fmp4.Sample) *recorder {
 			t.Fatal(err)
 		}
 	}
+	if err := cutter.BreakOff(); err != nil {
+		t.Fatal(err)
+	}
 	return video
 }
 

@@ -88,7 +88,7 @@ func cutWith(cutter *Cutter, movie []byte) ([]*recorder, *catalog.Catalog, error
 		}
 	}
 	if errors.Is(err, io.EOF) {
-		err = nil
+		err = cutter.BreakOff()
 	}
 	return out, list, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
@@ -20,11 +21,13 @@ import (
 type fakeFeed struct {
 	from, to             float64
 	lostVideo, lostSound [][2]float64
+	marked               bool                // the picture before a loss says so, as behind hitless mend
 	stretch              bool                // the sample before a loss is stretched over it, and leaves no hole
 	shift                func(n int) float64 // of each picture's time
 	soundShift           func(n int) float64
 	sound                codecs.Codec
 	rate                 FrameRate
+	partner              *recorder // the pictures of another receiver, whose group the relay names as this one starts
 }
 
 const fakeStart = 1000 * time.Second
@@ -43,8 +46,11 @@ func (f fakeFeed) samples(track *fmp4.Track, length float64, lost [][2]float64, 
 		case !slices.ContainsFunc(lost, func(span [2]float64) bool { return at >= span[0] && at < span[1] }):
 			// The data is 20 ms of Opus, for a track in that codec.
 			all = append(all, fmp4.Sample{Track: track, DTS: ticks(n), Duration: duration, Key: n%50 == 0, Data: []byte{0xf8, 1}})
-		case f.stretch:
-			all[len(all)-1].Duration += duration
+		case len(all) > 0:
+			before := &all[len(all)-1]
+			if before.Break = f.marked; f.stretch {
+				before.Duration += duration
+			}
 		}
 	}
 	return all
@@ -59,7 +65,12 @@ func (f fakeFeed) cut(t *testing.T) (video, audio *recorder) {
 	}
 	pictures, sound := &fmp4.Track{ID: 1, Timescale: 90000, Codec: &codecs.H264{}}, &fmp4.Track{ID: 2, Timescale: 48000, Codec: f.sound}
 	cutter, fragment := New(2*time.Second, slog.New(slog.DiscardHandler)), 0
-	cutter.FrameRate = f.rate
+	if cutter.FrameRate = f.rate; f.partner != nil {
+		i := slices.IndexFunc(f.partner.groups, func(g []fmp4.Sample) bool { return (g[0].PTS() - fakeStart).Seconds() > f.from-2 })
+		cutter.Partner = func() client.Partner {
+			return client.Partner{Present: true, Seq: f.partner.seqs[i], Timestamp: f.partner.groups[i][0].PTS()}
+		}
+	}
 	video, audio = &recorder{name: "video", fragment: &fragment}, &recorder{name: "audio", fragment: &fragment}
 	cutter.AddTrack(pictures, video.name, video)
 	cutter.AddTrack(sound, audio.name, audio)
@@ -104,12 +115,22 @@ func TestOnlyAGroupThatLostPicturesIsDropped(t *testing.T) {
 		"the start of the next":  {[][2]float64{{10, 10.4}}, []uint64{5}},
 		"up to a later keyframe": {[][2]float64{{3, 6}}, []uint64{1, 2}},
 	} {
-		bothWays(t, name, fakeFeed{to: 25, lostVideo: c.lost}, func(t *testing.T, f fakeFeed) {
+		bothWays(t, name, fakeFeed{to: 25, lostVideo: c.lost, marked: true}, func(t *testing.T, f fakeFeed) {
 			if video, _ := f.cut(t); !slices.Equal(video.lacks(12), c.dropped) {
 				t.Errorf("groups %v were dropped, want %v", video.lacks(12), c.dropped)
 			}
 		})
 	}
+}
+
+func TestPicturesThatAnEncoderDropsCostNoOthers(t *testing.T) {
+	dropped := [][2]float64{{7, 8}, {9.92, 10}, {12.2, 13.8}, {15.4, 16}, {17.4, 18}, {19.4, 20}, {21.4, 22}}
+	bothWays(t, "", fakeFeed{to: 24, lostVideo: dropped}, func(t *testing.T, f fakeFeed) {
+		video, _ := f.cut(t)
+		if got, want := len(slices.Concat(video.groups...)), 600-25-2-40-4*15; got != want || len(video.lacks(12)) > 0 {
+			t.Errorf("groups %v have %d pictures of %d", video.seqs, got, want)
+		}
+	})
 }
 
 func TestADeclaredFrameRateSettlesWhatAGapIs(t *testing.T) {
@@ -141,7 +162,7 @@ func TestAnEncoderThatKeepsSkippingPicturesStaysOnTheAir(t *testing.T) {
 	for at := 6.6; at < 60; at += 2 {
 		skipped = append(skipped, [2]float64{at, at + 0.2})
 	}
-	if video, _ := (fakeFeed{to: 61, lostVideo: skipped}).cut(t); !slices.Equal(video.lacks(30), []uint64{3, 4}) {
+	if video, _ := (fakeFeed{to: 61, lostVideo: skipped}).cut(t); len(video.lacks(30)) > 0 {
 		t.Errorf("groups %v were dropped", video.lacks(30))
 	}
 }
@@ -338,7 +359,7 @@ func TestReceiversAgreeAfterASplice(t *testing.T) {
 	for _, moved := range []float64{-0.4, -0.12, -0.03, 0.03, 0.12, 0.4} {
 		splice := func(n int) float64 { return moved * min(max(float64(n-170)/20, 0), 1) }
 		through, _ := fakeFeed{to: 25, shift: splice}.cut(t)
-		after, _ := fakeFeed{from: 13, to: 25, shift: splice}.cut(t)
+		after, _ := fakeFeed{from: 13, to: 25, shift: splice, partner: through}.cut(t)
 		agree(t, through, after)
 	}
 }
@@ -346,8 +367,8 @@ func TestReceiversAgreeAfterASplice(t *testing.T) {
 func TestTheSoundOfAPairAgreesAfterASpliceAndLosesNothing(t *testing.T) {
 	for _, moved := range []float64{-0.75, -0.4, -0.12, 0.12, 0.4, 0.55} {
 		splice := func(n int) float64 { return moved * min(max(float64(n-150)/45, 0), 1) }
-		_, through := fakeFeed{to: 25, shift: splice}.cut(t)
-		_, after := fakeFeed{from: 13, to: 25, shift: splice}.cut(t)
+		pictures, through := fakeFeed{to: 25, shift: splice}.cut(t)
+		_, after := fakeFeed{from: 13, to: 25, shift: splice, partner: pictures}.cut(t)
 		if agree(t, through, after); len(through.lacks(11)) > 0 {
 			t.Errorf("moved by %v s, the sound lacks groups %v", moved, through.lacks(11))
 		}

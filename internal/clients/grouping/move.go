@@ -90,6 +90,11 @@ func endsCount(by time.Duration) bool { return by < -pauseStep-rounding }
 
 // move takes a change in what is added to the input's times.
 func (s *Source) move(by time.Duration) error {
+	if s.times.cut {
+		if err := s.cutter.BreakOff(); err != nil {
+			return err
+		}
+	}
 	s.leaving = &leaving{s.cutter, by}
 	s.leaving.log = slog.New(slog.DiscardHandler)
 	s.restartCutter()
@@ -149,15 +154,16 @@ func (s *Source) recount(by time.Duration) {
 func (s *Source) restartCutter() {
 	old := s.cutter
 	s.cutter = New(s.Group, s.Log)
-	s.cutter.FrameRate, s.cutter.Partner = s.FrameRate, s.times.partner
-	if s.cutter.earlier = s.times.grid; s.times.cut && old.Started() {
-		before := old.grid
-		s.cutter.earlier = func() grid { return before }
+	s.cutter.FrameRate, s.cutter.Partner, s.cutter.apart = s.FrameRate, s.times.partner, s.times.apart
+	if s.cutter.earlier = s.times.count; s.times.cut && old.Started() {
+		before := old.count()
+		s.cutter.earlier = func() count { return before }
 	}
 	for _, t := range s.tracks {
 		s.cutter.AddTrack(t.input, t.out.name, t.nextTurn())
 		now, was := s.cutter.tracks[t.input.ID], old.tracks[t.input.ID]
-		now.proof, now.rate.constant, now.rate.varied = was.proof, was.rate.constant, was.rate.varied
+		now.proof, now.rate.varies = was.proof, was.rate.varies
+		now.beat.kept, now.beat.moves = was.beat.kept, was.beat.moves
 	}
 }
 

@@ -1,6 +1,7 @@
 package grouping
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
@@ -39,22 +40,54 @@ func (c *Cutter) groupsBehind(seq int64, start time.Duration) int64 {
 	return 0
 }
 
-// mayHaveDrifted reports whether numbers can be so far from their timestamps by some time. Groups may outlast their stated length by a frame.
-func (c *Cutter) mayHaveDrifted(by, at time.Duration) bool { return by.Abs() <= c.length+at/50 }
+// mayHaveDrifted reports whether numbers can be so far ahead of their timestamps by some time. Groups are short or long where keyframes move.
+func (c *Cutter) mayHaveDrifted(by, at time.Duration) bool {
+	return by <= c.length+at && -by <= c.length+at/4
+}
 
-// carryOn returns the number of a first grid's group: by its time, unless the channel's numbers have drifted from their times.
-func (c *Cutter) carryOn(g grid) int64 {
-	if c.earlier == nil {
+// count is how a channel's pictures have been numbered, by their decode times. The zero value says nothing.
+type count struct {
+	grid
+	until time.Duration // the last picture that it numbered, or 0 if it goes on
+}
+
+// count returns the Cutter's own, for the sake of the next. It has begun a group.
+func (c *Cutter) count() count {
+	if c.lead == nil {
+		return count{grid: c.grid}
+	}
+	return count{grid{c.lead.seq, c.lead.startDTS, c.length}, c.lead.dts}
+}
+
+// carryOn returns the number of the group that begins a grid which has just been found. That goes by its time, plus
+// what the numbers have drifted from their times, and is never one that has been begun. key is one of the grid's keyframes.
+func (c *Cutter) carryOn(g grid, key fmp4.Sample) int64 {
+	before, reordered := count{grid: c.grid}, time.Duration(0)
+	if c.lead.seq < 0 {
+		if c.earlier == nil {
+			return g.seq
+		}
+		before, reordered = c.earlier(), key.Track.Time(int64(key.Offset))
+	}
+	start, lead := g.start-reordered, time.Duration(before.seq)*c.length-before.start-reordered
+	if before.length == 0 || !c.mayHaveDrifted(lead, g.start) {
 		return g.seq
 	}
-	if before := c.earlier(); before.length > 0 {
-		n := before.nearest(g.start) - g.seq
-		unmoved := (g.start - before.boundary(g.seq+n)).Abs() <= jitter
-		if (max(n, -n) > 1 || n > 0 && unmoved) && c.mayHaveDrifted(time.Duration(n)*c.length, g.start) {
-			return max(g.seq+n, 0)
+	if nearest := before.nearest(start); (start - before.boundary(nearest)).Abs() <= jitter {
+		if nearest == before.seq && before.until != 0 && c.keys[0]-reordered > before.start+rounding {
+			nearest++ // it broke off at its first picture
 		}
+		return max(nearest, 0)
 	}
-	return g.seq
+	drift := grid{length: c.length}.at(lead + c.length - slack)
+	if lead > 0 && lead <= 2*jitter {
+		drift = 0 // see justEarly
+	}
+	spent := start - c.runOn() // a partner that goes on has run on to a keyframe no later
+	if before.until != 0 {
+		spent = min(before.until, start-jitter)
+	}
+	return max(g.seq+drift, before.at(spent)+1, 0)
 }
 
 // joining returns what to add to the numbers of a first grid, to make them the partner's. key begins one of its groups.
@@ -73,13 +106,26 @@ func (c *Cutter) followPartner(t *track, key fmp4.Sample) {
 	if t.seq < 0 || (pts-c.grid.boundary(next)).Abs() > tolerance(t.frame, c.length) || pts-t.lastKey <= sceneCutFrames*t.frame {
 		return
 	}
-	if c.movedAt-c.Partner().Timestamp > rounding && pts-c.movedAt < wordDelay+2*c.length {
-		return // its word is of the boundaries before
+	own, known := c.startNear(c.Partner().Timestamp, media.Mark{Seq: media.Seq(next), Timestamp: key.Track.Time(key.DTS)})
+	if !known {
+		return
 	}
-	if n := c.groupsBehind(next, key.Track.Time(key.DTS)); n > 0 {
+	if n := c.groupsBehind(int64(own.Seq), own.Timestamp); n > 0 {
 		c.wander.unsure = false
 		c.renumber(grid{c.grid.seq + n, c.grid.start, c.length}, n, pts)
 	}
+}
+
+// startNear returns the group of this source's by which to judge the partner's word for some time, given the one that is about to begin.
+// Keyframes may move at any time, so that is the same group, or else the first that is known, if the word is older.
+func (c *Cutter) startNear(at time.Duration, next media.Mark) (own media.Mark, known bool) {
+	for i, own := range append(slices.Clip(c.starts), next) {
+		apart := own.Timestamp - at
+		if apart.Abs() <= maxReorder || i == 0 && apart > 0 && (apart-apart.Round(c.length)).Abs() <= c.runOn() && c.sound.length == 0 {
+			return own, true
+		}
+	}
+	return own, false
 }
 
 // renumber turns to a grid whose numbers are n higher, from the keyframe at a time.
@@ -87,7 +133,10 @@ func (c *Cutter) followPartner(t *track, key fmp4.Sample) {
 func (c *Cutter) renumber(g grid, n int64, at time.Duration) {
 	leftOut := (g.start - c.grid.boundary(g.seq-n)).Abs() <= tolerance(c.lead.frame, c.length)
 	next := c.grid.nearest(at) + n
-	if c.grid = g; !leftOut {
+	for i := range c.starts {
+		c.starts[i].Seq += media.Seq(n)
+	}
+	if c.grid, c.sound.seq = g, c.sound.seq+n; !leftOut {
 		return
 	}
 	c.log.Info("leaving out group numbers, to count as a partner would; no picture is lost", "from", next-n, "to", next-1)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -38,7 +37,6 @@ func TestAJumpInAPauseLeavesTheFeedOnTime(t *testing.T) {
 }
 
 func TestAJumpInAPauseLeavesAFeedOfWholeGroupsOnTime(t *testing.T) {
-	knownbug.Always(t, "it is 2s late")
 	if late := lateAfterAJumpInAPause(50); late.Abs() > pauseStep {
 		t.Errorf("it is %v late", late)
 	}

@@ -38,8 +38,6 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 	}
 	if t.frozen++; dts-t.dts >= leastStep {
 		t.frozen = 0
-	} else {
-		t.froze = dts
 	}
 	if s.DTS >= 0 { // ffmpeg counts the last minute before an MPEG-TS wrap as before 0, and that passes by itself
 		t.idle += min(dts-t.dts, c.length) // a hole in the input is no media

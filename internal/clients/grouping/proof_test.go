@@ -49,7 +49,10 @@ func TestAFeedThatHasWorkedIsNeverGivenUp(t *testing.T) {
 					t.Errorf("%d pictures of the last 450 were published, in groups %v", len(after), r.seqs)
 				}
 			}
-			if !strings.Contains(log.String(), "WARN") {
+			lost := 3000 - len(slices.Concat(out[0].groups...)) - len(slices.Concat(out[1].groups...))
+			if moved := name == "splice points" || name == "a loop of 3 s"; moved && lost > 0 {
+				t.Errorf("%d pictures were lost", lost)
+			} else if !moved && !strings.Contains(log.String(), "WARN") {
 				t.Error("the log does not say why groups were lost")
 			}
 		})

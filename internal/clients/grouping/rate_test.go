@@ -31,8 +31,9 @@ func TestAReceiverDropsTheGroupsThatItsFeedDamaged(t *testing.T) {
 		"a keyframe within a group":        {fps: "50", encoder: plain, lost: "eq(n,350)", dropped: []uint64{3}},
 		"group after group":                {fps: "25", encoder: plain, lost: "between(n,150,349)*between(mod(n,50),9,12)", dropped: []uint64{3, 4, 5, 6}},
 		"nothing, from a skipping encoder": {fps: "25", encoder: bFrames + " -vsync vfr -vf select='mod(n+1,5)' -g 40", lost: "0"},
-		"a group's end at 29.97":           {fps: "30000/1001", encoder: "-tune zerolatency -g 60", lost: "between(n,290,299)", dropped: []uint64{4}},
-		"a fragment's end, with B-frames":  {fps: "25", encoder: bFrames, lost: "between(n,246,249)", byGroup: true, dropped: []uint64{4}},
+		"a group's end at 29.97":           {fps: "30000/1001", encoder: "-tune zerolatency -g 60", lost: "between(n,290,299)", declared: ConstantRate, dropped: []uint64{4}},
+		"nothing, if the rest decodes":     {fps: "30000/1001", encoder: "-tune zerolatency -g 60", lost: "between(n,290,299)"},
+		"a fragment's end, with B-frames":  {fps: "25", encoder: bFrames, lost: "between(n,246,249)", byGroup: true, declared: ConstantRate, dropped: []uint64{4}},
 		"a group's last, declared":         {fps: "25", encoder: bFrames, lost: "eq(n,99)", declared: ConstantRate, dropped: []uint64{1}},
 		"nothing at 29.97, declared":       {fps: "30000/1001", encoder: "-bf 2 -g 999" + forced, lost: "0", declared: ConstantRate},
 	} {

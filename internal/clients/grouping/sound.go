@@ -46,6 +46,18 @@ func (f *filler) fill(s fmp4.Sample, longest time.Duration) (blocks []fmp4.Sampl
 	return append(append(before, s), after...), wholeBefore
 }
 
+// until returns the silence that brings the track up to a time, unless that is over longest or its codec has none.
+func (f *filler) until(end, longest time.Duration) (frames []fmp4.Sample) {
+	frame, length := f.track.SilentFrame(fmp4.LayoutOf(f.block))
+	if length == 0 || end-f.track.Time(f.end) > longest {
+		return nil
+	}
+	for ; f.track.Time(f.end) < end; f.end += length {
+		frames = append(frames, fmp4.Sample{Track: f.track, DTS: f.end, Duration: uint32(length), Key: true, Doubted: true, Data: frame})
+	}
+	return frames
+}
+
 // silence returns the frames that share out the time from one timestamp to another, if a block is missing there.
 func (f *filler) silence(from, to, block int64, longest time.Duration) (frames []fmp4.Sample, whole bool) {
 	hole := to - from

@@ -8,13 +8,11 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // ffmpeg makes a step back of 0.4 s into ten pictures whose times stand still. Every later keyframe is that much before its boundary.
 func TestASpliceALittleBackwardsLeavesNoLongWait(t *testing.T) {
-	knownbug.Always(t, "no group was finished for")
 	video, audio := fakeFeed{to: 30, shift: func(n int) float64 { return -0.0399 * float64(min(max(n-262, 0), 10)) }}.cut(t)
 	for _, r := range []*recorder{video, audio} {
 		for i, end := range r.ended[1:] {
@@ -26,20 +24,23 @@ func TestASpliceALittleBackwardsLeavesNoLongWait(t *testing.T) {
 }
 
 // A group that is held back until the next keyframe shows the grid comes too late for the viewers of a lone source.
-func TestTheFirstGroupAfterASpliceBackwardsIsSentAsItIsMade(t *testing.T) {
+func TestASpliceBackwardsCostsNoPictureAndDelaysNoGroup(t *testing.T) {
 	for _, pictures := range []int{3, 10, 20} {
 		for _, from := range []int{252, 262, 275} {
 			shift := func(n int) float64 { return -0.0399 * float64(min(max(n-from, 0), pictures)) }
 			video, audio := fakeFeed{to: 25, shift: shift}.cut(t)
 			for i, g := range video.groups[2:] {
-				if held := time.Duration(video.began[i+2])*time.Millisecond + fakeStart - g[0].PTS(); held > 100*time.Millisecond {
-					t.Errorf("%d pictures from %d: group %d was held for %v", pictures, from, video.seqs[i+2], held)
+				if age := time.Duration(video.ended[i+2])*time.Millisecond + fakeStart - g[0].PTS(); age > 2100*time.Millisecond {
+					t.Errorf("%d pictures from %d: group %d was finished at an age of %v", pictures, from, video.seqs[i+2], age)
 				}
+			}
+			if got := len(slices.Concat(video.groups...)); got != 600 {
+				t.Errorf("%d pictures from %d: %d of 600 were published", pictures, from, got)
 			}
 			if len(video.lacks(11))+len(audio.lacks(11)) > 0 {
 				t.Errorf("%d pictures from %d: the tracks lack %v and %v", pictures, from, video.lacks(11), audio.lacks(11))
 			}
-			laterVideo, laterAudio := fakeFeed{from: 15, to: 25, shift: shift}.cut(t)
+			laterVideo, laterAudio := fakeFeed{from: 15, to: 25, shift: shift, partner: video}.cut(t)
 			agree(t, video, laterVideo)
 			agree(t, audio, laterAudio)
 		}
@@ -53,7 +54,7 @@ func TestASpliceALittleBackwardsKeepsTheGroupOfPicturesThatItIsIn(t *testing.T) 
 	spliced := append(feed(t, "96x64", 8, 1000, options), feed(t, "96x64", 7, 1007.6, options)...)
 	tracks, _ := mustReceive(t, spliced, ffmpegtest.Recipe(t, "COPY"))
 	video := tracks[0]
-	if !slices.Equal(video.seqs, []uint64{500, 501, 502, 503, 504, 505}) || len(video.groups[3]) < 50 {
+	if !slices.Equal(video.seqs, []uint64{500, 501, 502, 503, 504, 505, 506}) || len(slices.Concat(video.groups...)) != 350 {
 		t.Fatalf("the picture has groups %v", video.seqs)
 	}
 }

@@ -45,6 +45,8 @@ func (h heardSubtitle) unstepped(p *steps) time.Duration {
 
 // ListSubtitles names the input's streams of subtitles, each by its language and any role.
 func (s *Source) ListSubtitles(names []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.stale = s.stale || !slices.Equal(names, s.subtitles.names)
 	for _, q := range s.subtitleQueues() {
 		q.names = names
@@ -61,6 +63,8 @@ func (q *subtitles) listed() []string {
 
 // Subtitle takes a change in one of those, with the input's time.
 func (s *Source) Subtitle(change fmp4.Subtitle) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	p := &s.times.steps
 	h := heardSubtitle{Subtitle: change, shift: p.shift()}
 	if p.lead != nil {

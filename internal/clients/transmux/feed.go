@@ -118,12 +118,27 @@ func (f *Feed) publish() error {
 		if err := f.describe(s.Track); err != nil {
 			return err
 		}
+		f.ready[i].More = f.goesOn(f.ready[i:])
 		if err := f.out.Write(f.ready[i : i+1 : i+1]); err != nil {
 			return err
 		}
 	}
 	f.ready = nil // the output may hold on to them
 	return nil
+}
+
+// goesOn reports whether the first of some samples is a picture, and the next of its track is known to be no keyframe.
+func (f *Feed) goesOn(ready []fmp4.Sample) bool {
+	t := f.tracks[ready[0].Track.ID-1]
+	if !t.video {
+		return false
+	}
+	for _, next := range ready[1:] {
+		if next.Track.ID == t.id {
+			return !next.Key && !next.Lost
+		}
+	}
+	return t.pictures.GoesOn()
 }
 
 // unsettled reports whether a sound beside a picture has changed its format once too often. That costs only the sound.

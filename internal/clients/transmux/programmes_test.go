@@ -291,7 +291,9 @@ func TestSoundsWithOneLabelKeepTheirNamesWhateverTheOrderOfTheTable(t *testing.T
 	feed := interleave(only(units, videoPID, videoPID), only(units, audioPID, 300), between(only(units, audioPID, 301), 103.5, 200))
 	for _, language := range []string{"und", "eng"} {
 		low, high := spoken(300, language, 0), spoken(301, language, 0)
-		listed := func(sounds string) *recording { return receive(t, pack(tables(entry(0x1b, videoPID, "")+sounds), feed)) }
+		listed := func(sounds string) *recording {
+			return receive(t, pack(tables(entry(0x1b, videoPID, "")+sounds), feed))
+		}
 		listed(high+low).equals(t, listed(low+high))
 	}
 }

@@ -36,6 +36,11 @@ func (h *habit) note(now time.Time) (usual bool) {
 // usual, and alone says that the channel has no other source. The group is judged once it is Ready.
 func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool) {
 	if t.filled = g.Frames; g.kind == Births {
+		if t.endsEarly(g) && next != nil && next.Frames > 0 {
+			g.Seamless = g.meets(next)
+		} else if t.endsEarly(g) && !alone {
+			g.heldUntil = now.Add(seamSlack)
+		}
 		return
 	}
 	if g.kind == Numbers && g.opening && !t.opening.counted && now.Sub(t.opening.settles) < t.claims.Period*3/4 {
@@ -62,6 +67,12 @@ func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool
 			g.heldUntil, g.tail, g.gap = now.Add(lacks+wait+lateAt), true, max(gap, frame*time.Duration(g.Frames)-g.played())
 		}
 	}
+}
+
+// endsEarly reports whether a group of even pictures, which its publisher calls whole, ends before its period does.
+// Its encoder has dropped the last of them, unless the next group follows straight on, at a keyframe that has moved.
+func (t *Track) endsEarly(g *Group) bool {
+	return t.word.Video && g.Step < g.frame()*3/2 && t.period()-g.length() > g.frame()*3/2
 }
 
 // mayBeCut reports whether g has fewer frames than its track's groups are known to have, and nothing stated explains that.
@@ -110,8 +121,10 @@ func (t *Track) short(g *Group) bool {
 	switch {
 	case c.believed() && c.count() > 0:
 		return g.Frames < c.Frames && !c.seamless(g)
-	case c.believed() && c.Whole || g.Seamless:
+	case g.Seamless:
 		return false
+	case c.believed() && c.Whole:
+		return t.endsEarly(g)
 	case !r.steady:
 		return c.believed() && g.Step > 0 && g.Reach+g.Step < period-period/10
 	case r.frames < 2 || g.Frames >= r.frames:

@@ -29,6 +29,7 @@ type Clock struct {
 	ended      Mark          // its latest whole group
 	lengths    []wire.Length // of its latest groups
 	feed       wire.FeedTime // of its mark
+	overran    time.Duration // by the group before that; see wire.Report.Overran
 	heir       heir
 	fellBehind time.Time // when its own dates last showed it late
 	Appeared   time.Time
@@ -99,7 +100,7 @@ func (e *Edge) Hear(now time.Time, c *Feed) {
 	}
 	if r.Head > k.Seq {
 		e.inherit(k)
-		k.heir = heir{}
+		k.heir, k.overran = heir{}, r.Overran(k.Seq, k.feed)
 	}
 	if r.Head >= k.Seq { // a slower path to the same source brings older news
 		k.Mark, k.whole, k.leeway, k.slip, k.feed = Mark{r.Head, r.Born}, r.Whole, r.Leeway, r.Slip, r.Feed

@@ -94,6 +94,7 @@ func (e *Edge) projectBy(m Mark, seq media.Seq, period time.Duration) time.Time 
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *Edge) bornBy(k *Clock, seq media.Seq) (time.Time, bool) {
 	born, ok := e.byCount(k, seq)
+	born = born.Add(k.lackedSince(seq))
 	if seen, known := k.bornAt(seq); known && seen.Sub(born) > LagStep {
 		return seen, true // groups since have been shorter
 	}
@@ -141,7 +142,7 @@ func (e *Edge) byCount(k *Clock, seq media.Seq) (time.Time, bool) {
 func (e *Edge) Born(of *Clock, seq media.Seq, own time.Time) time.Time {
 	for _, k := range e.clocks {
 		if at, ok := e.bornBy(k, seq); ok && !k.misaligned {
-			if at = at.Add(k.numberedAhead(of)); at.Before(own) {
+			if at = at.Add(k.numberedAheadAt(of, seq)); at.Before(own) {
 				own = at
 			}
 		}

@@ -151,7 +151,11 @@ func (e *Edge) slipAt(seq media.Seq, born time.Time) time.Duration {
 	if !e.position.Started || !e.Steady {
 		return 0
 	}
-	return min(timetable.Slip(e.position.slip, born.Sub(e.Project(e.position.Last, seq))), maxSkew)
+	step := born.Sub(e.Project(e.position.Last, seq))
+	if i := slices.IndexFunc(e.clocks, func(k *Clock) bool { return k.Seq == seq && !k.misaligned }); i >= 0 {
+		step -= e.clocks[i].overran
+	}
+	return min(timetable.Slip(e.position.slip, step), maxSkew)
 }
 
 // slipped returns how much earlier than born a group began, as far as this edge or an ingress has seen dates slip.

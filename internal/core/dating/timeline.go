@@ -38,10 +38,23 @@ func (e *Edge) FollowsOn(c *Feed, g *feed.Copy) bool {
 // numberedAhead returns how much higher than another k numbers the same picture, as a time. It is 0 unless both state that.
 // Feeds that share no pictures are each as live as the other, up to a group: an encoder that restarts has other boundaries.
 func (k *Clock) numberedAhead(other *Clock) time.Duration {
+	return k.numberedAheadAt(other, max(k.Seq, other.Seq))
+}
+
+// lackedSince returns how much less time than their numbers say lies between a group and k's latest, as far as k knows.
+func (k *Clock) lackedSince(seq media.Seq) time.Duration {
+	if seq < k.Seq {
+		return max(-k.overran, 0)
+	}
+	return 0
+}
+
+// numberedAheadAt is numberedAhead for a group that either may have left behind.
+func (k *Clock) numberedAheadAt(other *Clock, seq media.Seq) time.Duration {
 	if other == nil || other == k || !k.feed.Stated || !other.feed.Stated || k.Period == 0 {
 		return 0
 	}
-	ahead := k.Stride.Span(other.Seq, k.Seq, k.Period) - (k.feed.At - other.feed.At)
+	ahead := k.Stride.Span(other.Seq, k.Seq, k.Period) - (k.feed.At - other.feed.At) - k.lackedSince(seq) + other.lackedSince(seq)
 	if !k.feedTime().SameFeed(other.feedTime(), k.Period) {
 		if ahead = other.Born.Sub(k.Born) + k.Stride.Span(other.Seq, k.Seq, k.Period); ahead.Abs() > k.Period*5/4 {
 			return 0

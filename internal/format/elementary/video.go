@@ -29,9 +29,10 @@ type Video struct {
 	timer  timer
 
 	// The picture that is coming: its NAL units, each after its length. The last may be unfinished.
-	data    []byte
-	picture picture
-	opened  bool
+	data      []byte
+	picture   picture
+	opened    bool
+	predicted bool // by the head of its latest unit
 
 	unit    int      // where the unfinished unit's length goes in data, or -1
 	kind    unitKind // of that unit, once its head is in
@@ -141,6 +142,9 @@ func (v *Video) Lose() {
 // End follows a Gap, and emits the last picture without waiting to see how long it lasts.
 func (v *Video) End() { v.timer.lose() }
 
+// GoesOn reports whether the picture after the last one emitted has begun, and is no keyframe.
+func (v *Video) GoesOn() bool { return v.opened && v.predicted && v.timer.held == nil && !v.timer.lost }
+
 // Doubt says that the transport has lost something lately, if only of other streams.
 func (v *Video) Doubt() { v.timer.doubted = true }
 
@@ -180,7 +184,9 @@ func (v *Video) add(b []byte) {
 
 // readHead learns what the unfinished unit is, and whether it begins a picture.
 func (v *Video) readHead() {
-	v.kind = v.syntax.classify(head(v.data[v.unit+lengthSize:]))
+	start := head(v.data[v.unit+lengthSize:])
+	v.kind = v.syntax.classify(start)
+	v.predicted = v.kind == firstSlice && !v.syntax.intra(start[:]) || v.kind == laterSlice && v.predicted
 	fresh := v.origin.leads() && v.origin.stamp.Valid
 	begins := v.kind == delimiter || v.kind == sequenceSet || v.kind == prefix || v.kind == firstSlice || v.kind == pictureSet && fresh
 	switch {

@@ -52,6 +52,7 @@ type Sample struct {
 	Key      bool
 	Break    bool // the feed may have lost what follows; see BreakUnit
 	Lost     bool // the feed has lost pictures just before this one
+	More     bool // the next picture is known to be no keyframe
 	Doubted  bool // see WithDoubt
 	Data     []byte
 }

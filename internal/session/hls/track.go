@@ -111,13 +111,15 @@ func (t *track) add(s *segment, now time.Time) error {
 	t.last, t.reached, t.came, c.sourceless = s, s.number, now, false
 
 	s = new(*s)
-	if rest := t.rest; rest != nil && rest.number == s.number && s.end()-rest.start <= t.longest() {
+	// After a keyframe that came late for good, the two outlast the target duration. Otherwise one would have no number.
+	fits := s.duration <= t.longest()
+	if rest := t.rest; rest != nil && rest.number == s.number && fits {
 		t.rest = nil
 		s.prepend(rest)
 	}
 	t.listRest()
 	// A source that states no period may count its groups, and leave no numbers for the pieces of a long one.
-	if s.duration <= t.longest() || s.period == 0 {
+	if fits || s.period == 0 {
 		t.list(s)
 		return nil
 	}

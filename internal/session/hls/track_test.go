@@ -228,6 +228,7 @@ func TestALongGroupIsSplit(t *testing.T) {
 	for want, groups := range map[string][]group{
 		"101 102 103 104 105 106": {{103, 60}, {106, 20}},           // two keyframes were missed
 		"100 101 102 103 104 105": {{103, 32}, {104, 8}, {105, 20}}, // one came late
+		"100 101 102 103 104":     {{103, 28}, {104, 20}},           // and so do the rest
 	} {
 		onAir(t, func(t *testing.T, r *relay) {
 			at := 103 * period

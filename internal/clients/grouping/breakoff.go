@@ -1,0 +1,59 @@
+package grouping
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// BreakOff takes word that the input has stopped, for good or for longer than viewers can wait. It finishes the groups whose pictures
+// have all come. Sound trails its picture in most feeds, so the little that it lacks of such a group is filled with silence.
+func (c *Cutter) BreakOff() error {
+	for _, t := range c.tracks {
+		if t.video && t.open && t.inner.seen && !t.inner.ran && t.dts+t.last-t.startDTS >= c.length-rounding {
+			if err := c.release(t); err != nil {
+				return err
+			}
+			if t.open {
+				if err := t.finish(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	for _, t := range c.tracks {
+		if lead := c.lead; !t.video && t.open && lead != nil && (lead.seq > t.seq || lead.seq == t.seq && lead.adjacent) {
+			if err := c.fillUp(t); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// fillUp ends a group of sound with silence, unless it lacks over half.
+func (c *Cutter) fillUp(t *track) error {
+	boundary := c.soundBoundary(t.seq + 1)
+	for _, s := range t.filler.until(boundary, c.length/2) {
+		t.filled = s.PTS() + s.Length()
+		if err := c.audio(t, s); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitInput has the Cutter break off if a steady flow stops, at the last moment for viewers with the default budget.
+func (s *Source) awaitInput(now time.Time) {
+	const delivery = 200 * time.Millisecond
+	if s.stopped == nil {
+		s.stopped = time.AfterFunc(time.Hour, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			_ = s.cutter.BreakOff() // the next Write meets any error too
+		})
+	}
+	if s.stopped.Stop(); now.Sub(s.times.silence.ended) > leastLoss {
+		s.stopped.Reset(max(media.DefaultBudget-media.MaxSkew-delivery-s.Group, leastLoss))
+	}
+}

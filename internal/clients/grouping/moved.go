@@ -1,0 +1,204 @@
+package grouping
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A keyframe within a group is a scene cut, after which the boundary still has its own, or else it restarts the interval, as at an
+// advert break or the end of a looped file. Only the boundary shows which. If that has no keyframe, the grid moves, and no timestamp does:
+// the group runs on to the next keyframe if that is near, and otherwise ends at the one within it. See journal/moved-keyframes.md.
+
+const (
+	// longestRunOn keeps a group within HLS's target duration, and within a player's margin beside a standby that lags.
+	longestRunOn = 360 * time.Millisecond
+	// briefHold is a wait that neither an edge nor a player notices.
+	briefHold = 200 * time.Millisecond
+	// sceneCutProof is how many groups with scene cuts show an encoder that keeps its interval.
+	sceneCutProof = 2
+)
+
+// inner is the open group's latest keyframe, if that is not its first and may have restarted the interval.
+type inner struct {
+	key     time.Duration
+	seen    bool
+	guessed bool // there is none; see outlasts
+	ran     bool // the boundary has passed, and the group runs on
+
+	// full is where the group's latest picture ends, once it has its length and only waits to see what follows.
+	full time.Duration
+
+	held []fmp4.Sample // from that keyframe on, while they may belong to the next group
+	size int
+}
+
+// beat is what a track has shown of its keyframes.
+type beat struct {
+	last, interval time.Duration
+	regular        bool // the last two intervals were alike
+
+	kept  int // groups with a keyframe within them, and one on their boundary
+	moves int // groups that had none there
+}
+
+func (b *beat) take(key time.Duration) {
+	if interval := key - b.last; interval > 0 {
+		b.last, b.interval, b.regular = key, interval, (interval-b.interval).Abs() <= jitter
+	}
+}
+
+// meets reports whether keyframes come at an interval that will put one on a boundary.
+func (b *beat) meets(boundary time.Duration) bool {
+	left := boundary - b.last
+	return b.regular && (left-max(left.Round(b.interval), b.interval)).Abs() <= min(jitter, b.interval/4)
+}
+
+// runOn is the most by which a group outlasts its length, to end at a keyframe.
+func (c *Cutter) runOn() time.Duration { return min(c.length/4, longestRunOn) }
+
+// restarts reports whether a keyframe within a group is taken to restart the interval, with no wait for the boundary. A wrong guess
+// loses nothing, but parts this source from a partner. So the feed must always have done so, unless the partner has another feed.
+func (c *Cutter) restarts(t *track, key time.Duration) bool {
+	if key-t.start <= c.runOn() || c.grid.boundary(t.seq+1)-key <= briefHold || t.beat.meets(c.grid.boundary(t.seq+1)) {
+		return false
+	}
+	return t.beat.moves > 0 && t.beat.kept == 0 || t.beat.kept < sceneCutProof && c.apart()
+}
+
+// within takes a keyframe within the open group, and reports whether it holds it. To hold each scene cut would
+// make a feed come in bursts, so one whose encoder has always kept its interval is trusted to do so again.
+func (c *Cutter) within(t *track, key fmp4.Sample) (held bool) {
+	pts, boundary := key.PTS(), c.grid.boundary(t.seq+1)
+	if t.inner.seen && t.inner.key == pts {
+		return false // it has been held
+	}
+	if t.inner = (inner{key: pts, seen: !t.beat.meets(boundary)}); !t.inner.seen || pts-t.start <= c.runOn() {
+		return false
+	}
+	if t.beat.kept >= sceneCutProof && t.beat.moves == 0 && boundary-pts > briefHold {
+		return false
+	}
+	t.inner.held, t.inner.size = []fmp4.Sample{key}, heldSize(key)
+	return true
+}
+
+// outlasts takes the picture that gives a group its length, and reports whether the next keyframe may be later, as when an encoder
+// draws out its interval before a splice, or counts only the pictures that it has not dropped. That is awaited for as long as a default budget allows.
+func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
+	brief := s.Length() <= t.rate.usual*7/4
+	if t.inner.seen || t.spoilt || !t.predicts || !brief || !s.More && (!t.rate.pause || t.rate.varies) {
+		return false
+	}
+	t.inner = inner{key: t.start + c.length*3/4, seen: true, guessed: true}
+	return true
+}
+
+// hold takes a picture that follows a keyframe which is held.
+func (c *Cutter) hold(t *track, s fmp4.Sample) error {
+	in := &t.inner
+	in.held, in.size = append(in.held, s), in.size+heldSize(s)
+	next := s // no keyframe can be sooner than this
+	if next.DTS += int64(s.Duration); !t.even() {
+		next = s
+	}
+	passed := c.passes(t, next)
+	if passed && !s.Key && c.mayMove(t) {
+		c.move(t, grid{t.seq + 1, in.key, c.length})
+	}
+	opens := (in.key - c.grid.boundary(t.seq+1)).Abs() <= rounding
+	if !opens && !s.Key && in.size <= media.MaxGroup && (!passed || c.awaitsLead(t, s)) {
+		return nil
+	}
+	return c.release(t)
+}
+
+// release cuts what is held, by the grid as it now is.
+func (c *Cutter) release(t *track) error {
+	held := t.inner.held
+	if t.inner.held = nil; len(held) == 0 {
+		return nil
+	}
+	err := c.picture(t, held[0], false)
+	for i := 1; err == nil && i < len(held); i++ {
+		err = c.sample(t, held[i])
+	}
+	return err
+}
+
+// passes reports whether a picture is beyond the time at which the next group should have begun.
+func (c *Cutter) passes(t *track, s fmp4.Sample) bool {
+	return s.PTS() > c.grid.boundary(t.seq+1)+tolerance(t.gap(c.length), c.length)
+}
+
+// mayMove reports whether a boundary that has passed really had no keyframe, so that the grid must follow the one before it.
+// After a loss the keyframes are sought anew, since that may have hidden a step in the times.
+func (c *Cutter) mayMove(t *track) bool {
+	return t == c.lead && t.inner.seen && !t.spoilt && (t.inner.ran || t.lostUntil < t.startDTS+c.length-t.frame/2)
+}
+
+// awaitsLead reports whether another rendition goes on past its boundary, since the lead track may be about to move that.
+func (c *Cutter) awaitsLead(t *track, s fmp4.Sample) bool {
+	return t != c.lead && t.inner.seen && c.lead.inner.seen && s.PTS() < t.inner.key+c.length
+}
+
+// runsOn moves the boundary of the open group, if a picture shows that the next keyframe is not there.
+func (c *Cutter) runsOn(t *track, s fmp4.Sample) {
+	switch pts := s.PTS(); {
+	case !t.open:
+	case s.Key && t == c.lead && c.unsettled && c.isFirstOfSeveral(t, pts):
+		c.move(t, grid{t.seq + 1, pts, c.length})
+		c.unsettled = false
+	case s.Key && t == c.lead && t.seq == c.sound.seq && c.guessed && (pts-c.sound.start).Abs() <= jitter:
+		t.beat.kept, t.beat.moves, c.guessed = t.beat.kept+1, t.beat.moves-1, false // it was a scene cut after all
+	case s.Key && t == c.lead && t.predicts && !t.spoilt && !s.Lost && !t.inner.ran && c.restarts(t, pts):
+		c.move(t, grid{t.seq + 1, pts, c.length})
+		c.guessed = true
+	case !c.mayMove(t):
+	case s.Key && (t.inner.ran || c.passes(t, s)):
+		c.move(t, grid{t.seq + 1, pts, c.length})
+	case !t.inner.ran && c.passes(t, s):
+		c.move(t, grid{t.seq, t.inner.key, c.length})
+		t.inner.ran = true
+	}
+}
+
+// isFirstOfSeveral reports whether a keyframe is within a group, and is the one at which a receiver that starts now would cut. See fit.
+func (c *Cutter) isFirstOfSeveral(t *track, key time.Duration) bool {
+	clock, boundary := grid{length: c.length}, c.grid.boundary(t.seq+1)
+	return boundary-key > jitter && t.beat.meets(boundary) && clock.at(key+slack) != clock.at(key-t.beat.interval+slack)
+}
+
+// move turns to a grid whose next boundary is elsewhere. Sound may be ahead of its picture or behind it,
+// so it keeps that boundary, and takes up the next: two sources then cut it alike.
+func (c *Cutter) move(t *track, g grid) {
+	if c.sound.seq != t.seq+1 || c.sound.length == 0 {
+		c.sound = grid{t.seq + 1, c.grid.boundary(t.seq + 1), c.length}
+		t.proof.run-- // this group shows nothing of the encoder's interval
+		c.log.Info("the keyframes have moved, and the groups follow them", "track", t.name, "group", t.seq)
+	}
+	c.grid, c.unsettled, c.guessed = g, true, false
+	for _, each := range c.tracks {
+		each.beat.moves++
+	}
+}
+
+// soundBoundary returns when a group of sound begins.
+func (c *Cutter) soundBoundary(seq int64) time.Duration {
+	if seq <= c.sound.seq && c.sound.length > 0 {
+		return c.sound.boundary(seq)
+	}
+	return c.grid.boundary(seq)
+}
+
+// soundAt returns the group of sound that covers a time.
+func (c *Cutter) soundAt(at time.Duration) int64 {
+	switch {
+	case c.sound.length == 0:
+		return c.grid.at(at)
+	case at < c.sound.start:
+		return c.sound.at(at)
+	}
+	return max(c.grid.at(at), c.sound.seq)
+}

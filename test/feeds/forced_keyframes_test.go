@@ -1,0 +1,127 @@
+package feeds
+
+import (
+	"testing"
+	"time"
+)
+
+var intoAGroup = []time.Duration{40 * ms, 80 * ms, 200 * ms, 360 * ms, 400 * ms, s, 1500 * ms, 1800 * ms, 1960 * ms}
+
+// wantEverythingAfter plays on, and fails the test if the viewer lacks a sample or a number, or if a timestamp has been moved.
+func (st *station) wantEverythingAfter(d time.Duration) {
+	st.play(d)
+	v := st.viewer
+	v.wantNoHoles()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for track, groups := range v.got {
+		for i, g := range groups[1:] {
+			if before := groups[i]; g.seq != before.seq+1 || (g.shift-before.shift).Abs() > ms {
+				st.t.Errorf("at %v, %s goes from group %d to %d, and its timestamps move by %v", g.from.Round(ms), track, before.seq, g.seq, g.shift-before.shift)
+			}
+		}
+	}
+}
+
+func TestAForcedKeyframeCostsAHealthyPairNothing(t *testing.T) {
+	each(t, intoAGroup, func(st *station, at time.Duration) {
+		st.drift(-300 * ms)
+		for range 2 {
+			st.play(at)
+			st.encoder.forceKeyframe()
+			st.play(6 * s)
+		}
+		st.wantEverythingAfter(0)
+		st.viewer.wantOnly("main", 6*s)
+	})
+}
+
+// loop plays a file of some length again and again.
+func (st *station) loop(lasts time.Duration, turns int) {
+	for range turns {
+		st.play(lasts)
+		st.encoder.forceKeyframe()
+	}
+}
+
+func TestALoopedFileCostsNothing(t *testing.T) {
+	each(t, []time.Duration{4400 * ms, 3 * s, 4480 * ms, 9 * s, 9800 * ms}, func(st *station, lasts time.Duration) {
+		st.backup.kill()
+		st.loop(lasts, 6)
+		st.backup.start()
+		st.loop(lasts, 4)
+		st.main.kill()
+		st.loop(lasts, 4)
+		st.wantEverythingAfter(6 * s)
+	})
+}
+
+// A receiver starts at any point of a feed that is looped, and soon has to stand in.
+func TestRandomLoops(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		f := oneOf(d, pal, ntsc, format{3000, 60, 2 * s})
+		onAir(t, f, oneOf(d, fromStart, usualStart+d.upTo(2*s)), func(st *station) {
+			st.encoder.sinceKey %= f.interval
+			st.encoder.loops = f.interval*(2+d.IntN(3)) + 1 + d.IntN(f.interval-1)
+			oneOf(d, st.main, st.backup).skew = d.upTo(400 * ms)
+			t.Log(f, st.encoder.loops, st.main.skew, st.backup.skew)
+			for _, r := range []*receiver{st.backup, st.main, st.backup, st.main} {
+				st.play(10*s + d.upTo(4*s))
+				r.kill()
+				st.play(3*s + d.upTo(4*s))
+				t.Log(r.name, "starts at", st.now())
+				r.start()
+			}
+			st.wantEverythingAfter(6 * s)
+		})
+	})
+}
+
+// Each story has breaks at any point of a group, and a source that dies before, at or after one of them.
+func TestRandomBreaks(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		f := oneOf(d, pal, ntsc, format{3600, 25, 2 * s}, format{3600, 25, s}, format{1800, 150, 3 * s})
+		onAir(t, f, oneOf(d, fromStart, usualStart+d.upTo(2*s)), func(st *station) {
+			oneOf(d, st.main, st.backup).skew = d.upTo(500 * ms)
+			force := func() {
+				t.Log("a keyframe at", st.now())
+				st.encoder.forceKeyframe()
+			}
+			t.Log(f, st.main.skew, st.backup.skew)
+			for _, r := range []*receiver{st.main, st.backup, st.main} {
+				for range 3 {
+					st.play(2*f.group + d.upTo(2*f.group))
+					force()
+				}
+				st.play(8 * s)
+				for _, i := range d.Perm(2) {
+					st.play(d.upTo(f.group))
+					[]func(){r.kill, force}[i]()
+				}
+				t.Log(r.name, " is dead by ", st.now())
+				st.play(3*s + d.upTo(2*s))
+				r.start()
+			}
+			st.wantEverythingAfter(6 * s)
+		})
+	})
+}
+
+// The encoder leaves out a regular keyframe, so as not to have two in a row at a break.
+func TestAKeyframeThatIsPutOffCostsNothing(t *testing.T) {
+	each(t, []time.Duration{40 * ms, 200 * ms, 600 * ms, 1200 * ms}, func(st *station, by time.Duration) {
+		for _, r := range []*receiver{st.main, st.backup} {
+			st.play(s)
+			st.encoder.sinceKey = (st.encoder.sinceKey-1)%st.encoder.interval + 1
+			st.encoder.interval += int(by / (40 * ms))
+			st.play(2*s + by)
+			st.encoder.interval, st.encoder.sinceKey = pal.interval, st.encoder.sinceKey-st.encoder.interval
+			st.play(10 * s)
+			r.kill()
+			st.play(3 * s)
+			r.start()
+			st.play(6 * s)
+		}
+		st.wantEverythingAfter(0)
+	})
+}
