@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,6 +12,9 @@ import (
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/check/localmesh"
 	"github.com/hitless/hitless/internal/check/meshtest"
+	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 func TestAnEncoderThatWasReplacedDoesNotTakeItsNameBack(t *testing.T) {
@@ -74,5 +79,51 @@ func TestAListenerForOneChannelKeepsTheSenderThatIsOnTheAir(t *testing.T) {
 	})
 	if taken := strings.Count(publisher.Log(), "a sender has connected"); taken > 3 {
 		t.Errorf("a handshake that had been refused was taken:\n%s", publisher.Log())
+	}
+}
+
+// flow sends half-second groups of video until the session ends, and then returns why it did.
+func (p *stockSource) flow(t *testing.T) <-chan error {
+	id, over := p.await(t, "video").ID, make(chan error, 1)
+	go func() {
+		defer func() { over <- context.Cause(p.Context()) }()
+		for tick := time.Tick(500 * time.Millisecond); p.Context().Err() == nil; <-tick {
+			now := time.Now().UnixMilli()
+			group := lite.GroupHeader{Subscription: id, Seq: media.Seq(now / 500)}.Append(nil)
+			_ = sendUni(p, append(group, media.AppendFrame(nil, now, []byte("frame"))...)) // a failure ends the session
+		}
+	}()
+	return over
+}
+
+func TestAStockSourceThatWasReplacedIsRefusedWhileTheOtherSends(t *testing.T) {
+	o := operate(t, "", "a,b")
+	target := "/?source=main&period=500ms&jwt=" + o.run("token", "--publish", "news")
+	o.follow("news", o.reach(o.run("token", "--watch", "news"), "b"))
+	connect := func() (*stockSource, <-chan error) {
+		p := o.stockSource("tls", "a", target, 1000, "news")
+		return p, p.flow(t)
+	}
+	expect := func(over <-chan error, want lite.Code) {
+		t.Helper()
+		if closed, ok := errors.AsType[*transport.SessionError](<-over); !ok || lite.ClosedWith(uint32(closed.Code)) != want {
+			t.Fatalf("got %v, want %v", closed, want)
+		}
+	}
+	_, first := connect()
+	time.Sleep(2 * time.Second)
+	holder, _ := connect()
+	expect(first, lite.CodeReplaced)
+	for range 2 {
+		_, again := connect()
+		expect(again, lite.CodeNameInUse)
+	}
+	o.awaitLog("a", "two senders share this source's name")
+	holder.Close(0, "")
+	_, last := connect()
+	select {
+	case err := <-last:
+		t.Errorf("once the other had gone, it got %v", err)
+	case <-time.After(2 * time.Second):
 	}
 }
