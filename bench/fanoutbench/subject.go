@@ -38,7 +38,7 @@ var subjects = []subject{
 	{name: "tls", start: startHitless, urls: []string{"tls://%s/"}, notices: true, perCore: 600},
 	{name: "limit-stream", start: startLimit(streamBatches), urls: []string{"bare://%s"}, perCore: 1200},
 	{name: "tls-stream", start: startHitless, urls: []string{"tls://%s/?delivery=stream"}, notices: true, perCore: 1200},
-	{name: "tls-ahead", start: startHitless, urls: []string{"tls://%s/?ahead=1"}, notices: true, perCore: 800},
+	{name: "tls-ahead", start: startHitless, urls: []string{"tls://%s/?ahead=1"}, notices: true, perCore: 500},
 	{name: "tls-low", start: startHitless, urls: []string{"tls://%s/?buffer=300"}, notices: true, perCore: 500},
 	{name: "tls-few-low", start: startHitless, urls: append(slices.Repeat([]string{"tls://%s/?ahead=1"}, 9), "tls://%s/?delivery=stream&buffer=300"), notices: true, perCore: 600},
 	{name: "webtransport-low", start: startHitless, urls: []string{"https://%s/?buffer=300"}, notices: true, perCore: 130},

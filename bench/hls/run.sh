@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Compares relays with nginx, which serves a copy of the same files: the CPU for each request, on TLS and one core.
+# Each has $CLIENTS connections (500) that offer only HTTP/1.1, and then as many that offer only HTTP/2.
 # Usage: bench/hls/run.sh HITLESS...   It needs ffmpeg, curl and nginx, and 2 ports for each program from $PORT.
 set -eum
-port=${PORT:-28100} dir=$(mktemp -d)
+port=${PORT:-28100} clients=${CLIENTS:-500} dir=$(mktemp -d)
 go build -o "$dir/ask" ./bench/hls
 programs=$(realpath "$@")
 finish() {
@@ -15,7 +16,7 @@ trap finish EXIT
 cd "$dir"
 ${programs%%$'\n'*} init "lon=127.0.0.1:$port" >/dev/null 2>&1
 token=$(${programs%%$'\n'*} token --watch tv --publish tv --publish open 2>/dev/null)
-tokens=$(for i in $(seq 32); do ${programs%%$'\n'*} token --watch tv --expires "${i}h" 2>/dev/null; done)
+tokens=$(for i in $(seq "$clients"); do ${programs%%$'\n'*} token --watch tv --expires "$((60 + i))m" 2>/dev/null; done)
 ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=20:allf=t -f lavfi -i anoisesrc -c:a aac -b:a 128k -t 4 -c:v libx264 -preset ultrafast -g 50 -b:v 3M -x264-params nal-hrd=cbr -bufsize 3M -maxrate 3M clip.mp4
 
 servers=()
@@ -42,7 +43,7 @@ for track in video audio; do
 done
 gzip -k hls/open/video.list.m3u8
 cat >nginx.conf <<END
-daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
+daemon off; master_process off; pid nginx.pid; error_log stderr; events { worker_connections $((2 * clients + 16)); }
 http { access_log off; keepalive_requests 1000000; gzip_static on; ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
   server { listen 127.0.0.1:$port ssl http2; root $dir; ssl_certificate $(ls "$dir"/relays/lon/relay.crt); ssl_certificate_key $(ls "$dir"/relays/lon/relay.key); } }
 END
@@ -50,17 +51,29 @@ nginx -p "$dir" -c nginx.conf &
 servers+=("nginx $! $port")
 sleep 1
 
+# ask NAME FLAGS... measures the server $pid on HTTP version $http.
+ask() {
+  local cost
+  cost=$(./ask -pid "$pid" -for "${FOR:-2s}" -clients "$clients" -http "$http" "${@:2}")
+  printf '%s\t%s\t%s\n' "HTTP/$http $1" "$name" "$cost" | tee -a runs
+}
 for _ in 1 2 3; do
-  for server in "${servers[@]}"; do
-    read -r name pid at <<<"$server"
-    url=https://127.0.0.1:$at/hls
-    for http2 in false true; do
-      ask() { echo "$name, HTTP/2 offered $http2, $1: $(./ask -pid "$pid" -for "${FOR:-2s}" -http2=$http2 "${@:2}")"; }
+  for http in 1 2; do
+    for server in "${servers[@]}"; do
+      read -r name pid at <<<"$server"
+      url=https://127.0.0.1:$at/hls
       ask playlist "$url/open/video.list.m3u8"
-      for track in audio video; do ask "$track segment" "$url/open/$(newest "$at" $track)"; done
+      for track in audio video; do ask "$track segment" -same "$url/open/$(newest "$at" $track)"; done
       own=()
       for each in $tokens; do own+=("$url/tv/video.list.m3u8?jwt=$each"); done
       [ "$name" = nginx ] || ask "playlist with a token each" "${own[@]}"
     done
   done
 done
+
+printf '\nµs a request, on %d connections: median (range)\n' "$clients"
+sort -t$'\t' -k1,2 -k3n runs | awk -F'\t' -v first="${programs%%$'\n'*}" '
+  { run[NR % 3] = $3 + 0 }
+  NR % 3 == 0 { median[$1, $2] = run[2]; printf "%-34s %-20s %s\n", $1, run[2] " (" run[1] "-" run[0] ")", $2 }
+  function ratio(server) { return median["HTTP/2 video segment", server] / median["HTTP/1 video segment", server] }
+  END { printf "a video segment on HTTP/2, over HTTP/1.1: nginx %.2f, the first relay %.2f\n", ratio("nginx"), ratio(first) }'
