@@ -63,6 +63,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [quic-server](quic-server.md) | A QUIC server of our own, with no goroutine for a connection |
 | [quic-gate](quic-gate.md) | That server against the RFCs, four other stacks and its fuzzers |
 | [quic-speed](quic-speed.md) | That server beside a bare loop, and on lossy and slow lines |
+| [edge-benchmarks](edge-benchmarks.md) | The benchmarks carry hundreds of channels over a link; their baseline |
+| [wide-cipher](wide-cipher.md) | Ciphers stay the standard library's |
 | [channel-cost](channel-cost.md) | That server with few viewers a channel, its longest gap under loss, and the garbage of status reports |
 | [quic-packets](quic-packets.md) | The packets of a move, a close and a spare, on QUIC and TLS |
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
