@@ -46,8 +46,8 @@ In virtual time, with `scenarios/hls`, over five seeds for those that fail and t
 
 | Scenario | Result |
 |---|---|
-| `sources`, `edge-crash`, `edge-drain`, `edge-silence` | Nobody froze or skipped. |
-| `full-edge`, `bursts` | The same. The full edge kept 138 of 300 viewers waiting, at half of its port. |
+| `sources`, `edge-crash`, `edge-drain`, `edge-silence` | Nobody froze or skipped. In 2 of 14 further seeds of `edge-crash` one Shaka froze, for 37 ms in the first: it had just missed a segment, and then waited before its retry. |
+| `full-edge`, `bursts` | Nobody froze or skipped. The full edge kept 138 of 300 viewers waiting, at half of its port. |
 | `rush` | The HLS viewers were unharmed, but 5 to 11 of the 36 others skipped, first with no fault. With library viewers in the players' place nobody did. |
 | `edge-silence-defaults` | Every player at that relay froze, for up to 10 s, and 7 to 19 of about 50 skipped. |
 | `edge-cut-off` | hls.js moved unharmed. Every Shaka stayed, dark. |

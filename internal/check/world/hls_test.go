@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -36,4 +37,11 @@ func TestDrillsWithHLSViewers(t *testing.T) {
 			harmOf(r).expectNone(t, r, known)
 		})
 	}
+}
+
+func TestNoShakaFreezesAtItsRelaysCrash(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, withinKnownHarm)
+	r := run(t, world.Run{Scenario: scenarios + "hls/edge-crash.yaml", Seed: 11})
+	harmOf(r).expectNone(t, r, harm{glitches: 1})
 }
