@@ -965,6 +965,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [With no fault, the recipes lose a group a minute at 29.97 frames a second, and exit at 59.94](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md)
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
 - [`certs --new-token-key` drops every earlier key](bugs/new-token-key-drops-earlier-keys.md)
+- [A QUIC client that is sending is cut off when its NAT gives it a new address](bugs/quic-client-behind-a-rebinding-nat-is-cut-off.md)
 - [`go test` passes when a run of test/promises is void](bugs/void-run-of-the-promises-passes.md)
 - [`hitless certs` prints `kept` for credentials that no relay can load](bugs/certs-keeps-unusable-credentials.md)
 - [`hitless certs` prints `kept`, and erases a key from a relay's file](bugs/certs-erases-a-relays-own-keys.md)

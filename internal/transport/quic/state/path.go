@@ -166,6 +166,10 @@ func (c *Conn) sendOnPath(now time.Duration, b []byte, p *path) Batch {
 	}
 	if p.challengeDue {
 		d.b = append(append(d.b, packet.PathChallenge), p.challenge[:]...)
+		// The usual acknowledgements go to an address that may be gone, and without any the client's window leaves no room for its answer.
+		if ack := c.app.appendSpareAck(nil, now); len(ack) <= min(d.room(), p.allowance()-len(d.b)-packet.TagSize) {
+			d.b = append(d.b, ack...)
+		}
 	}
 	if p.allowance() >= packet.MinSize {
 		d.pad(d.limit)

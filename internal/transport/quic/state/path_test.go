@@ -2,6 +2,7 @@ package state
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -25,5 +26,14 @@ func TestARemoteClientCannotMoveToLoopback(t *testing.T) {
 	c.from = Route{Remote: netip.MustParseAddrPort("127.0.0.1:1")}
 	if c.send(frame(packet.Ping)); c.took[c.from] > 0 {
 		t.Errorf("%d bytes were addressed to loopback", c.took[c.from])
+	}
+}
+
+func TestAClientAtANewAddressIsAcknowledgedThereBeforeItAnswers(t *testing.T) {
+	c := connect(t)
+	c.from = elsewhere
+	c.send(frame(packet.Ping), make([]byte, 1000))
+	if !slices.ContainsFunc(c.heard, func(f heard) bool { return f.at == elsewhere && len(f.Acked) > 0 }) {
+		t.Error("no acknowledgement came to the new address, so a client whose window is full cannot answer the challenge")
 	}
 }

@@ -98,5 +98,10 @@ func (s *space) note(now time.Duration, number int64, mark packet.ECN, asks bool
 
 func (s *space) appendAck(b []byte, now time.Duration) []byte {
 	s.news, s.ackAt = false, 0
+	return s.appendSpareAck(b, now)
+}
+
+// appendSpareAck leaves the acknowledgement due, for a packet that may never reach the client.
+func (s *space) appendSpareAck(b []byte, now time.Duration) []byte {
 	return packet.AppendAck(b, s.received, int64(max(now-s.newestAt, 0)/ackUnit), &s.marks)
 }
