@@ -24,6 +24,25 @@ A copy with no twin is new. It keeps its number if that rises, and otherwise tak
 
 An edge also dated a standby's event by the lead's last, if the lead had passed its number. That made a lower count stale, and is gone. In its place such an event waits until the two have been paired.
 
+## Results
+
+`bench/sim -events -seeds 2500 -first 7750000000`, on seeds that no fix had seen. The new judge excuses no overtaken caption and no `renumbered`.
+
+| Sweep | Seeds that lost an event at c47ae07b | Now |
+|---|---|---|
+| `-sources mixed -crowded` | 5 | 0 |
+| `-sources mixed`, plain, and `-takes` | 0 | 0 |
+
+On real processes a standby worded its captions differently and counted two lower. The main source was killed, and 5 s later the viewer's relay.
+
+| Relays | Library | Result |
+|---|---|---|
+| c47ae07b | either | Two captions lost at the failover, with no signal |
+| New | c47ae07b | None lost at the failover, and `renumbered` at the move |
+| New | New | Every caption once, under rising numbers |
+
+The recorded check had no breach in five runs with the new library, or in three with c47ae07b's at new relays.
+
 ## What it costs
 
 - **Two relays' numbers can differ.** After one raise, consecutive numbers stay raised at that edge until they leap, or nobody there watches. A library of c47ae07b that then moves can miss or repeat as many captions as the raise, where it used to lose that many at the fault or get `renumbered`. Raising numbers for each viewer would avoid it, but viewers share a group's bytes and its place in the cache. Not built.

@@ -18,3 +18,5 @@ A relay may go over to a standby whose catalog says the same as its stale one, a
 **Tests.** `revisions_test.go` in `internal/core`, `TestACatalogDoesNotGoBackAtARelayThatHasLongLackedItsLastRevision` in `client`, `TestALowerRevisionIsNeverTaken` in `clients/move`, and "a lower revision of a state is not taken from the next relay" in `web/test/driver.test.ts`.
 
 **Cost.** About ten bytes in each report of a state track, and twenty in its notice.
+
+**Still open.** The simulator's sources state no process, and its sweeps with mixed sources still find a state that goes back or lags between two sources, in about one seed of 2,000. Each that was compared fails on c47ae07b too. `open_state_test.go` in `check/sim` has two, marked as expected to fail. No fix was tried.
