@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -60,14 +59,6 @@ func TestALossAtASpliceThatMovesTheKeyframesKeepsTheSoundInStep(t *testing.T) {
 		for _, into := range []time.Duration{280 * ms, 600 * ms, 1320 * ms, 1720 * ms} {
 			t.Run(fmt.Sprint(interval, " ", into), func(t *testing.T) {
 				t.Parallel()
-				if how := map[string]string{
-					"50 280ms": `sound is -2s from|audio has 14\.\d+s to 16\.\d+s twice`,
-					"50 600ms": `sound is -2s from|audio has 14\.\d+s to 16\.\d+s twice`,
-					"25 1.32s": `lacks 13\.9\d+s to 16\.32s`,
-					"25 1.72s": `sound is -1\.6s from|lacks 13\.9\d+s to 16\.|audio lacks 18\.3\d+s to 18\.7`,
-				}[fmt.Sprint(interval, " ", into)]; how != "" {
-					knownbug.Sometimes(t, how)
-				}
 				onAir(t, format{pal.frame, interval, pal.group}, usualStart, func(st *station) { st.spliceBehindALoss(into) })
 			})
 		}
@@ -130,8 +121,14 @@ func TestAReceiverThatStartsJustBeforeAStepIsInStep(t *testing.T) {
 
 func TestAReceiverThatStartsJustBeforeASmallStepIsInStep(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `the sound is 5\.\d+s from|audio (has .* twice|lacks)`)
-	onAir(t, pal, usualStart, func(st *station) { st.startBeforeAStep(400*ms, -6*s, passed) })
+	for _, by := range []time.Duration{-6 * s, -2500 * ms, -900 * ms, 4 * s} {
+		for _, early := range []earlySound{passed, kept} {
+			t.Run(fmt.Sprint(by, " ", early), func(t *testing.T) {
+				t.Parallel()
+				onAir(t, pal, usualStart, func(st *station) { st.startBeforeAStep(400*ms, by, early) })
+			})
+		}
+	}
 }
 
 // The sound that waited for the first picture comes at once, so its pace is known later than the picture's.

@@ -3,14 +3,12 @@ package feeds
 import (
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // The loss is as long as the step back, so the senior receiver sees neither, and its healthy partner gives way.
 func TestALossThatHidesAStepExactlyCostsNoSound(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `audio lacks 32\.0\d+s to 32\.0\d+s`)
 	mishap(t, seeded(23))
 }
 

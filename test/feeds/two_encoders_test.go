@@ -152,6 +152,20 @@ func TestEncodersThatAreStatedSharedShowNothingTwiceThoughOneIsLate(t *testing.T
 	})
 }
 
+func TestEncodersWithOneClockAndTheirOwnKeyframesShowNoPictureTwice(t *testing.T) {
+	each(t, []time.Duration{1520 * ms, 1680 * ms, 1920 * ms}, func(st *station, phase time.Duration) {
+		st.backup.kill()
+		st.play(2*s + phase)
+		st.backup.otherBytes()
+		st.backup.startOwnEncoder(st.encoder.next() + 40*ms)
+		st.backup.encoder.offset = st.encoder.offset
+		st.play(9 * s)
+		st.viewer.overlap["audio"] = 250 * ms // with the same timestamps
+		st.viewer.excuse(st.encoder.groupBegan(), st.encoder.groupBegan()+2*s)
+		st.main.kill()
+	})
+}
+
 // Each source has a relay of its own, and the viewer's dies with its source.
 func TestAViewerThatMovesToAnotherEncoderGetsNothingTwice(t *testing.T) {
 	eachPhase(t, []time.Duration{480 * ms}, func(t *testing.T, lag, phase time.Duration) {

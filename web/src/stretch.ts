@@ -32,14 +32,14 @@ interface Seam {
 }
 
 /** Returns undefined for a group whose first frame states no run. */
-export function stretchOf({ frames, born }: { frames: readonly Frame[]; born: number }): Stretch | undefined {
+export function stretchOf({ frames, born, doubt = 0 }: { frames: readonly Frame[]; born: number; doubt?: number }): Stretch | undefined {
   const [first] = frames;
   const box = first && tagged(first.payload, hrun, 24);
   if (!box) return undefined;
   const shift = box.byteLength >= 32 ? Number(box.getBigInt64(24)) / 1e6 : 0;
   const reach = frames.reduce((most, frame) => Math.max(most, millis(frame) - millis(first)), 0);
   const period = Number(box.getBigInt64(16)) / 1e6;
-  return { run: box.getUint32(4), at: millis(first) - shift, shift, period, reach, born, seam: seamOf(first) };
+  return { run: box.getUint32(4), at: millis(first) - shift, shift, period, reach, born: born + doubt, seam: seamOf(first) };
 }
 
 function seamOf({ payload }: Frame): Seam | undefined {

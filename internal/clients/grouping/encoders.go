@@ -44,11 +44,16 @@ func (k *kinship) review(l *timeline, partner client.Timeline, now time.Time) {
 	}
 }
 
+// apart reports whether the two share no clock.
+func (k *kinship) apart() bool {
+	return k.stated == media.SeparateEncoders || k.ownClock && k.stated != media.SharedEncoders
+}
+
 // seam returns what to say of a group that begins with a sample. last is what was said of the track's group before.
 func (k *kinship) seam(first fmp4.Sample, last fmp4.Seam) fmp4.Seam {
-	seam := fmp4.Seam{OwnClock: true, Picture: first.Track.Codec.IsVideo(), Reorder: first.Track.Time(int64(first.Offset))}
+	seam := fmp4.Seam{OwnClock: k.apart(), Picture: first.Track.Codec.IsVideo(), Reorder: first.Track.Time(int64(first.Offset))}
 	if k.stated != media.SeparateEncoders {
-		seam.OwnClock, seam.Sum, seam.Before = k.ownClock && k.stated != media.SharedEncoders, crc32.ChecksumIEEE(first.Data), last.Sum
+		seam.Sum, seam.Before = crc32.ChecksumIEEE(first.Data), last.Sum
 	}
 	return seam
 }

@@ -157,6 +157,7 @@ func (s *Source) restartCutter() {
 	s.cutter.FrameRate, s.cutter.Partner, s.cutter.apart = s.FrameRate, s.times.partner, s.times.apart
 	if s.cutter.earlier = s.times.count; s.times.cut && old.Started() {
 		before := old.count()
+		s.cutter.spliced = s.times.spliced
 		s.cutter.earlier = func() count { return before }
 	}
 	for _, t := range s.tracks {

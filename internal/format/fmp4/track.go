@@ -51,7 +51,7 @@ type Sample struct {
 	Duration uint32
 	Key      bool
 	Break    bool // the feed may have lost what follows; see BreakUnit
-	Lost     bool // the feed has lost pictures just before this one
+	Lost     bool // the feed has lost pictures just before this one, or sound that no silence can stand in for
 	More     bool // the next picture is known to be no keyframe
 	Doubted  bool // see WithDoubt
 	Data     []byte
