@@ -203,3 +203,11 @@ func TestTheSameWordsComeAsOftenAsTheyAreSaid(t *testing.T) {
 	m.tell(lines)
 	s.wantStory(t, strings.TrimSpace(strings.Repeat("la ", 12)))
 }
+
+func TestACaptionThatIsNearlyStaleWaitsForNoEarlierOne(t *testing.T) {
+	m := eventful(t)
+	s := m.view("captions", 150*time.Millisecond)
+	main, _ := m.airPair(0)
+	m.tell([]line{{main, 0, 0, 0, "a"}, {main, time.Second, 1, 0, "b"}, {main, 2 * time.Second, 3, 0, "d"}})
+	s.wantStory(t, "a b d")
+}

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"testing"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // The sweeps with events and mixed sources found these.
@@ -391,4 +393,56 @@ faults:
   - {do: renumber, sources: {name: spare}, at: 3.595s}
   - {do: drop, sources: {name: main}, at: 4.261s, for: 975ms}
   - {do: renumber, sources: {name: main}, at: 5.273s, for: 6.24s}`)
+}
+
+func TestCuesComeFromAStockSourceThatMovesAndRestartsItsCountTwice(t *testing.T) {
+	knownbug.Always(t, `event lost`)
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 2ms}
+    - {between: [r2, r0], rtt: 2ms}
+    - {between: [r3, r2], rtt: 4ms}
+channels:
+  - path: news/one
+    bitrate: 40.96kbit
+    group: 500ms
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], url: true}
+viewers:
+  - {at: [r0], join: 2.391s}
+faults:
+  - {do: renumber, sources: {name: main}, at: 17.229s, for: 5.932s}
+  - {do: renumber, sources: {name: main}, at: 24.494s}
+  - {do: move, sources: {name: main}, at: 17.41s, for: 1.196s, to: r1}`)
+}
+
+func TestAStandbyThatReturnsAtARenumberingRepeatsNoCaption(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 14ms}
+    - {between: [r3, r0], rtt: 20ms}
+    - {between: [r2, r0], rtt: 16ms, jitter: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r0], url: true, jitter: 35ms}
+      - {name: spare, at: [r2], skew: 362ms}
+viewers:
+  - {at: [r0], join: 894ms}
+  - {at: [r2], join: 16.817s}
+faults:
+  - {do: pause, relays: [r2], at: 13.102s, for: 6.126s}
+  - {do: drain, relays: [r0], at: 22.796s, for: 2.187s}
+  - {do: kill, relays: [r2], at: 20.231s, for: 24.719s}
+  - {do: renumber, sources: {name: main}, at: 45.004s, for: 1.105s, offset: 165000000}`)
 }

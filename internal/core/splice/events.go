@@ -217,10 +217,10 @@ func (s *Splicer) leadLacks(now time.Time, own, other offer) bool {
 }
 
 // awaitsPartner reports whether the lead has left out a number, which another source has yet to reach.
-// Its own may be just behind too: a link that has been slow sends the newest first.
+// Its own may be just behind too: a link that has been slow sends the newest first. One that is nearly stale can't wait.
 func (s *Splicer) awaitsPartner(now time.Time, own offer) bool {
 	g := own.group
-	if s.holdsCues() || !s.events.byOne || g.Seq+s.events.raised <= s.output.Floor() {
+	if s.holdsCues() || !s.events.byOne || g.Seq+s.events.raised <= s.output.Floor() || !s.fresh(now.Add(unknownSkew), own.event.Born) {
 		return false
 	}
 	return !s.passed(now, g.Grew.Add(firstTransit)) || slices.ContainsFunc(s.candidates, func(c *candidate) bool {

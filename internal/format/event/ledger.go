@@ -63,9 +63,9 @@ func (l *Ledger) Redate(e *Event, born, made time.Time) {
 	}
 }
 
-// Forget drops the copies that were made before a time, when a programme may start again from its beginning.
-func (l *Ledger) Forget(before time.Time) {
-	for len(l.heard) > 0 && l.heard[0].Made.Before(before) {
+// Forget drops the copies that can have no twin from a time on, when a programme may start again from its beginning.
+func (l *Ledger) Forget(from time.Time) {
+	for len(l.heard) > 0 && l.heard[0].Made.Before(from.Add(-2*skew)) {
 		l.forgetFirst()
 	}
 }
