@@ -13,6 +13,8 @@
 
 A relay may go over to a standby whose catalog says the same as its stale one, and then sends no new group. So the edge revises the group that it holds, and a library that has refused one asks again every 4 s.
 
+**A fault in that fix,** found by reading. An ingress also reported the id that it makes up for a stock source. Such a source may count from 0 again for its next broadcast or subscription, and viewers then kept its old state until the new numbers had passed it. Only a stated id is reported now. The test is `TestAStockSourcesStateMayCountAfreshOnOneConnection` in `internal/relay`.
+
 **Not built.** A revision in the catalog's JSON would reach stock viewers, and cross older relays. But applications write their own catalogs, and a pair's would never be alike, so each failover would send every viewer a new one.
 
 **Tests.** `revisions_test.go` in `internal/core`, `TestACatalogDoesNotGoBackAtARelayThatHasLongLackedItsLastRevision` in `client`, `TestALowerRevisionIsNeverTaken` in `clients/move`, and "a lower revision of a state is not taken from the next relay" in `web/test/driver.test.ts`.

@@ -17,3 +17,5 @@ The missing fact was whether the two are one process. A stock publisher sends on
 The test is `TestACrashJustAfterANamesakesFinishIsALoss`, which now states that fact. It costs one bit in a word.
 
 **Third fix.** A newer process that had itself moved could not say so. Publishers now state [a process id](../last-words.md#namesakes), which replaces that bit. `TestACrashJustAfterTheFinishOfANamesakeThatHasMovedIsALoss` states it. A publisher of c47ae07b that has moved still can't.
+
+**A fault in that fix,** found by reading. A stock source's id was its connection's. If it ended one broadcast and began another there, the first finish stood for the second, whose crash was called `ended`. Each announcement now has its own id. The test is `TestTheCrashOfAStockSourcesSecondBroadcastIsNoEnd` in `internal/relay`.

@@ -19,6 +19,7 @@ type Source struct {
 	key       sourceKey
 	cost      uint32
 	process   uint64 // see port.Identified
+	stated    bool   // likewise
 	outlasted uint64 // the last process that was refused its name
 	unnamed   bool   // its name is this relay's choice
 	puller    port.Puller

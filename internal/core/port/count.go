@@ -39,7 +39,8 @@ type Pairer interface {
 // Identified is a Puller that may know which process its source is.
 type Identified interface {
 	// Process is random, and the same for all of one process's connections. It is 0 if those can't be told from others'.
-	Process() uint64
+	// Only a source that has stated it numbers its state upwards: a stock one may count afresh for each subscription.
+	Process() (id uint64, stated bool)
 }
 
 // Namesakes is an Origin that knows of senders which share a name at two relays.

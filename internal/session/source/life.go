@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,7 @@ var (
 // core's port.Puller.
 type life struct {
 	session *Session
+	id      uint64 // random
 	path    string // on the wire
 	channel string
 	ctx     context.Context
@@ -63,7 +65,7 @@ type life struct {
 }
 
 func newLife(s *Session, path, channel string) *life {
-	l := &life{session: s, path: path, channel: channel, latest: make(map[string]*pull), broken: make(map[string]struct{})}
+	l := &life{session: s, id: rand.Uint64(), path: path, channel: channel, latest: make(map[string]*pull), broken: make(map[string]struct{})}
 	l.refused, l.retries = make(map[string]struct{}), rate.NewLimiter(retriesPerSecond, retriesPerSecond)
 	l.running = make(map[string]bool)
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
@@ -166,13 +168,13 @@ func (l *life) Behind(link string, all bool) {
 func (l *life) HadPartner() bool { return l.session.Paired }
 
 // Process implements port.Identified. Only our library sends two copies at once, so any other
-// connection is a process of its own. So is the first of a library that states no process.
-func (l *life) Process() uint64 {
+// announcement is a process of its own. So is the first of a library that states no process.
+func (l *life) Process() (id uint64, stated bool) {
 	s := l.session
 	if s.Process == 0 && (s.First || !s.library.Load()) {
-		return s.id
+		return l.id, false
 	}
-	return s.Process
+	return s.Process, true
 }
 
 // CountOver implements port.Recounter.

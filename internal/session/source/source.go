@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,7 +61,6 @@ type Config struct {
 // Session is the publishing half of a session.
 type Session struct {
 	Config
-	id      uint64    // random
 	owner   string    // what it takes of the relay is counted against this
 	started time.Time // zero of the timestamps given to lite-04 frames
 
@@ -84,7 +82,7 @@ type Session struct {
 
 // New returns a Session that does nothing until Discover.
 func New(cfg Config) *Session {
-	s := &Session{Config: cfg, id: rand.Uint64(), started: time.Now(), opening: make(chan struct{}, 1)}
+	s := &Session{Config: cfg, started: time.Now(), opening: make(chan struct{}, 1)}
 	if s.owner = fmt.Sprint(cfg.Grant.Identity()...); s.owner == "" {
 		s.owner = fmt.Sprintf("session %p", s)
 	}
