@@ -446,3 +446,27 @@ faults:
   - {do: kill, relays: [r2], at: 20.231s, for: 24.719s}
   - {do: renumber, sources: {name: main}, at: 45.004s, for: 1.105s, offset: 165000000}`)
 }
+
+func TestAStandbyThatComesBackByANewRouteRepeatsNoCaption(t *testing.T) {
+	pass(t, `
+events: true
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 4ms}
+    - {between: [r2, r1], rtt: 10ms}
+    - {between: [r3, r0], rtt: 2ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 1s
+    frames: 10
+    keyframe: 1
+    sources:
+      - {name: main, at: [r3], url: true}
+      - {name: spare, at: [r2], skew: 388ms, guessed: true}
+viewers:
+  - {at: [r2], join: 1.519s}
+faults:
+  - {do: move, sources: {name: main}, at: 12.373s, for: 877ms, to: r1}
+  - {do: move, sources: {name: spare}, at: 12.923s, for: 3.207s, to: r1}`)
+}

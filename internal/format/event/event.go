@@ -18,7 +18,7 @@ const (
 	// skew is how far apart two senders bring one event, and instant how far if they are in step.
 	skew    = media.MaxSkew + instant
 	instant = 150 * time.Millisecond
-	// echo is how much later the same words are still the same event, with nothing else to go by.
+	// echo is how much later the same words or timestamp are still the same event, with nothing else to go by.
 	echo = media.DefaultBudget
 	// maxCompared bounds the bytes by which events are told apart. No section of SCTE-35 has more.
 	maxCompared = 4096
@@ -156,6 +156,8 @@ func (e *Event) isPartners(old *Event, k, usual likeness) bool {
 	case k.has(withinSkew):
 		stampsDeny := usual.has(sameStamp) && usual != unknown && !k.has(sameInstant) && e.after(old) == e.Stamp-old.Stamp
 		return k.has(sameStamp) || shared.has(sameNumber) && !stampsDeny || usual == unknown || !usual.has(sameWords|sameStamp)
+	case k.has(sameStamp) && e.after(old).Abs() <= echo:
+		return true
 	default: // one of them is late, if it was there at the time
 		trails := usual == unknown || !usual.has(withinSkew)
 		return (k.has(sameStamp) || shared.has(sameNumber) && trails) && e.Joined.Before(old.Born.Add(echo))
