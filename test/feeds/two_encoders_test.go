@@ -184,3 +184,22 @@ func TestAViewerThatMovesToAnotherEncoderGetsNothingTwice(t *testing.T) {
 		})
 	})
 }
+
+// Only the picture has a reason to change its source, and comes back later. The sound of the group that it lost has gone out by then.
+func TestSoundGoesWithItsPictureBetweenEncodersThatShareNoClock(t *testing.T) {
+	each(t, []time.Duration{0, 600 * ms, 1000 * ms, 1720 * ms}, func(st *station, phase time.Duration) {
+		st.backup.kill()
+		st.play(2*s + phase)
+		st.backup.otherBytes()
+		st.backup.startOwnEncoder(fromStart)
+		st.play(22500*ms - st.now())
+		st.main.loses = func(sample *fmp4.Sample) bool { return sample.Track.Codec.IsVideo() }
+		st.play(100 * ms)
+		st.main.hearAgain()
+		st.viewer.excuse(22*s, 28*s)
+		st.viewer.excuse(36*s, 46*s) // the way back
+		st.play(28 * s)
+		st.viewer.wantTogether(26 * s)
+		st.viewer.wantOnly("main", 46*s)
+	})
+}
