@@ -53,3 +53,24 @@ func TestATakeIsObeyedAsTheFeedOfBothSourcesTurnsBursty(t *testing.T) {
 		}
 	}
 }
+
+// ffmpeg packs about 0.3 s of sound together, so a group ends anywhere in a batch.
+func TestViewersFailBackToASourceWhoseBatchesDriftThroughItsGroups(t *testing.T) {
+	for _, batch := range []time.Duration{240 * time.Millisecond, 280 * time.Millisecond, 360 * time.Millisecond} {
+		feed := programme{declared: byLibrary, sent: func(at time.Duration) time.Duration { return at.Truncate(batch) + batch }}
+		m := pair(t)
+		main := m.airVideo("in1", "main", 0, feed)
+		m.airVideo("in2", "backup", 100, feed)
+		m.run(5 * time.Second)
+		viewer, want := m.watch("edge", "news", "video"), "main"
+		for _, hold := range []time.Duration{6 * time.Second, 12 * time.Second} {
+			m.run(40 * time.Second)
+			main.leave(false)
+			m.run(4 * time.Second)
+			main, want = m.airVideo("in1", "main", 0, feed), want+" backup main"
+			if m.run(hold + 16*time.Second); viewer.sources() != want {
+				t.Errorf("with batches of %v, the viewer has seen %q", batch, viewer.sources())
+			}
+		}
+	}
+}

@@ -2,9 +2,12 @@ package core_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -42,5 +45,18 @@ func TestATakeOfAReceiverWithHigherNumbersLosesNoPicture(t *testing.T) {
 		if s.mustSee(5*time.Second, "main skip backup"); s.picturesLost(t) > 0 {
 			t.Errorf("pictures were lost with a skew of %v", skew)
 		}
+	}
+}
+
+func TestATakenSourceThatReturnsWithAnotherCountIsPlayed(t *testing.T) {
+	knownbug.Always(t, `has seen "main backup main"`)
+	m, _, backup, viewer := onAir(t, lineup.Entry{})
+	m.take("in1", "backup")
+	m.run(10 * time.Second)
+	backup.leave(false)
+	m.run(4 * time.Second)
+	m.encode("in2", "news", "backup", 5, map[string]*encoded{"video": {declared: true, back: 900}})
+	if m.run(time.Minute); !strings.HasSuffix(viewer.sources(), "backup") {
+		t.Errorf("the viewer has seen %q", viewer.sources())
 	}
 }

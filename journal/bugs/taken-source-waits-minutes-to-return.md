@@ -15,4 +15,9 @@ On five secured relays with ffmpeg, after an outage of both, that lasted up to 2
 
 **Fix.** Viewers return at the first boundary after it works. [Takes](../takes.md#when-viewers-return) has the options. A track puts a planned move off for one group if a sibling can't go with it. After an outage, the other source's first group gives way if the taken source opens within the allowed skew.
 
+**Still open.**
+
+- Two encoders that each count from their own start, and restart within 0.5 s, pass for one feed. Their shifts can be 0.5 s apart, and the one that gives way holds back a group. If that is the taken one, viewers get about two groups of the other. It showed in two of four such restarts on real processes. The edge is right to fail over, so the cure lies with the publisher.
+- A stock source that returns with other group numbers than its partner's is `misaligned`, taken or not. Renumbering viewers for a take was not tried: edges tell each other's ingresses which count is astray, and a cold edge would choose the other.
+
 **Tests.** `TestATakenSourceIsServedAsSoonAsItWorksAfterEachOutage` in `test/feeds`, and `take_wait_test.go` and `take_numbers_test.go` in `internal/core`.

@@ -41,3 +41,38 @@ func TestViewersLeaveACostlierSourceThatWasFirstOnTheAir(t *testing.T) {
 		})
 	}
 }
+
+func TestATakeOfASourceOnAnotherClockIsObeyedAtOnce(t *testing.T) {
+	each(t, phases, func(st *station, into time.Duration) {
+		st.backup.kill()
+		st.play(2*s + into)
+		st.backup.startOwnEncoder(9000 * s)
+		st.play(9 * s)
+		for _, source := range []string{"backup", "main"} {
+			at, taken := st.now(), st.take(source)
+			st.viewer.excuse(at, at+4500*ms)
+			st.play(12 * s)
+			st.must(<-taken)
+			st.viewer.wantOnly(source, at+100*ms)
+		}
+		st.viewer.wantTogether(0)
+	})
+}
+
+// Both count from their own starts, so the programme's times pass for those of the other source, a little late.
+func TestViewersLeaveACostlierSourceThatStartedAMomentSooner(t *testing.T) {
+	t.Parallel()
+	for _, sooner := range []time.Duration{720 * ms, 960 * ms, 1320 * ms} {
+		t.Run(sooner.String(), func(t *testing.T) {
+			t.Parallel()
+			fromTheStart(t, pal, fromStart, func(st *station) {
+				st.main.kill()
+				st.play(sooner)
+				st.main.startOwnEncoder(fromStart)
+				st.viewer.excuse(st.now(), st.now()+18*s)
+				st.play(24 * s)
+				st.viewer.wantOnly("main", st.now()-6*s)
+			})
+		})
+	}
+}

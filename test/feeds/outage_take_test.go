@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // wantTogether fails the test if a picture after a place in the programme has another source's sound in its middle.
@@ -21,32 +23,54 @@ func (v *viewer) wantTogether(from time.Duration) {
 	}
 }
 
-// Each outage has the taken source back at another time, from 3 s before the other to 13 s after it.
+// clocks gives the first timestamp of each source's own encoder after an outage. With none, they share an encoder.
+type clocks []time.Duration
+
+var farApart, bothFromTheirStart = clocks{fromStart, fromStart + 5000*s}, clocks{fromStart, fromStart}
+
+// outages takes the backup, and then has it come back at each of some times after the main source.
+func outages(t *testing.T, dark time.Duration, firsts clocks, manual bool, later ...time.Duration) {
+	t.Helper()
+	onAir(t, pal, usualStart, func(st *station) {
+		if manual {
+			st.failBackByHand()
+		}
+		taken := st.take("backup")
+		st.play(6 * s)
+		st.must(<-taken)
+		for _, later := range later {
+			st.outage(dark, later, firsts)
+		}
+	})
+}
+
 func TestATakenSourceIsServedAsSoonAsItWorksAfterEachOutage(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		dark              time.Duration
-		ownClocks, manual bool
-	}{{3300 * ms, false, true}, {10 * s, false, false}, {10 * s, true, true}, {24700 * ms, true, false}} {
-		t.Run(fmt.Sprint(c.dark, c.ownClocks, c.manual), func(t *testing.T) {
+		dark   time.Duration
+		firsts clocks
+		manual bool
+	}{{3300 * ms, nil, true}, {10 * s, nil, false}, {10 * s, farApart, true}, {24700 * ms, farApart, false}} {
+		t.Run(fmt.Sprint(c.dark, c.firsts, c.manual), func(t *testing.T) {
 			t.Parallel()
-			onAir(t, pal, usualStart, func(st *station) {
-				if c.manual {
-					st.failBackByHand()
-				}
-				taken := st.take("backup")
-				st.play(6 * s)
-				st.must(<-taken)
-				for _, later := range []time.Duration{2 * s, 0, 2720 * ms, -3 * s, 1080 * ms, 40 * ms, 12920 * ms} {
-					st.outage(c.dark, later, c.ownClocks)
-				}
-			})
+			outages(t, c.dark, c.firsts, c.manual, 2*s, 0, 2720*ms, -3*s, 1080*ms, 40*ms, 12920*ms)
 		})
 	}
 }
 
+func TestATakenSourceWhoseEncoderRestartsAMomentLaterIsNotTakenForLate(t *testing.T) {
+	t.Parallel()
+	outages(t, 2680*ms, bothFromTheirStart, false, 2920*ms, 880*ms, 1320*ms, -1320*ms, 1480*ms)
+}
+
+func TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "came from main")
+	outages(t, 10*s, bothFromTheirStart, false, 40*ms, -40*ms, 80*ms, -80*ms, 120*ms, -120*ms)
+}
+
 // outage kills both sources, and starts the backup some time later than the main one.
-func (st *station) outage(dark, later time.Duration, ownClocks bool) {
+func (st *station) outage(dark, later time.Duration, firsts clocks) {
 	began, order := st.now(), []*receiver{st.main, st.backup}
 	if later < 0 {
 		slices.Reverse(order)
@@ -55,8 +79,8 @@ func (st *station) outage(dark, later time.Duration, ownClocks bool) {
 	st.backup.kill()
 	var back time.Duration
 	for i, r := range order {
-		if st.play([]time.Duration{dark, later.Abs()}[i]); ownClocks {
-			r.startOwnEncoder(fromStart + time.Duration(i)*5000*s)
+		if st.play([]time.Duration{dark, later.Abs()}[i]); firsts != nil {
+			r.startOwnEncoder(firsts[i])
 		} else {
 			r.start()
 		}
@@ -66,8 +90,6 @@ func (st *station) outage(dark, later time.Duration, ownClocks bool) {
 	}
 	// A receiver needs a keyframe and a whole group. The group after that may be under way by then.
 	due := back + 2*pal.group + 2*s
-	if ownClocks {
-	}
 	st.viewer.excuse(began-2*s, due)
 	st.play(due + 6*s - st.now())
 	st.viewer.wantOnly("backup", due-s)

@@ -13,5 +13,24 @@ func (k *Clock) BeginsAfter(other *Clock) time.Duration {
 
 // NumbersApart reports whether two receivers of one feed give a picture different numbers. One of them is about to give way.
 func (k *Clock) NumbersApart(other *Clock) bool {
-	return k.OtherShift(other) && k.feedTime().SameFeed(other.feedTime(), k.Period) && k.numberedAhead(other).Abs() > k.Period*3/4
+	return k.OtherShift(other) && k.sameFeed(other) && k.numberedAhead(other).Abs() > k.Period*3/4
+}
+
+// ownClock reports whether either of two sources says that their encoders share no clock.
+func (k *Clock) ownClock(other *Clock) bool {
+	return k.Source.Name != other.Source.Name && (k.feed.OwnClock || other.feed.OwnClock)
+}
+
+// sameFeed reports whether the times of two sources' latest groups can be compared.
+func (k *Clock) sameFeed(other *Clock) bool {
+	return !k.ownClock(other) && k.feedTime().SameFeed(other.feedTime(), k.Period)
+}
+
+// mostApart is how far apart the numbers of two feeds can be while both are live. An encoder that restarts has other
+// boundaries, and one with a clock of its own goes by a partner whose boundaries may have moved in that way too.
+func (k *Clock) mostApart(other *Clock) time.Duration {
+	if k.feed.OwnClock || other.feed.OwnClock {
+		return k.Period * 7 / 4
+	}
+	return k.Period * 5 / 4
 }

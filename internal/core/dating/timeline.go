@@ -55,8 +55,8 @@ func (k *Clock) numberedAheadAt(other *Clock, seq media.Seq) time.Duration {
 		return 0
 	}
 	ahead := k.Stride.Span(other.Seq, k.Seq, k.Period) - (k.feed.At - other.feed.At) - k.lackedSince(seq) + other.lackedSince(seq)
-	if !k.feedTime().SameFeed(other.feedTime(), k.Period) {
-		if ahead = other.Born.Sub(k.Born) + k.Stride.Span(other.Seq, k.Seq, k.Period); ahead.Abs() > k.Period*5/4 {
+	if !k.sameFeed(other) {
+		if ahead = other.Born.Sub(k.Born) + k.Stride.Span(other.Seq, k.Seq, k.Period); ahead.Abs() > k.mostApart(other) {
 			return 0
 		}
 	}
@@ -67,10 +67,10 @@ func (k *Clock) numberedAheadAt(other *Clock, seq media.Seq) time.Duration {
 	return 0
 }
 
-// OtherShift reports whether two sources state unlike shifts for their latest groups. Their numbers then agree only by the clock.
+// OtherShift reports whether two sources state unlike shifts or clocks for their latest groups. Their numbers then agree only by the clock.
 // It also holds for one feed, while only one source has reached a step. Either may be nil.
 func (k *Clock) OtherShift(other *Clock) bool {
-	return k != nil && other != nil && k.feed.Stated && other.feed.Stated && (k.feed.Shift-other.feed.Shift).Abs() > LagStep
+	return k != nil && other != nil && k.feed.Stated && other.feed.Stated && ((k.feed.Shift-other.feed.Shift).Abs() > LagStep || k.ownClock(other))
 }
 
 func (k *Clock) feedTime() fmp4.FeedTime {

@@ -15,5 +15,5 @@ func feedTimeOf(first media.Frame, stamp time.Duration) wire.FeedTime {
 	if s.Run == 0 || max(s.At.Abs(), s.Shift.Abs()) > wire.MaxSpan {
 		return wire.FeedTime{}
 	}
-	return wire.FeedTime{Stated: true, At: s.At.Truncate(time.Millisecond), Shift: s.Shift.Truncate(time.Millisecond)}
+	return wire.FeedTime{Stated: true, At: s.At.Truncate(time.Millisecond), Shift: s.Shift.Truncate(time.Millisecond), OwnClock: s.OwnClock}
 }

@@ -66,6 +66,15 @@ func (c *candidate) tolerated() time.Duration {
 // longSilent reports whether the route has been silent for too long, wherever in its group it is.
 func (c *candidate) longSilent(now time.Time) bool { return now.Sub(c.heard) > c.tolerated()+patience }
 
+// allowing returns an allowance for the end of c's groups. Where a source sends many batches in a group,
+// as a muxer does sound, that end falls anywhere in one, and the allowance is no less.
+func (c *candidate) allowing(least time.Duration) time.Duration {
+	if batch := min(c.usualGap, c.Report.Gap); batch < c.Report.Period/4 {
+		return max(least, batch)
+	}
+	return least
+}
+
 // learnDelay takes a report that has just arrived, of a group's end or of the next one's start. What is
 // usual is slow to rise, so that a route that slows down can't teach us to wait for
 // it. It falls by halves, since the group may have been a short one, but at once to within a path's worth.

@@ -114,7 +114,7 @@ func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
 func (s *Splicer) rejoins(now time.Time, c *candidate) bool {
 	past := s.failback.failures[c.key()]
 	keepsPlace := !s.channel.Entry.Manual || s.take.outage && s.take.byOperator || s.siblingHears(now, c)
-	return c.insisted() && keepsPlace && c.role == planned && !past.queued && c.DoneAt.After(past.at) && s.delay(now, c) <= lateAllowance
+	return c.insisted() && keepsPlace && c.role == planned && !past.queued && c.DoneAt.After(past.at) && s.delay(now, c) <= c.allowing(lateAllowance)
 }
 
 // noteSupply comes with each delivery, before the position moves on.

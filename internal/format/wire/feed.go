@@ -151,6 +151,8 @@ type Length struct {
 type FeedTime struct {
 	Stated    bool
 	At, Shift time.Duration
+	// OwnClock: its encoder shares no clock with its partner's, however near their times are. Version 6 lacks it.
+	OwnClock bool
 }
 
 // SilentAfter is the least time without a frame for which a source is reported Silent.
