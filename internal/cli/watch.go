@@ -30,8 +30,8 @@ func newWatch() *cobra.Command {
 
 On a pipe or a file, an MP4 channel is written as playable fragmented MP4, with its first
 video rendition and every audio track, the main one first. On a terminal, and for any
-other channel, each group is a line. It waits while the channel is unavailable, and
-exits when the channel ends.`,
+other channel, each group of that video and the main audio is a line. It waits while the
+channel is unavailable, and exits when the channel ends.`,
 		Example: `  hitless watch --relay ws://127.0.0.1:4443 news/one
   hitless watch --relay tls://a.example.com:4443 --relay tls://b.example.com:4443 news/one | ffplay -`,
 		Args: oneArg("CHANNEL"),

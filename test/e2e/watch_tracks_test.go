@@ -52,6 +52,7 @@ func TestWatchSaysWhichTracksItsMP4CannotHave(t *testing.T) {
 	publish(2)
 	awaitOutput(t, watch, "has gained a track.*track=audio-deu")
 	awaitOutput(t, m.Hitless("later", "watch", "--relay", url, "tv"), "(?s)leaving out.*track=audio-raw.*moov|moov.*leaving out.*track=audio-raw")
+	awaitOutput(t, m.Hitless("lines", "watch", "--lines", "--relay", url, "tv"), "leaving out.*track=audio-deu")
 
 	cues := m.Hitless("cues", "watch", "--relay", url, "--track", "video", "--track", catalog.CueTrack, "tv")
 	if err := cues.Wait(meshtest.Context(t)); err == nil || !strings.Contains(cues.Log(), "add --lines") {

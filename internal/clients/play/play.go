@@ -27,7 +27,7 @@ const catalogWait = time.Second
 type Player struct {
 	Watcher *client.Watcher
 	Channel string
-	Tracks  []string // none: the catalog's first video and all its sound, or else "video"
+	Tracks  []string // none: the catalog's first video and its sound, or else "video"
 	Budget  time.Duration
 	Age     time.Duration // see client.SubscribeOptions
 	Lines   bool          // even for an MP4 channel
@@ -217,7 +217,7 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	for _, track := range tracks {
 		p.offered[track] = true
 	}
-	if first, _ := list.Rendition(tracks[0]); len(p.Tracks) == 0 && !p.Lines && first.Container.Kind == catalog.CMAF {
+	if len(p.Tracks) == 0 {
 		tracks = slices.DeleteFunc(tracks, func(track string) bool { return p.leavesOut(list, track) })
 	}
 	cmaf, missing := !p.Lines, ""
@@ -245,14 +245,17 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	return p.start(ctx, out, append(slices.Clone(tracks), catalog.Track))
 }
 
-// leavesOut reports whether a track is a further sound that an MP4 cannot carry, and says so.
+// leavesOut reports whether a default track is a further sound that is not recorded, and says so. Lines show what a player starts with.
 func (p *Player) leavesOut(list *catalog.Catalog, track string) bool {
 	r, isSound := list.Audio.Renditions[track]
-	if _, err := r.MP4(); isSound && track != list.Audio.MainTrack() && err != nil {
-		p.Log.Warn("leaving out a track that an MP4 cannot carry", "track", track, "why", err)
-		return true
+	if !isSound || track == list.Audio.MainTrack() {
+		return false
 	}
-	return false
+	_, err := r.MP4()
+	if p.Lines || err != nil {
+		p.Log.Warn("leaving out a further audio track, which is not going into an MP4; name it with --track to get it", "track", track)
+	}
+	return p.Lines || err != nil
 }
 
 // addLateTracks follows a picture or a sound that the first catalog lacked, or says why it can't.
@@ -266,6 +269,9 @@ func (p *Player) addLateTracks(ctx context.Context, list *catalog.Catalog) error
 			continue
 		}
 		p.offered[track], p.hasVideo = true, p.hasVideo || isVideo
+		if p.leavesOut(list, track) {
+			continue
+		}
 		if _, printed := p.output.(lines); !printed {
 			p.Log.Warn("the channel has gained a track, which an MP4 that has begun cannot; start again to get it, or name it with --track to wait for it", "track", track)
 		} else if err := p.follow(ctx, append(slices.Collect(maps.Keys(p.subs)), track)); err != nil {
