@@ -75,3 +75,23 @@ func TestASourceThatABalancerSendsBackKeepsItsConnectionToADrainingRelay(t *test
 		}
 	})
 }
+
+func TestASourceStaysAtItsDrainingRelayWhileItsOtherDrainsToo(t *testing.T) {
+	for name, fail := range map[string]func(*relay){"crash": (*relay).crash, "pause": func(r *relay) { r.freeze(time.Minute) }} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				_, track := w.publisher()
+				go w.encode(track, 14)
+				w.until(3 * time.Second)
+				w.relays[1].server.Drain(w.ctx)
+				go w.relays[0].server.Drain(w.ctx)
+				w.expectWhole(0, 0, 8, 0)
+				if first, other := len(w.relays[0].lives), len(w.relays[1].lives); first != 1 || other != 0 {
+					t.Errorf("it connected to its relays %d and %d times", first, other)
+				}
+				fail(w.relays[0])
+				w.expectWhole(1, 9, 12, 21*time.Second)
+			})
+		})
+	}
+}

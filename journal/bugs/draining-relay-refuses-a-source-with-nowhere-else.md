@@ -14,6 +14,8 @@ A first version let in any source that did not say `first=1`, at once, and then 
 - A stock client that always tries its relays in order would never have left.
 - A publisher that knows only a balancer would have replaced its own connection each second. A source that has a session here is still refused.
 
+The second version sent a source whose two relays both drained back and forth every 6 s, and one hop withdrew early frames. The missing fact was that it still had somewhere. The library now says `leaving=1` while a draining relay answers it, and another that drains refuses that.
+
 **Tests.** `client/last_resort_test.go`, `TestADrainingRelayLetsInOnlyANamedSourceThatAsksAgain` in `internal/session`, and `TestADrainWaitsForASourceThatCameDuringIt` in `internal/relay`.
 
 **Cost.** One more dial, after 25 to 300 ms. A source with no name is still refused, since it can't be told from a viewer.

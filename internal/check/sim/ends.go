@@ -26,6 +26,7 @@ func (w *world) checkEnds() {
 	for _, s := range w.sources {
 		if s.channel != w.channels[0] {
 			s.exit()
+			w.Run(20 * time.Millisecond) // a finish that a crash catches at its ingress is rightly no end
 			continue
 		}
 		s.eachViewer(func(v *viewer) {

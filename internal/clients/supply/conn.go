@@ -36,6 +36,8 @@ const (
 type Conn struct {
 	Relay string
 	First bool // no other has been announced, or may yet be before it
+	// Leaving: the publisher is still on the air at a relay that drains, so another that does is no use.
+	Leaving bool
 
 	p       *Policy
 	dialled time.Time
