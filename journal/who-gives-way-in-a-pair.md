@@ -46,7 +46,7 @@ The sweep models the relays. `test/feeds` runs the real ones in virtual time, wi
 ## What is left
 
 - Counts are compared by the publishers' wall clocks. One that starts beyond a cut, with a clock that is slow by more than the channel's age, takes the channel with it.
-- Two encoders that are not locked to one clock agree only to within half a group, so a change between them repeats or skips up to that much.
+- Two encoders that are not locked to one clock agree only to within half a group, so [a change between them skips](two-encoders.md).
 
 ## During an upgrade
 

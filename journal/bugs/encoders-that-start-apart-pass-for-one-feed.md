@@ -12,4 +12,4 @@
 
 **Cost.** Eight bytes a group. Of two encoders that count one programme from its start, one that is over 1.5 s slower passes for live.
 
-**What no rule can tell.** Two encoders that open with the same bytes, as two plays of one file do, still pass for one feed. So do two of which a receiver missed the first picture.
+**What no rule can tell.** Two encoders that open with the same bytes, as two plays of one file do, still pass for one feed. So do two of which a receiver missed the first picture. The line-up's `encoders: separate` states it (`TestEncodersThatAreStatedSeparateAreNotOneFeed`).

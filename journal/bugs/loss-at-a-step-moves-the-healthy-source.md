@@ -16,6 +16,6 @@
 
 **Sound came twice meanwhile.** Until it heard of its partner's shift, the receiver with the loss cut its sound elsewhere: in 8 seeds of 80, viewers got up to 0.4 s twice, or lacked some. It now holds its input until the next keyframe, whose place on the beat gives the true shift (`TestALossAtAStepRepeatsNoSound`). That delays its sound by up to a group, once.
 
-**Still open**, in 3 seeds of 300. A loss that lasts about as long as the step hides it, so the receiver has no step to correct. `TestALossThatHidesAStepExactlyCostsNoSound` is marked as expected to fail.
+**A loss can hide the step**, if it lasts about as long. The healthy partner then gave way, in 3 seeds of 300. A receiver whose next keyframe is off its beat after a loss now ranks last (`TestALossThatHidesAStepExactlyCostsNoSound`). In 150 seeds, two still lose or repeat sound: 80 loses one group when the receiver that was on the air gives way, and in 135 the standby's sound stays 0.5 s out.
 
 **Tried.** Allowing groups with unlike shifts to overlap by only 100 ms left 10 such seeds of 150. Their times and dates are just those on either side of a real step of 0.3 s, where nothing repeats.

@@ -10,10 +10,8 @@ All is well if it starts before that keyframe or after the step, or if the sound
 
 **Cause.** Until its first keyframe the receiver has only sound. The picture's first sample is from after the step, gets the shift from before it (`!known` in `steps.mend`), and takes the lead. The sound then steps alone, which passes for its own fault.
 
-**Fix.** A first picture that is over 10 s behind the sound begins a step. First sound that is as far ahead of a first picture is from before one, and is put 5 s before that picture.
+**Fix.** If only the sound steps before a receiver has published anything, and the picture has not followed within 1 s, the picture was past that step already. The step is undone, and the sound from before it is dropped.
 
-**Tried.** Putting that sound at the picture played up to 1.5 s of it out of step.
+**Tried.** The first fix took a first picture that was over 10 s behind the sound for a step, which left smaller steps open. A limit of 3 s would have put a picture that merely comes late out of step. Putting the early sound at the picture played up to 1.5 s of it out of step.
 
-**Test.** `TestAReceiverThatStartsJustBeforeAStepIsInStep` in `test/feeds`.
-
-**Still open.** A step back of under 10 s. A limit of 3 s mended one of 6 s, but by the code a picture that merely comes that long after its sound would then be put out of step. `TestAReceiverThatStartsJustBeforeASmallStepIsInStep` is marked as expected to fail.
+**Test.** `TestAReceiverThatStartsJustBeforeAStepIsInStep` and `TestAReceiverThatStartsJustBeforeASmallStepIsInStep` in `test/feeds`.

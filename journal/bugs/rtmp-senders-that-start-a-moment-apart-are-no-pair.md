@@ -12,4 +12,4 @@
 
 **Cost.** The two then have unlike shifts, so relays raise `misaligned`, and viewers don't fail back by themselves.
 
-**Still open.** Two encoders with keyframes of their own agree only to within half a group. No numbering can mend that, since a group starts only at a keyframe. `TestAFailoverBetweenEncodersThatShareNoClockSkipsNothing` is marked as expected to fail.
+**Keyframes of their own.** Two such encoders agree only to within half a group, and a change between them repeated up to that much. No numbering can mend that, since a group starts only at a keyframe, so [it now skips](../two-encoders.md). `TestAFailoverBetweenEncodersThatShareNoClockRepeatsNothing` allows just the least skip that is sure to repeat nothing.
