@@ -25,7 +25,7 @@ const (
 // vetTake returns an error if viewers would not get a source, and else warnings of what they would not get from it.
 func vetTake(c report.Channel, routes []status.Route, name string, now time.Time) (warnings []string, err error) {
 	if _, known := c.Up[name]; !known {
-		return nil, fmt.Errorf("no source %q of %s is connected, so nothing was taken; this relay knows of %.500s", name, c.Name, strings.Join(slices.Sorted(maps.Keys(c.Up)), ", "))
+		return nil, fmt.Errorf("no source %q of %s is connected, so nothing was taken; this relay knows of only %.500s", name, c.Name, strings.Join(slices.Sorted(maps.Keys(c.Up)), ", "))
 	}
 	var own, others []source
 	for i := range routes {
