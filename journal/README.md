@@ -105,6 +105,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [uplink](uplink.md) | A publisher's second copy takes only the room that the first leaves |
 | [ingest-door](ingest-door.md) | Relays judge an encoder before it is let in, and a hang-up is not an end |
 | [native-ingest](native-ingest.md) | MPEG-TS becomes tracks without ffmpeg: losses, names, cues and subtitles |
+| [moved-keyframes](moved-keyframes.md) | Where keyframes move, the grid follows and no timestamp does |
 | [numbering](numbering.md) | Numbers that never go back, and that a pair agrees on |
 | [feed-times](feed-times.md) | A publisher exits when its times go back, and asks the mesh after a wrap |
 | [encoder-headers](encoder-headers.md) | The encoder's own header travels whole, with each group |
@@ -278,7 +279,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A joiner's second track skipped a group on a narrow link](bugs/joiners-second-track-skips-on-a-narrow-link.md)
 - [A jump in a pause is dark for 22 s more, if MP4 comes a group at a time](bugs/jump-in-a-pause-behind-whole-fragments-is-dark.md)
 - [A keyframe that is 15 ms early costs groups](bugs/early-keyframes-cost-groups.md)
-- [A keyframe that is forced late in a group costs a long group of sound (open)](bugs/keyframe-forced-late-costs-a-group-of-sound.md)
+- [A keyframe that restarts the interval costs pictures and sound](bugs/keyframe-forced-late-costs-a-group-of-sound.md)
 - [A ladder at 29.97 fps ends when its first rendition stops](bugs/ladder-at-29.97-ends-when-its-first-rendition-stops.md)
 - [A lag outlasts a source that has caught up, and the channel is dark for 17 s](bugs/lag-outlasts-a-source-that-has-caught-up.md)
 - [A lag that no frame shows, and a pause that looks like one (open)](bugs/lag-that-no-frame-shows.md)
@@ -491,7 +492,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A sparse track gets the wrong signal, or none](bugs/sparse-track-gets-the-wrong-signal.md)
 - [A splice that moves the keyframes earlier takes a channel off the air for 26 s](bugs/moved-keyframes-darken-a-channel.md)
 - [A splice that resets the continuity counters unmarked costs a picture](bugs/unmarked-splice-costs-a-picture.md)
-- [A splice that sets the times back a little costs a group of each track (partly open)](bugs/splice-a-little-backwards-costs-a-group.md)
+- [A splice that sets the times back a little costs a group of each track](bugs/splice-a-little-backwards-costs-a-group.md)
 - [A splice within a GOP also loses the whole GOP after it](bugs/rough-splice-loses-the-next-gop.md)
 - [A stall in a track of few frames costs a group on a narrow link](bugs/stall-of-few-frames-costs-a-group-on-a-narrow-link.md)
 - [A stall that recurs makes failback oscillate](bugs/recurring-stall-makes-failback-oscillate.md)
@@ -640,7 +641,8 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An encoder that restarts behind the manual's pipeline darkens the channel](bugs/restart-behind-ffmpeg-darkens-the-channel.md)
 - [An encoder that restarts with later boundaries is taken for up to 2 s late](bugs/restart-with-later-boundaries-passes-for-late.md)
 - [An encoder whose timestamps lose a few seconds over a restart is dark for 28 s more](bugs/encoder-that-loses-time-is-dark.md)
-- [An encoder's restart costs 2 s more sound than picture (open)](bugs/restart-costs-more-sound-than-picture.md)
+- [An encoder's dropped frames cost whole groups](bugs/dropped-frames-cost-whole-groups.md)
+- [An encoder's restart costs 2 s more sound than picture](bugs/restart-costs-more-sound-than-picture.md)
 - [An ended programme's state is served in the next](bugs/ended-programmes-state-is-served.md)
 - [An idle session that was once told `unavailable` never gives way](bugs/session-that-was-told-unavailable-never-gives-way.md)
 - [An ingress that pauses while it drains costs a group](bugs/relay-that-pauses-in-a-drain-costs-a-group.md)

@@ -22,7 +22,7 @@ func feedFlags(cmd *cobra.Command) func() (transmux.Config, time.Duration, error
 	flags := cmd.Flags()
 	group := flags.Duration("group", 2*time.Second, "how long a group lasts: the encoder's keyframe interval, or a multiple of it")
 	timeout := flags.Duration("input-timeout", 30*time.Second, "fail the source when input that has begun is this long overdue; 0 waits for ever")
-	frameRate := flags.String("frame-rate", "auto", "constant drops each group with a gap in its pictures, variable takes gaps for the encoder's own, auto judges by the past")
+	frameRate := flags.String("frame-rate", "auto", "constant drops each group with a gap in its pictures, auto prefers a partner's copy of it, variable ignores gaps")
 	return func() (cfg transmux.Config, silence time.Duration, err error) {
 		rate, isRate := frameRates[*frameRate]
 		switch {

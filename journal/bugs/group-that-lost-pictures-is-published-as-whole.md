@@ -7,13 +7,14 @@
 **Cause.** The cutter finished an open group at the next keyframe, whatever lay before that. It knew of a loss only by a sample that was stretched far into the next group.
 The timestamps of a loss are those of an encoder that pauses, so they cannot settle it.
 
-**Fix.** `grouping/rate.go` aborts a group with a gap, whether ffmpeg left a hole or stretched a sample, on any of four grounds:
+**Fix.** `grouping/rate.go` aborts a group with a gap, whether ffmpeg left a hole or stretched a sample, on any of three grounds:
 
 - The operator gave `--frame-rate constant`. One missing picture is enough. It is not the default, since it would take a feed with uneven pictures off the air.
 - H.264's `frame_num` skips in that group (`fmp4/references.go`). A skip without a gap in time is let pass, since an encoder may reset the count.
 - MPEG-TS's continuity counter jumps in that group. `hitless mend`, which the receiver recipes put ahead of ffmpeg, adds a NAL unit to the last picture before each jump, and ffmpeg copies it into the MP4.
   The publisher takes it out again. One missing picture is enough, in any group.
-- By default, the rate has been steady and two or more pictures are missing. `--frame-rate variable` turns this off.
+
+A fourth ground was a gap of two pictures at a steady rate. That [dropped whole groups of an encoder that skips frames](dropped-frames-cost-whole-groups.md), and is gone. The figures below for `auto` are from before that.
 
 A group that is followed by a keyframe two or more groups on is aborted at any rate.
 
@@ -22,14 +23,12 @@ and through ffmpeg `TestAReceiverDropsTheGroupsThatItsFeedDamaged`, `TestTheReci
 Without `hitless mend`, in 168 runs with two random losses each (H.264 with and without B-frames, 29.97, H.265), `constant` let no short group
 pass. `auto` let 92 pass, each short of one picture or among the first two.
 
-**Cost.** A lone source loses the whole group, where viewers had a part of it, and exits if seven in a row are damaged. With `auto`, a screen that goes still after 4 s of steady motion
-loses up to two groups, and then none until it has been steady for 30 groups.
+**Cost.** A lone source loses the whole group, where viewers had a part of it, and exits if seven in a row are damaged.
 
 **What failed.** Ending a group's last picture at the group's nominal length left a step of 2 ms at 29.97 frames a second, so that rate never counted as steady.
 H.264's `fixed_frame_rate_flag` was not used: it is the encoder's setting, and ffmpeg can feed a variable rate to an encoder that has it.
 
-**Still open.** Without `--frame-rate constant`, a loss that neither `hitless mend` nor `frame_num` shows passes for the encoder's own pause if it is of one picture, or in a source's first two groups, or from
-the third damaged group in a row until 30 whole ones. `frame_num` has no trace at a group's end, for a B-frame that nothing depends on, in other codecs, or after ffmpeg has re-encoded.
+**Still open.** Without `--frame-rate constant`, a loss that neither `hitless mend` nor `frame_num` shows passes for the encoder's own pause. `frame_num` has no trace at a group's end, for a B-frame that nothing depends on, in other codecs, or after ffmpeg has re-encoded.
 `TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup` is marked as expected to fail. `TestStillPicturesNeverCutAGroupShort` and `TestAVariableFrameRateLosesNoFrame`
 require groups with just such timestamps to be published.
 

@@ -1,16 +1,16 @@
-# A keyframe that is forced late in a group costs a long group of sound (open)
+# A keyframe that restarts the interval costs pictures and sound
 
-**Found by** the random stories of `test/feeds`.
+**Found by** the random stories of `test/feeds`, and with a looped file on RTMP.
 
-**How it shows.** A keyframe 1.8 s into a group restarts the interval. Viewers lack 1.8 s of pictures, and can lack 3.8 s of sound.
+**How it showed.** A keyframe 1.8 s into a group restarted the interval. Viewers lacked 1.8 s of pictures, and could lack 3.8 s of sound. A receiver whose first keyframe was the forced one sent 0.2 s that viewers had had.
 
-**Cause.** The open group of sound runs on to the first new boundary, and outlasts the budget.
+**Cause.** Numbers went by timestamps alone, so the time between the old boundary and the new had none. Its pictures were dropped, and its sound made a group that outlasted the budget.
 
-**Tried.** Ending that group after one and a half periods cut the loss to 0.8 s. But the sound after it is then never sent, also to HLS and to viewers whose budget has room, who lose none now. And no skipped number shows the hole, so browsers would [play the sound early](splice-a-little-backwards-costs-a-group.md). It was undone.
+**Tried first.** Ending the group of sound after one and a half periods cut the loss to 0.8 s, but no skipped number showed the hole, so browsers would play the sound early.
+Giving that time a number of its own lost no sound. But whatever numbered by timestamps again was then a group behind, and a later restart was dark for 24 s, in 12 runs of 12. Both were undone.
 
-**Tried.** Giving the time between the old boundary and the new a number of its own, with a short group of sound. No sound was lost. But the numbers then ran one above the timestamps for good, and whatever numbered by timestamps again was a group behind.
-An independent test of the connectors found that a later restart of the receiver or the encoder was dark for 24 s, in 12 runs of 12 of one story. A receiver that started after a backward splice also disagreed with its partner until it heard of it, in 14 cases of 21. It was undone.
+**Fix.** The second of those, with the drift carried over restarts and to partners. See [moved-keyframes](../moved-keyframes.md).
 
-**Test.** `TestAKeyframeForcedLateInAGroupCostsNoSound` in `test/feeds` is marked as expected to fail. The stories beside it restart a receiver or the encoder afterwards.
+**Tests.** `forced_keyframes_test.go` and `moved_keyframes_test.go` in `test/feeds`, and `TestKeyframesThatMoveCostALadderNothing` in `internal/clients/grouping`.
 
-A receiver whose first keyframe is the forced one also sends 0.2 s of pictures that viewers have had. `TestAReceiverThatStartsAtAForcedKeyframeShowsNoPictureTwice` is marked too.
+**Still open.** MP4 with a fragment a frame doesn't show the next picture's kind, so a keyframe that is put off costs the pictures before it. With a fragment a GOP, a feed's first restart can cost its short group.

@@ -6,10 +6,8 @@
 
 **Cause.** The jump may hide a loss, so the open group is dropped. The new part's first keyframe falls within that group, whose number is spent.
 
-**Fix.** The step is being shifted away in any case, so that keyframe is put on the next boundary.
+**Fix.** That keyframe takes the next free number. At first its timestamp was moved to the next boundary, which put the channel further ahead of the clock at each splice. See [moved-keyframes](../moved-keyframes.md).
 
 **Test.** `TestARoughSpliceCostsOnlyTheGroupThatItCut` in `test/feeds`.
-
-**Cost.** Each such splice puts the channel's timestamps up to a group further ahead of the clock. When that adds up to 4 s, the groups state a new run.
 
 **Missed at first.** A splice one picture into a group was taken to be on its boundary, and still lost the GOP after it. The random stories found that in two seeds of 400.

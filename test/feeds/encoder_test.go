@@ -35,7 +35,9 @@ type encoder struct {
 	picture, sound fmp4.Sample   // the next of each, with the programme's times
 	offset         time.Duration // of the timestamps from those
 	sinceKey       int
-	loops          int // if set, the interval restarts after so many pictures
+	sceneCut       bool // the next picture is a keyframe, and the interval goes on
+	reorders       bool // its pictures are decoded two before they are shown
+	loops          int  // if set, the interval restarts after so many pictures
 	off            bool
 }
 
@@ -56,7 +58,7 @@ func (e *encoder) encode() {
 		if e.sinceKey == e.loops {
 			e.sinceKey = 0
 		}
-		e.picture.Key = e.sinceKey%e.interval == 0
+		e.picture.Key, e.sceneCut = e.sinceKey%e.interval == 0 || e.sceneCut, false
 		e.send(&e.picture)
 	}
 	for e.sound.PTS() < e.picture.PTS() {
@@ -67,6 +69,9 @@ func (e *encoder) encode() {
 func (e *encoder) send(next *fmp4.Sample) {
 	sample, text := *next, fmt.Sprintf(label, next.PTS())
 	sample.DTS += sample.Track.Ticks(e.offset)
+	if e.reorders && sample.Track.Codec.IsVideo() {
+		sample.DTS, sample.Offset = sample.DTS-2*int64(e.frame), 2*int32(e.frame)
+	}
 	sample.Data = append([]byte{0, 0, 0, byte(1 + len(text)), 0x06}, text...)
 	next.DTS, next.Lost = next.DTS+int64(next.Duration), false
 	for _, r := range []*receiver{e.st.main, e.st.backup} {

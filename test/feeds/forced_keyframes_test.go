@@ -1,8 +1,11 @@
 package feeds
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 var intoAGroup = []time.Duration{40 * ms, 80 * ms, 200 * ms, 360 * ms, 400 * ms, s, 1500 * ms, 1800 * ms, 1960 * ms}
@@ -60,11 +63,14 @@ func TestALoopedFileCostsNothing(t *testing.T) {
 func TestRandomLoops(t *testing.T) {
 	eachSeed(t, func(t *testing.T, d dice) {
 		f := oneOf(d, pal, ntsc, format{3000, 60, 2 * s})
-		onAir(t, f, oneOf(d, fromStart, usualStart+d.upTo(2*s)), func(st *station) {
+		fromTheStart(t, f, oneOf(d, fromStart, usualStart+d.upTo(2*s)), func(st *station) {
+			st.encoder.reorders = oneOf(d, true, false)
+			st.play(10 * s)
 			st.encoder.sinceKey %= f.interval
-			st.encoder.loops = f.interval*(2+d.IntN(3)) + 1 + d.IntN(f.interval-1)
+			st.encoder.loops = f.interval*(1+d.IntN(4)) + 1 + d.IntN(f.interval-1)
+			st.encoder.loops = max(st.encoder.loops, f.interval*5/4) // a shorter file has another interval
 			oneOf(d, st.main, st.backup).skew = d.upTo(400 * ms)
-			t.Log(f, st.encoder.loops, st.main.skew, st.backup.skew)
+			t.Log(f, st.encoder.loops, st.encoder.reorders, st.main.skew, st.backup.skew)
 			for _, r := range []*receiver{st.backup, st.main, st.backup, st.main} {
 				st.play(10*s + d.upTo(4*s))
 				r.kill()
@@ -123,5 +129,77 @@ func TestAKeyframeThatIsPutOffCostsNothing(t *testing.T) {
 			st.play(6 * s)
 		}
 		st.wantEverythingAfter(0)
+	})
+}
+
+// After a long loop the numbers are far from the timestamps, and each kind of restart must go on from them.
+func TestNumbersGoOnAfterTheyHaveDrifted(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]func(*station){
+		"the encoder":     func(st *station) { st.restartEncoder(2*s, fromStart) },
+		"its connections": func(st *station) { st.restartEncoder(2*s, fromStart, st.main, st.backup) },
+		"a lone receiver": func(st *station) {
+			st.backup.kill()
+			st.viewer.excuse(st.encoder.groupBegan(), st.now()+3*s)
+			st.main.start()
+			st.play(6 * s)
+			st.backup.start()
+		},
+		"a standby beyond a cut": func(st *station) {
+			heal := st.rebootCutOff(st.backup)
+			st.play(8 * s)
+			heal()
+		},
+	} {
+		for _, lasts := range []time.Duration{2400 * ms, 4320 * ms} { // ahead by 40 groups, and behind by 8
+			t.Run(fmt.Sprint(name, " ", lasts), func(t *testing.T) {
+				t.Parallel()
+				onAir(t, pal, usualStart, func(st *station) {
+					st.loop(lasts, 50)
+					st.play(9 * s)
+					restart(st)
+					st.failOver()
+				})
+			})
+		}
+	}
+}
+
+func TestACueStaysOnItsPictureWhereKeyframesMove(t *testing.T) {
+	each(t, []time.Duration{200 * ms, 1200 * ms}, func(st *station, at time.Duration) {
+		st.play(at + s)
+		st.main.announceAhead(1, 3*s)
+		cues := st.viewer.collect("tv", catalog.CueTrack)
+		st.play(3 * s)
+		st.encoder.forceKeyframe()
+		if st.play(s); len(cues()) != 1 {
+			st.t.Errorf("%d cues came by their time", len(cues()))
+		}
+		st.wantEverythingAfter(6 * s)
+		st.viewer.wantInStep(0)
+	})
+}
+
+func TestACuedBreakInAFeedWithSceneCutsCostsNothing(t *testing.T) {
+	each(t, []time.Duration{s, 1720 * ms}, func(st *station, at time.Duration) {
+		st.drift(-400 * ms)
+		for range 4 {
+			st.play(1200 * ms)
+			st.encoder.sceneCut = true
+			st.play(800 * ms)
+		}
+		st.play(at + s)
+		st.main.announceAhead(1, 3400*ms)
+		st.backup.announceAhead(1, 3*s)
+		st.play(3 * s)
+		st.encoder.forceKeyframe()
+		st.wantEverythingAfter(8 * s)
+		st.viewer.mu.Lock()
+		defer st.viewer.mu.Unlock()
+		for _, g := range st.viewer.got["video"] {
+			if g.to-g.from > pal.group {
+				st.t.Errorf("a group ran on from %v to %v", g.from, g.to)
+			}
+		}
 	})
 }

@@ -1,6 +1,9 @@
 package grouping
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// slack lets a keyframe whose time was rounded down still open its group.
@@ -56,7 +59,8 @@ func fit(keys []time.Duration, frame, early, length time.Duration) (grid, bool) 
 			previous = keys[i-1]
 		}
 		seq := g.at(key + slack)
-		if g.at(previous+early) == seq && len(keys) > 2 {
+		recurs := slices.ContainsFunc(keys[:len(keys)-1], func(k time.Duration) bool { return (k - previous - length).Abs() <= tolerance(frame, length) })
+		if g.at(previous+early) == seq && len(keys) > 2 && recurs {
 			continue
 		}
 		if phase := key - g.boundary(g.at(key+early)); phase > frame {

@@ -38,12 +38,18 @@ func (l *leaper) Write(s fmp4.Sample) error {
 }
 
 func (l *leaper) Finish() error {
-	if l.holding {
-		if err := l.release(); err != nil {
-			return err
-		}
+	if err := l.flush(); err != nil {
+		return err
 	}
 	return l.Output.Finish()
+}
+
+// flush ends the wait, since no more of the group may come for a while.
+func (l *leaper) flush() error {
+	if !l.holding {
+		return nil
+	}
+	return l.release()
 }
 
 func (l *leaper) Abort() {

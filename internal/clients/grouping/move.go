@@ -111,8 +111,8 @@ func (s *Source) move(by time.Duration) error {
 		s.recount(by)
 	}
 	if !s.times.cut {
-		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 && by.Abs() > estimateError {
-			s.cutter.keys = []time.Duration{lead.start + by} // viewers could use none of its groups, so the next must not wait
+		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 {
+			s.cutter.keys = []time.Duration{lead.start + by} // so the next group need not wait for a second keyframe
 		}
 		s.sound = nil
 		return nil
@@ -154,7 +154,7 @@ func (s *Source) recount(by time.Duration) {
 func (s *Source) restartCutter() {
 	old := s.cutter
 	s.cutter = New(s.Group, s.Log)
-	s.cutter.FrameRate, s.cutter.Partner, s.cutter.apart = s.FrameRate, s.times.partner, s.times.apart
+	s.cutter.FrameRate, s.cutter.Partner, s.cutter.apart, s.cutter.cued = s.FrameRate, s.times.partner, s.times.apart, s.cued
 	if s.cutter.earlier = s.times.count; s.times.cut && old.Started() {
 		before := old.count()
 		s.cutter.spliced = s.times.spliced
@@ -164,7 +164,7 @@ func (s *Source) restartCutter() {
 		s.cutter.AddTrack(t.input, t.out.name, t.nextTurn())
 		now, was := s.cutter.tracks[t.input.ID], old.tracks[t.input.ID]
 		now.proof, now.rate.varies = was.proof, was.rate.varies
-		now.beat.kept, now.beat.moves = was.beat.kept, was.beat.moves
+		now.beat.kept, now.beat.moves, now.beat.several = was.beat.kept, was.beat.moves, was.beat.several
 	}
 }
 

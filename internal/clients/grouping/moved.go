@@ -37,6 +37,7 @@ type inner struct {
 // beat is what a track has shown of its keyframes.
 type beat struct {
 	last, interval time.Duration
+	several        bool // groups have had several at such an interval
 	regular        bool // the last two intervals were alike
 
 	kept  int // groups with a keyframe within them, and one on their boundary
@@ -61,23 +62,27 @@ func (c *Cutter) runOn() time.Duration { return min(c.length/4, longestRunOn) }
 // restarts reports whether a keyframe within a group is taken to restart the interval, with no wait for the boundary. A wrong guess
 // loses nothing, but parts this source from a partner. So the feed must always have done so, unless the partner has another feed.
 func (c *Cutter) restarts(t *track, key time.Duration) bool {
-	if key-t.start <= c.runOn() || c.grid.boundary(t.seq+1)-key <= briefHold || t.beat.meets(c.grid.boundary(t.seq+1)) {
+	if key-t.start <= c.runOn() || c.grid.boundary(t.seq+1)-key <= briefHold || t.beat.several || t.beat.meets(c.grid.boundary(t.seq+1)) {
 		return false
+	}
+	if key < c.sound.start {
+		return false // the sound has yet to take up the last move
 	}
 	return t.beat.moves > 0 && t.beat.kept == 0 || t.beat.kept < sceneCutProof && c.apart()
 }
 
 // within takes a keyframe within the open group, and reports whether it holds it. To hold each scene cut would
-// make a feed come in bursts, so one whose encoder has always kept its interval is trusted to do so again.
+// make a feed come in bursts, so one whose encoder has always kept its interval is trusted to do so again, except at a cue.
 func (c *Cutter) within(t *track, key fmp4.Sample) (held bool) {
 	pts, boundary := key.PTS(), c.grid.boundary(t.seq+1)
 	if t.inner.seen && t.inner.key == pts {
 		return false // it has been held
 	}
-	if t.inner = (inner{key: pts, seen: !t.beat.meets(boundary)}); !t.inner.seen || pts-t.start <= c.runOn() {
+	t.inner = inner{key: pts, seen: !t.beat.meets(boundary)}
+	if t.beat.several = t.beat.several || !t.inner.seen; !t.inner.seen || pts-t.start <= c.runOn() {
 		return false
 	}
-	if t.beat.kept >= sceneCutProof && t.beat.moves == 0 && boundary-pts > briefHold {
+	if t.beat.kept >= sceneCutProof && t.beat.moves == 0 && boundary-pts > briefHold && !c.cued(pts) {
 		return false
 	}
 	t.inner.held, t.inner.size = []fmp4.Sample{key}, heldSize(key)
@@ -92,6 +97,41 @@ func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
 		return false
 	}
 	t.inner = inner{key: t.start + c.length*3/4, seen: true, guessed: true}
+	return true
+}
+
+// takeGOP reports whether the input comes a GOP at a time, given its latest fragment. The next then begins with a keyframe,
+// and is too long in coming to wait for, so a feed that is known to restart its interval has its group ended here.
+func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
+	const enough = 3
+	t, pictures := c.lead, 0
+	var end time.Duration
+	for _, s := range samples {
+		if c.tracks[s.Track.ID] != t {
+			continue
+		}
+		if pictures++; pictures == 1 && !s.Key {
+			c.gops = 0
+			return false
+		}
+		end = max(end, s.PTS()+s.Length())
+	}
+	if pictures > 1 {
+		c.gops++
+	}
+	if pictures < 2 || c.gops < enough {
+		return false
+	}
+	short := !t.inner.seen && t.beat.moves > 0 && t.beat.kept == 0 && !t.beat.several && end-t.start > c.runOn() && c.grid.boundary(t.seq+1)-end > t.frame*3/4
+	switch {
+	case !c.locked || !t.open || t.spoilt:
+	case t.inner.ran:
+		c.move(t, grid{t.seq + 1, end, c.length})
+		t.inner = inner{}
+	case short:
+		c.move(t, grid{t.seq + 1, end, c.length})
+		c.sound.start = end // its sound has come with it
+	}
 	return true
 }
 
@@ -146,6 +186,8 @@ func (c *Cutter) awaitsLead(t *track, s fmp4.Sample) bool {
 // runsOn moves the boundary of the open group, if a picture shows that the next keyframe is not there.
 func (c *Cutter) runsOn(t *track, s fmp4.Sample) {
 	switch pts := s.PTS(); {
+	case s.Key && t == c.lead && t.adjacent && !t.lossy && !s.Lost && c.justOff(t, pts):
+		c.move(t, grid{t.seq + 1, pts, c.length})
 	case !t.open:
 	case s.Key && t == c.lead && c.unsettled && c.isFirstOfSeveral(t, pts):
 		c.move(t, grid{t.seq + 1, pts, c.length})
@@ -162,6 +204,12 @@ func (c *Cutter) runsOn(t *track, s fmp4.Sample) {
 		c.move(t, grid{t.seq, t.inner.key, c.length})
 		t.inner.ran = true
 	}
+}
+
+// justOff reports whether a keyframe that follows a finished group is near its boundary, but not on it.
+func (c *Cutter) justOff(t *track, key time.Duration) bool {
+	off := (key - c.grid.boundary(t.seq+1)).Abs()
+	return off > tolerance(t.gap(c.length), c.length) && off <= c.runOn()
 }
 
 // isFirstOfSeveral reports whether a keyframe is within a group, and is the one at which a receiver that starts now would cut. See fit.

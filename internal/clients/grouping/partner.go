@@ -79,15 +79,14 @@ func (c *Cutter) carryOn(g grid, key fmp4.Sample) int64 {
 		}
 		return max(nearest, 0)
 	}
+	if before.until == 0 {
+		return max(before.at(start-c.runOn())+1, 0) // as a partner that goes on has it
+	}
 	drift := grid{length: c.length}.at(lead + c.length - slack)
 	if lead > 0 && lead <= 2*jitter {
 		drift = 0 // see justEarly
 	}
-	spent := start - c.runOn() // a partner that goes on has run on to a keyframe no later
-	if before.until != 0 {
-		spent = min(before.until, start-jitter)
-	}
-	return max(g.seq+drift, before.at(spent)+1, 0)
+	return max(g.seq+drift, before.at(min(before.until, start-jitter))+1, 0)
 }
 
 // joining returns what to add to the numbers of a first grid, to make them the partner's. key begins one of its groups.

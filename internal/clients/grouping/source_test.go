@@ -123,8 +123,8 @@ func TestSoundThatReturnsWithinAGroupWaitsForTheNext(t *testing.T) {
 		s.Withdraw(sound.ID)
 		s.play(2*time.Second, plain, video)
 		s.play(1600*time.Millisecond, plain, video, s.addSound())
-		if got := s.track(sound.ID).out.groups; got != 4 || s.Counts.Groups.Load() != 7+4 || s.Counts.SpoiltGroups.Load() != 1 {
-			t.Errorf("the sound has %d groups, of %d, and %d were spoilt", got, s.Counts.Groups.Load(), s.Counts.SpoiltGroups.Load())
+		if got := s.track(sound.ID).out.played; got.Round(time.Second) != 4*time.Second || s.Counts.Groups.Load() != 7+4 || s.Counts.SpoiltGroups.Load() != 1 {
+			t.Errorf("the sound has %v, of %d groups in all, and %d were spoilt", got, s.Counts.Groups.Load(), s.Counts.SpoiltGroups.Load())
 		}
 	})
 }
