@@ -114,6 +114,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [line-up](line-up.md) | The operator states a channel's sources, relays and tracks |
 | [configuration](configuration.md) | One mesh file, and how it is reloaded |
 | [who-gives-way-in-a-pair](who-gives-way-in-a-pair.md) | The newcomer gives way when a pair's times differ |
+| [two-encoders](two-encoders.md) | A change between encoders that share no clock skips, and repeats nothing |
 | [trial-of-a-source](trial-of-a-source.md) | A source is checked before it has any effect |
 | [takes](takes.md) | Only operators write takes, and relays save them |
 | [breaks](breaks.md) | One tracker of breaks, and where a cancellation goes |
