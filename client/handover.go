@@ -30,12 +30,16 @@ func (s *Subscription) handOverAge(f *flight) time.Duration {
 	if s.age < 0 || s.next == s.start || f.seq != s.next || f.state || len(f.frames) < 2 {
 		return 0
 	}
-	return min(cmp.Or(s.age, UsualAge), UsualAge, s.budget-leftOfBudget, ageForPeriod(f.period)) + f.overstated()
+	age := min(cmp.Or(s.age, UsualAge), UsualAge, s.budget-leftOfBudget, ageForPeriod(f.period))
+	// Whatever its date says, a group is as old as it is long.
+	length := media.TimeOf(f.frames[len(f.frames)-1].Timestamp-f.frames[0].Timestamp, f.request.timescale)
+	return age + min(f.overstated(), s.w.now.Sub(f.bornAt())-min(length, f.period))
 }
 
 // overstated is how much of the group's age is only caution: for a source that the relay has not seen, or for a late
 // answer about its clock. That comes and goes, and a group that it brought forward would set the player's clock for good.
+// A little of the caution is kept, since a date that is in doubt may as well be too late.
 func (f *flight) overstated() time.Duration {
 	clock := &f.request.conn.clock
-	return min(f.doubt+max(clock.latest.Sub(clock.earliest)-clockDoubt, 0), media.MaxSkew)
+	return min(max(f.doubt+clock.latest.Sub(clock.earliest)-clockDoubt, 0), media.MaxSkew)
 }

@@ -91,6 +91,16 @@ func TestAGroupThatFollowsAGapIsNotHeld(t *testing.T) {
 	})
 }
 
+func TestAGroupThatIsDatedTooLateIsHeldNoLonger(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		r := w.relays[0]
+		time.AfterFunc(2200*time.Millisecond, func() { r.with(func() { r.open.Born = r.open.Born.Add(300 * time.Millisecond) }) })
+		if got, want := w.handOvers(client.WatcherConfig{}, client.SubscribeOptions{}, 7200*time.Millisecond), "1.5/1.5 1.5/2.9 1.5/2.9"; got != want {
+			t.Errorf("the ages are %s, not %s", got, want)
+		}
+	})
+}
+
 func TestTheEndFollowsTheLastGroupThatIsHeld(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
 		time.AfterFunc(3600*time.Millisecond, func() { w.relays[0].signal(port.Ended) })

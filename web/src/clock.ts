@@ -39,9 +39,9 @@ export class RelayClock {
     return this.#upper - this.#lower > doubt;
   }
 
-  /** By how much more than a long path's time that may overstate an age. */
-  get excess(): number {
-    return Math.max(this.#upper - this.#lower - doubt, 0);
+  /** How much of an age is only caution, given the relay's part of that. A little is kept, since such a date may as well be too late. */
+  overstated(relays: number): number {
+    return Math.max(relays + this.#upper - this.#lower - doubt, 0);
   }
 
   /** The relay wrote `relayTime` in answer to a question that we sent at `askedAt`. */

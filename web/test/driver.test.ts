@@ -469,7 +469,7 @@ for (const [name, options, period, age, doubt = 0, second = 8] of [
   ["with a short budget", { budget: 3400 }, 2000, 2300],
   ["if the application asks", { age: 2200 }, 2000, 2200],
   ["if they are short", {}, 1200, 2300],
-  ["if the relay has added 500 ms for caution", { age: 2200 }, 2000, 2700, 500],
+  ["if the relay has added 500 ms for caution", { age: 2200 }, 2000, 2600, 500],
   ["after a gap", {}, 2000, 2000, 0, 9],
   ["if it asks for none", { age: 0 }, 2000, 2000],
   ["if they are events", { kind: "sparse" }, 2000, 2000],

@@ -3,7 +3,6 @@ package world_test
 import (
 	"testing"
 
-	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -26,13 +25,7 @@ func TestViewersOfThreeMegabitsOnALossyLineMoveUnharmed(t *testing.T) {
 	t.Parallel()
 	sweep(t, "pause", lossyMove(t, "", "10%"), 1, "", unharmed)
 	sweep(t, "stream", lossyMove(t, "delivery: stream, ", "50%"), 1, "", unharmed)
-	const frozeAtTheMove = "viewers froze, and none skipped"
-	sweep(t, "stream-at-the-end", lossyMove(t, "delivery: stream, ", "95%"), 1, frozeAtTheMove, func(t *testing.T, r *judge.Report) {
-		if held(t, r); r.Froze > 0 && r.Skipped == 0 {
-			t.Fatal(frozeAtTheMove)
-		}
-		unharmed(t, r)
-	})
+	sweep(t, "stream-at-the-end", lossyMove(t, "delivery: stream, ", "95%"), 1, "", unharmed)
 }
 
 func TestAStreamOnALossyLineSkipsNothingAtAStallLateInAGroup(t *testing.T) {

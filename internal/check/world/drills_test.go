@@ -21,8 +21,8 @@ type miss struct {
 
 // offTarget are the drills that keep the promises but miss a target, most of them by going beyond its conditions.
 var offTarget = map[string]miss{
-	"faults/starved-edge": {5, 300}, "faults/starved-failover": {5, 300}, "successors/real-bitrate": {0, 300},
-	"faults/last-resort": {20, 800}, "faults/narrow-link": {4, 800}, "faults/tight-links": {5, 1000}, "faults/viewers": {12, 100}, "successors/pair": {5, 600},
+	"faults/starved-edge": {0, 300}, "faults/starved-failover": {0, 300}, "successors/real-bitrate": {0, 300},
+	"faults/last-resort": {10, 800}, "faults/narrow-link": {0, 800}, "faults/tight-links": {0, 1000}, "successors/pair": {0, 600},
 }
 
 func (known miss) expectNone(t *testing.T, r *judge.Report) {
