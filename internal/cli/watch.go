@@ -24,16 +24,20 @@ func newWatch() *cobra.Command {
 		source   string
 	)
 	cmd := &cobra.Command{
-		Use:   "watch --relay URL... [--source NAME] CHANNEL",
-		Short: "Watch a channel: fragmented MP4 on standard output, or a line a group",
+		Use:   "watch --relay URL... [--source NAME] [--output OUTPUT] CHANNEL",
+		Short: "Watch a channel: fragmented MP4 on standard output, a line a group, or MPEG-TS",
 		Long: `Watch a channel, moving to another of the relays when one fails.
 
 On a pipe or a file, an MP4 channel is written as playable fragmented MP4, with its first
 video rendition and every audio track, the main one first. On a terminal, and for any
 other channel, each group of that video and the main audio is a line. It waits while the
-channel is unavailable, and exits when the channel ends.`,
+channel is unavailable, and exits when the channel ends.
+
+With --output it sends one MPEG-TS programme at a constant rate, with every language, the
+captions, subtitles and SCTE-35, and pads it while the channel is unavailable.`,
 		Example: `  hitless watch --relay ws://127.0.0.1:4443 news/one
-  hitless watch --relay tls://a.example.com:4443 --relay tls://b.example.com:4443 news/one | ffplay -`,
+  hitless watch --relay tls://a.example.com:4443 --relay tls://b.example.com:4443 news/one | ffplay -
+  hitless watch --relay ws://127.0.0.1:4443 --output 'srt://:9000?mode=listener' news/one`,
 		Args: oneArg("CHANNEL"),
 	}
 	mesh := clientFlags(cmd)
@@ -48,6 +52,7 @@ channel is unavailable, and exits when the channel ends.`,
 	flags.StringVar(&delivery, "delivery", "ahead", "how the relay sends groups: ahead, whole or stream")
 	flags.StringVar(&source, "source", "", "watch only the source with this `name`, with no failover; it needs an operator's token")
 	flags.BoolVar(&player.Lines, "lines", false, "print a line a group even on a pipe")
+	withOutput := outputFlags(cmd, &player)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		log, flush := clientLog(cmd)
 		defer flush()
@@ -83,7 +88,11 @@ channel is unavailable, and exits when the channel ends.`,
 		defer w.Close()
 		player.Watcher, player.Channel, player.Log = w, args[0], cfg.Logger
 		player.Out, player.Lines = cmd.OutOrStdout(), player.Lines || isTerminal(cmd.OutOrStdout())
-		switch err := <-interruptible(cmd.Context(), time.Second, player.Run); {
+		run, err := withOutput()
+		if err != nil {
+			return err
+		}
+		switch err := <-interruptible(cmd.Context(), time.Second, run); {
 		case source != "" && errors.Is(err, client.ErrRefused):
 			return fmt.Errorf("%w\n--source needs a token from 'hitless token --operate'", err)
 		case !errors.Is(err, context.Canceled):

@@ -11,9 +11,12 @@ import (
 )
 
 // Admin serves /healthz and /metrics.
-func (s *Server) Admin() http.Handler {
+func (s *Server) Admin() http.Handler { return Admin(prometheus.CollectorFunc(s.collect)) }
+
+// Admin serves /healthz, and /metrics with a collector's and the process's own.
+func Admin(own prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.CollectorFunc(s.collect))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), own)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))

@@ -32,6 +32,7 @@ type Player struct {
 	Age     time.Duration // see client.SubscribeOptions
 	Lines   bool          // even for an MP4 channel
 	Out     io.Writer
+	Sink    Sink // if set, it takes the place of Out and Tracks
 	Log     *slog.Logger
 
 	arrivals chan arrival
@@ -86,6 +87,8 @@ func (p *Player) Run(ctx context.Context) error {
 		case <-noCatalog:
 			if p.output == nil && !p.Lines && !slices.ContainsFunc(p.held, isNotMP4) {
 				p.held, noCatalog = nil, nil // text would ruin the pipe; the catalog must be on its way
+			} else if p.output == nil && p.Sink != nil {
+				err = errors.New("the channel has no catalog, and is not MP4")
 			} else if p.output == nil {
 				err = p.start(ctx, lines{p.Out}, guess)
 			}
@@ -201,6 +204,9 @@ func (p *Player) catalog(ctx context.Context, g *client.Group) error {
 	list, err := catalog.Parse(g.Frames[0].Payload)
 	if err != nil {
 		return err
+	}
+	if p.Sink != nil {
+		return p.feedSink(ctx, list)
 	}
 	if p.output != nil {
 		p.output.catalog(list)

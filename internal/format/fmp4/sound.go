@@ -42,6 +42,15 @@ func (t *Track) SilentFrame(own *Layout) (frame []byte, length int64) {
 	return nil, 0
 }
 
+// ADTS returns a block of AAC behind a header that describes it. Of HE-AAC that describes the core, and a decoder finds the rest.
+func ADTS(c *codecs.MPEG4Audio, block []byte) ([]byte, error) {
+	packet := mpeg4audio.ADTSPacket{Type: c.Config.Type, SampleRate: c.Config.SampleRate, ChannelConfig: c.Config.ChannelConfig, AU: block}
+	if packet.Type == mpeg4audio.ObjectTypeSBR || packet.Type == mpeg4audio.ObjectTypePS {
+		packet.Type = mpeg4audio.ObjectTypeAACLC
+	}
+	return mpeg4audio.ADTSPackets{&packet}.Marshal()
+}
+
 func aacFrameLength(c mpeg4audio.AudioSpecificConfig) int64 {
 	if c.FrameLengthFlag {
 		return 960

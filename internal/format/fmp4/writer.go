@@ -6,7 +6,6 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
@@ -118,8 +117,7 @@ func (to *written) convert(from *Track, samples []Sample, shift time.Duration) e
 		*s = s.SelfContained().On(to.track).Later(int64(shift), int64(time.Second))
 		if to.adts {
 			var err error
-			packet := mpeg4audio.ADTSPacket{Type: aac.Config.Type, SampleRate: aac.Config.SampleRate, ChannelConfig: aac.Config.ChannelConfig, AU: s.Data}
-			if s.Data, err = (mpeg4audio.ADTSPackets{&packet}).Marshal(); err != nil {
+			if s.Data, err = ADTS(aac, s.Data); err != nil {
 				return fmt.Errorf("describing the changed sound: %w", err)
 			}
 		}

@@ -1,0 +1,121 @@
+package tsout
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+	"golang.org/x/time/rate"
+
+	"github.com/hitless/hitless/internal/clients/ingest"
+)
+
+// A Destination takes a programme's datagrams.
+type Destination interface {
+	// send takes some whole datagrams. An error ends the programme.
+	send([]byte) error
+	// every is how often to send.
+	every() time.Duration
+	receivers() int
+	Close()
+}
+
+// Open opens a destination, whose forms are in docs/mpegts-out.md. passphrase is for an SRT URL that has none.
+// Errors never quote a passphrase or a stream id.
+func Open(output, passphrase string, log *slog.Logger) (Destination, error) {
+	if strings.HasSuffix(output, ".ts") && !strings.Contains(output, "://") {
+		// A recorder that restarts must not wipe its recording.
+		f, err := os.OpenFile(output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+		return file{f}, err
+	}
+	u, query, err := ingest.ParseURL(output, "interface", "ttl")
+	switch {
+	case errors.Is(err, ingest.ErrNoURL), err == nil && u.Scheme == "rtp":
+		return nil, errors.New("want srt://HOST:PORT, udp://HOST:PORT or a file that ends in .ts")
+	case err != nil:
+		return nil, err
+	case u.Scheme == "udp":
+		return openUDP(u.Host, query, log)
+	}
+	query.Set("passphrase", cmp.Or(query.Get("passphrase"), passphrase))
+	return openSRT(u.Host, query, log)
+}
+
+type file struct{ f *os.File }
+
+func (f file) send(b []byte) error {
+	_, err := f.f.Write(b)
+	return err
+}
+
+func (file) every() time.Duration { return 100 * time.Millisecond }
+func (file) receivers() int       { return 1 }
+func (f file) Close()             { f.f.Close() }
+
+// udp's socket is not connected, so a receiver that is down costs no datagram after it returns.
+type udp struct {
+	conn       *net.UDPConn
+	to         *net.UDPAddr
+	log        *slog.Logger
+	complaints rate.Sometimes
+}
+
+func openUDP(address string, query url.Values, log *slog.Logger) (Destination, error) {
+	to, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	if to.IP == nil || to.IP.IsUnspecified() || to.Port == 0 {
+		return nil, errors.New("udp:// needs the receiver's host and port")
+	}
+	if len(query) > 0 && !to.IP.IsMulticast() {
+		return nil, errors.New("interface= and ttl= are for a multicast group")
+	}
+	ttl, err := strconv.ParseUint(cmp.Or(query.Get("ttl"), "16"), 10, 8)
+	if err != nil {
+		return nil, errors.New("ttl= is from 0 to 255")
+	}
+	var device *net.Interface
+	if name := query.Get("interface"); name != "" {
+		if device, err = net.InterfaceByName(name); err != nil {
+			return nil, fmt.Errorf("interface=%s: %w", name, err)
+		}
+	}
+	network := "udp6"
+	if to.IP.To4() != nil {
+		network = "udp4"
+	}
+	conn, err := net.ListenUDP(network, nil)
+	if err != nil {
+		return nil, err
+	}
+	if v4, v6 := ipv4.NewPacketConn(conn), ipv6.NewPacketConn(conn); to.IP.IsMulticast() && network == "udp4" {
+		err = errors.Join(v4.SetMulticastTTL(int(ttl)), v4.SetMulticastInterface(device))
+	} else if to.IP.IsMulticast() {
+		err = errors.Join(v6.SetMulticastHopLimit(int(ttl)), v6.SetMulticastInterface(device))
+	}
+	return &udp{conn: conn, to: to, log: log, complaints: rate.Sometimes{Interval: warnEvery}}, err
+}
+
+func (u *udp) send(b []byte) error {
+	for datagram := range slices.Chunk(b, datagramSize) {
+		if _, err := u.conn.WriteToUDP(datagram, u.to); err != nil {
+			u.complaints.Do(func() { u.log.Warn("cannot send; still trying", "error", err) })
+		}
+	}
+	return nil
+}
+
+func (*udp) every() time.Duration { return 10 * time.Millisecond }
+func (*udp) receivers() int       { return 1 }
+func (u *udp) Close()             { u.conn.Close() }

@@ -1,0 +1,119 @@
+package tsout
+
+import (
+	"context"
+	"log/slog"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+
+	"github.com/hitless/hitless/internal/clients/ingest"
+)
+
+// maxReceivers bounds a listener's. Each costs the programme's whole rate.
+const maxReceivers = 16
+
+// srtOutput sends to each receiver from when it connects. A write never blocks, and one that fails ends that receiver alone.
+type srtOutput struct {
+	end  *ingest.SRTEnd
+	log  *slog.Logger
+	stop context.CancelFunc
+	lost chan struct{} // tells a caller to call again
+
+	mu    sync.Mutex
+	conns []srt.Conn
+}
+
+func openSRT(address string, query url.Values, log *slog.Logger) (Destination, error) {
+	end, err := ingest.OpenSRT(address, query, "receiver", log)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	o := &srtOutput{end: end, log: log, stop: stop, lost: make(chan struct{}, 1)}
+	if end.Listener == nil {
+		go o.call(ctx)
+	} else {
+		go o.listen()
+	}
+	return o, nil
+}
+
+func (o *srtOutput) call(ctx context.Context) {
+	for {
+		conn, err := o.end.Call(ctx)
+		if err != nil {
+			return
+		}
+		o.add(conn)
+		select {
+		case <-o.lost:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (o *srtOutput) listen() {
+	for {
+		req, err := o.end.Caller()
+		if err != nil {
+			return
+		}
+		if o.receivers() == maxReceivers {
+			req.Reject(srt.REJX_OVERLOAD)
+		} else if conn, err := req.Accept(); err == nil {
+			o.log.Info("a receiver has connected", "remote", conn.RemoteAddr().String())
+			o.add(conn)
+		}
+	}
+}
+
+func (o *srtOutput) add(conn srt.Conn) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.conns = append(o.conns, conn)
+}
+
+func (o *srtOutput) send(b []byte) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.conns = slices.DeleteFunc(o.conns, func(conn srt.Conn) bool {
+		for datagram := range slices.Chunk(b, datagramSize) {
+			if _, err := conn.Write(datagram); err != nil {
+				o.log.Warn("a receiver has gone", "remote", conn.RemoteAddr().String(), "why", conn.CloseReason())
+				go conn.Close()
+				select {
+				case o.lost <- struct{}{}:
+				default:
+				}
+				return true
+			}
+		}
+		return false
+	})
+	return nil
+}
+
+// every is the library's own tick.
+func (*srtOutput) every() time.Duration { return 10 * time.Millisecond }
+
+func (o *srtOutput) receivers() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.conns)
+}
+
+func (o *srtOutput) Close() {
+	o.stop()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, conn := range o.conns {
+		conn.Close()
+	}
+	if o.end.Listener != nil {
+		o.end.Listener.Close()
+	}
+}
