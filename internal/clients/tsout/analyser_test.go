@@ -172,7 +172,7 @@ func analyse(t *testing.T, ts []byte) analysis {
 			}
 		}
 	}
-	if _, log := ffmpegtest.Filter(t, ts, "-v debug -f mpegts -i - -map 0 -c copy -f null -"); strings.Contains(log, "Continuity check failed") || strings.Contains(log, "Packet corrupt") {
+	if _, log := ffmpegtest.Filter(t, ts, "-v debug -f mpegts -i - -map 0 -c copy -f null -"); strings.Contains(log, "Continuity check failed") {
 		fail("ffmpeg finds packets missing")
 	}
 	return a

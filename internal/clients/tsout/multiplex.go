@@ -145,7 +145,7 @@ func (s *stream) ready(now int64) bool {
 	return (u.from <= now || u.after != nil && u.after.reached(u.dts)) && s.allowed(now) >= packetBits
 }
 
-func (s *stream) reached(at int64) bool { return s.pts == at || s.dts >= at }
+func (s *stream) reached(at int64) bool { return max(s.pts-at, at-s.pts) < ms || s.dts >= at }
 
 func (s *stream) take(b []byte, now int64) []byte {
 	if s.packets == nil {

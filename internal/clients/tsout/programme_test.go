@@ -45,9 +45,9 @@ func TestFFmpegDecodesEachCodec(t *testing.T) {
 			a := analyse(t, s.ts)
 			want(t, "maps", a.maps, []string{streams})
 			want(t, "pictures", pictures(t, s.ts), pictures(t, c.movie))
-			_, log := ffmpegtest.Filter(t, s.ts, "-v verbose -i - -map 0:a -f null -")
+			_, log := ffmpegtest.Filter(t, s.ts, "-v verbose -xerror -i - -map 0:a -f null -")
 			for i, name := range c.names[1:] {
-				if found := fmt.Sprintf(`(?s)\[%#x\]\(%s\): Audio.*#0:%d \(audio\).* %d frames decoded; 0 decode errors`, firstSoundPID+i, []string{"eng", "deu"}[i], i+1, len(c.samples[name])); !regexp.MustCompile(found).MatchString(log) {
+				if found := fmt.Sprintf(`(?s)\[%#x\]\(%s\): Audio.*#0:%d \(audio\).* %d frames decoded `, firstSoundPID+i, []string{"eng", "deu"}[i], i+1, len(c.samples[name])); !regexp.MustCompile(found).MatchString(log) {
 					t.Errorf("ffmpeg's log lacks %s:\n%s", found, log)
 				}
 			}
@@ -130,7 +130,7 @@ func TestCuesKeepTheirPictures(t *testing.T) {
 	for i, seen := range a.cues {
 		cue, err := scte35.Parse(seen.section)
 		must(t, err)
-		splice, picture := seen.afterPicture, a.frames[picturePID][[]int{12, 63, 110}[i]].pts
+		splice, picture := seen.afterPicture, a.frames[picturePID][[]int{12, 63, 110}[cue.Events[0].ID.Number-1]].pts
 		if cue.Timed {
 			if splice = float64(cue.Time) / second; picture-seen.at < 3.5 {
 				t.Errorf("cue %d gives %.1f s of notice", i, picture-seen.at)
@@ -206,7 +206,7 @@ func TestTracksThatComeLateJoinTheMap(t *testing.T) {
 	radio.names, radio.list = c.names[1:2], &catalog.Catalog{Audio: c.list.Audio}
 	a := analyse(t, broadcast(t, Config{}, func(s *studio) {
 		s.list(&radio)
-		s.play(&radio, 0, 1, 2)
+		s.play(&radio, 0, 0, 2)
 		s.list(c)
 		s.play(c, 0, 2, 4)
 	}).ts)

@@ -11,7 +11,7 @@ const (
 	// slack is how long before its time a picture is planned to be whole. Sound goes first, and a new rate waits for a PCR.
 	slack = 100 * ms
 	// headroom spares a rate that has had to rise from rising again soon.
-	headroom = 1.25
+	headroom = 1.125
 	rateStep = 100_000
 )
 

@@ -3,8 +3,6 @@ package tsout
 import (
 	"bytes"
 	"context"
-	"errors"
-	"io"
 	"log/slog"
 	"slices"
 	"testing"
@@ -22,7 +20,7 @@ const (
 	x265  = "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=25:min-keyint=25:open-gop=0:pools=none "
 	plain = x264 + "-c:a aac "
 	// epoch is a channel's time, five seconds before MPEG's 33 bits wrap.
-	epoch = 9*(1<<33)*time.Millisecond/90 - 5*time.Second
+	epoch = 858_988 * time.Second
 )
 
 // A clip is a picture, an English sound and a German one, in groups of a second.
@@ -38,25 +36,18 @@ func encode(t testing.TB, seconds, options string) *clip {
 	c := &clip{list: new(catalog.Catalog), samples: map[string][]fmp4.Sample{}}
 	c.movie = ffmpegtest.Output(t, "-f lavfi -i testsrc2=s=160x90:r=25 -f lavfi -i sine=r=48000 -map 0 -map 1 -map 1 -t "+seconds+" "+options+
 		" -metadata:s:a:0 language=eng -metadata:s:a:1 language=deu -f mp4 -movflags frag_keyframe+empty_moov+delay_moov+default_base_moof -")
-	r, err := fmp4.NewReader(bytes.NewReader(c.movie))
+	fragments := bytes.Index(c.movie, []byte("moof")) - 4
+	tracks, err := fmp4.ParseInit(c.movie[:fragments])
 	must(t, err)
-	names := map[uint32]string{}
-	for _, track := range r.Tracks {
-		names[track.ID], err = c.list.Add(track, 0)
+	samples, err := fmp4.ParseFragments(c.movie[fragments:], tracks...)
+	must(t, err)
+	for _, track := range tracks {
+		name, err := c.list.Add(track, 0)
 		must(t, err)
-		c.names = append(c.names, names[track.ID])
+		c.names, c.samples[name] = append(c.names, name), slices.DeleteFunc(slices.Clone(samples), func(s fmp4.Sample) bool { return s.Track != track })
 	}
 	c.list.AddCues()
-	for {
-		samples, err := r.Next()
-		if errors.Is(err, io.EOF) {
-			return c
-		}
-		must(t, err)
-		for _, s := range samples {
-			c.samples[names[s.Track.ID]] = append(c.samples[names[s.Track.ID]], s)
-		}
-	}
+	return c
 }
 
 func must(t testing.TB, err error) {
