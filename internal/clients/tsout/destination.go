@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"net/url"
 	"os"
 	"slices"
@@ -15,9 +16,9 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
-	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/clients/ingest"
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // A Destination takes a programme's datagrams.
@@ -45,7 +46,7 @@ func Open(output, passphrase string, log *slog.Logger) (Destination, error) {
 	case err != nil:
 		return nil, err
 	case u.Scheme == "udp":
-		return openUDP(u.Host, query, log)
+		return openUDP(u.Host, query)
 	}
 	query.Set("passphrase", cmp.Or(query.Get("passphrase"), passphrase))
 	return openSRT(u.Host, query, log)
@@ -64,13 +65,11 @@ func (f file) Close()             { f.f.Close() }
 
 // udp's socket is not connected, so a receiver that is down costs no datagram after it returns.
 type udp struct {
-	conn       *net.UDPConn
-	to         *net.UDPAddr
-	log        *slog.Logger
-	complaints rate.Sometimes
+	port socket.Port
+	to   netip.AddrPort
 }
 
-func openUDP(address string, query url.Values, log *slog.Logger) (Destination, error) {
+func openUDP(address string, query url.Values) (Destination, error) {
 	to, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
 		return nil, err
@@ -90,6 +89,10 @@ func openUDP(address string, query url.Values, log *slog.Logger) (Destination, e
 		if device, err = net.InterfaceByName(name); err != nil {
 			return nil, fmt.Errorf("interface=%s: %w", name, err)
 		}
+	} else if route, err := net.DialUDP("udp", nil, to); err != nil { // sending would not say so
+		return nil, err
+	} else {
+		route.Close()
 	}
 	network := "udp6"
 	if to.IP.To4() != nil {
@@ -104,18 +107,23 @@ func openUDP(address string, query url.Values, log *slog.Logger) (Destination, e
 	} else if to.IP.IsMulticast() {
 		err = errors.Join(v6.SetMulticastHopLimit(int(ttl)), v6.SetMulticastInterface(device))
 	}
-	return &udp{conn: conn, to: to, log: log, complaints: rate.Sometimes{Interval: warnEvery}}, err
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	port, err := socket.NewPort(conn)
+	return udp{port, netip.AddrPortFrom(to.AddrPort().Addr().Unmap(), to.AddrPort().Port())}, err
 }
 
-func (u *udp) send(b []byte) error {
-	for datagram := range slices.Chunk(b, datagramSize) {
-		if _, err := u.conn.WriteToUDP(datagram, u.to); err != nil {
-			u.complaints.Do(func() { u.log.Warn("cannot send; still trying", "error", err) })
-		}
+func (u udp) send(b []byte) error {
+	const atOnce = 48 // the kernel cuts up at most 64 KiB
+	for run := range slices.Chunk(b, atOnce*datagramSize) {
+		u.port.Send(socket.Datagram{Bytes: run, Remote: u.to}, datagramSize)
 	}
 	return nil
 }
 
-func (*udp) every() time.Duration { return 10 * time.Millisecond }
-func (*udp) receivers() int       { return 1 }
-func (u *udp) Close()             { u.conn.Close() }
+// every is long because waking costs more than sending.
+func (udp) every() time.Duration { return 20 * time.Millisecond }
+func (udp) receivers() int       { return 1 }
+func (u udp) Close()             { u.port.Close() }

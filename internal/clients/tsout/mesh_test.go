@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/cuetest"
 	"github.com/hitless/hitless/internal/check/localmesh"
@@ -28,6 +30,13 @@ func TestAChannelComesBackWholeThroughFaults(t *testing.T) {
 	const seconds, firstChecked, lastChecked = 22, 6 * 25, 18 * 25
 	m, c := meshtest.Start(t, "in-edge1 in-edge2 back"), encode(t, "22", plain)
 	c.subtitle(fmp4.Subtitle{Name: "deu", At: 8500 * time.Millisecond, Text: "Grüße"}, fmp4.Subtitle{Name: "deu", At: 14 * time.Second, Text: "Tschüß"})
+	for i, picture := range c.samples["video"] {
+		units := fmp4.SplitUnits(picture.Data)
+		caption := append([]byte("\x06\x04\x0e\xb5\x00\x31GA94\x03\xc1\xff\xfc"), 'A'+byte(i%26), 0x80, 0xff, 0x80)
+		data, err := h264.AVCC(slices.Insert(units, len(units)-1, caption)).Marshal()
+		must(t, err)
+		c.samples["video"][i].Data = data
+	}
 	address := func() string {
 		addr, claim, err := localmesh.ReserveAddr()
 		must(t, err)
@@ -101,12 +110,12 @@ func TestAChannelComesBackWholeThroughFaults(t *testing.T) {
 	}()
 	defer func() { <-done }()
 
-	// A picture is known by its last unit, and a block of sound by its bytes.
+	// A picture is known by its captions and its slice, and a block of sound by its bytes.
 	var texts []string
 	comeBack := func(track, original string, from, to int) map[int]time.Duration {
 		body := func(s fmp4.Sample) []byte {
 			if units := fmp4.SplitUnits(s.Data); original == "video" {
-				return units[len(units)-1]
+				return slices.Concat(units[len(units)-2:]...)
 			}
 			return s.Data
 		}

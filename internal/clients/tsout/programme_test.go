@@ -91,6 +91,28 @@ func TestTheProgrammeIsSteadyThroughFaults(t *testing.T) {
 	}
 }
 
+// Most of the delay that a stall adds is given up, so that the queue stays bounded.
+func TestAnOutputThatIsHeldUpGoesOn(t *testing.T) {
+	c := encode(t, "16", plain)
+	s := broadcast(t, Config{}, func(s *studio) {
+		s.list(c)
+		s.play(c, epoch, 0, 4)
+		s.stall.Store(int64(6 * time.Second))
+		s.play(c, epoch, 4, 16)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if waiting := duration(s.times.end - s.mux.now); waiting > 7*time.Second {
+			t.Errorf("%v of media is waiting", waiting)
+		}
+	})
+	a := analyse(t, s.ts)
+	if n := len(a.frames[picturePID]); n < 10*25 || n%25 != 0 {
+		t.Errorf("%d pictures", n)
+	}
+	last := func(pid int) float64 { return a.frames[pid][len(a.frames[pid])-1].pts }
+	want(t, "in step", math.Abs(last(picturePID)-last(firstSoundPID)) < 0.1, true)
+}
+
 func TestTheRateRisesUnlessItIsSet(t *testing.T) {
 	quiet, busy := encode(t, "6", plain), encode(t, "6", plain+"-vf noise=alls=60:allf=t -b:v 3M")
 	story := func(s *studio) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -99,10 +100,12 @@ type studio struct {
 	t     *testing.T
 	ts    []byte
 	start time.Time
+	stall atomic.Int64 // how long the next write takes
 	pass  func([]byte) // if set, it takes the output
 }
 
 func (s *studio) send(b []byte) error {
+	time.Sleep(time.Duration(s.stall.Swap(0)))
 	if s.pass != nil {
 		s.pass(b)
 	} else {
