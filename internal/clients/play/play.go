@@ -85,11 +85,13 @@ func (p *Player) Run(ctx context.Context) error {
 				noCatalog = time.After(catalogWait)
 			}
 		case <-noCatalog:
-			if p.output == nil && !p.Lines && !slices.ContainsFunc(p.held, isNotMP4) {
+			switch {
+			case p.output != nil:
+			case !p.Lines && !slices.ContainsFunc(p.held, isNotMP4):
 				p.held, noCatalog = nil, nil // text would ruin the pipe; the catalog must be on its way
-			} else if p.output == nil && p.Sink != nil {
+			case p.Sink != nil:
 				err = errors.New("the channel has no catalog, and is not MP4")
-			} else if p.output == nil {
+			default:
 				err = p.start(ctx, lines{p.Out}, guess)
 			}
 		case <-ctx.Done():

@@ -139,7 +139,8 @@ func analyse(t *testing.T, ts []byte) analysis {
 				a.cues = append(a.cues, c)
 			} else if pid == mapPID && int(section[5]) != version {
 				version = int(section[5])
-				d, err := astits.NewDemuxer(t.Context(), bytes.NewReader(slices.Concat(lastOn(packets[:i], 0), p)), astits.DemuxerOptPacketSize(188)), error(nil)
+				d := astits.NewDemuxer(t.Context(), bytes.NewReader(slices.Concat(lastOn(packets[:i], 0), p)), astits.DemuxerOptPacketSize(188))
+				var err error
 				var data *astits.DemuxerData
 				for data == nil || data.PMT == nil {
 					if data, err = d.NextData(); err != nil {

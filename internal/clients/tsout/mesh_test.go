@@ -108,7 +108,7 @@ func TestAChannelComesBackWholeThroughFaults(t *testing.T) {
 			return nil
 		})
 	}()
-	defer func() { <-done }()
+	defer func() { want(t, "the feed's end", <-done, nil) }()
 
 	// A picture is known by its captions and its slice, and a block of sound by its bytes.
 	var texts []string

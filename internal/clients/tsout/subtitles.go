@@ -64,7 +64,7 @@ func (s *subtitles) place(g *client.Group, shift, start, end int64) {
 	var changes []change
 	for _, f := range g.Frames {
 		for _, sub := range fmp4.SubtitlesOf(f.Payload) {
-			changes = append(changes, change{sub, min(max(int64(mpegClock.Ticks(sub.At))+shift, start), end+second)})
+			changes = append(changes, change{sub, min(max(mpegClock.Ticks(sub.At)+shift, start), end+second)})
 		}
 	}
 	for _, name := range s.names {

@@ -19,7 +19,10 @@ import (
 )
 
 // The limits of a programme's rate, in bits a second.
-const MinRate, MaxRate = 200_000, 200_000_000
+const (
+	MinRate = 200_000
+	MaxRate = 200_000_000
+)
 
 const (
 	// Times are in ticks of MPEG's 90 kHz.
