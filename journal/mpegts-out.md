@@ -31,6 +31,8 @@ A channel of 6 Mbit/s ran for 85 s through a source's crash, a relay's crash, 17
 | Continuity errors | 0 | 0 |
 | Pictures begin before their decode time by | 471-700 ms | 476-700 ms |
 
+Another run went through `renumbered` with no hole between pictures, and then to `ended`.
+
 ## Cost
 
 The aim was 3% of a core for 6 Mbit/s. These ran side by side for 20 s, on 32 cores with a load average near 60.
