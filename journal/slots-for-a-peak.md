@@ -24,7 +24,7 @@ The first schedule now follows the bitrate too. It had kept each group's size at
 | 15 | 76 ms | 186 ms | 0 |
 | 30 | 362 ms | 750 ms | 150 ms |
 
-**Open.** The ends of groups of 16 kB or less are never held, so a picture that is still at 64 kbit/s or less is not covered. Nor is all of a rise of over eightfold, or to far over 3 Mbit/s. All of these are covered if the edge saw the higher bitrate in the last 15 minutes.
+**Open for the libraries before [the fixed age](fixed-age.md).** The ends of groups of 16 kB or less are never held, so a picture that is still at 64 kbit/s or less is not covered. Nor is all of a rise of over eightfold, or to far over 3 Mbit/s. All of these are covered if the edge saw the higher bitrate in the last 15 minutes.
 Holding those ends too left 11 of 37 freezing, where 12 had. Allowing as well for any rise up to 3 Mbit/s cured it, but gives every thin channel a second write and the longest holds. Neither was kept.
 A catalog's `bitrate` would be better than this guess, but admission does not see catalogs.
 

@@ -32,6 +32,6 @@ These are 15 runs in virtual time, with 74 viewers on an edge for 74, speeds of 
 
 The right date alone left the last case as it is in the table, so that one needed the second span. Dating a fault by a count of frames alone failed a test whose source sends one late frame and dies, so timestamps must show the delay too.
 
-**Open.** A source that falls to half its speed or less in the last fifth of a group is left about 100 ms later than one that stalls. 3 or 4 of 74 then freeze, for under 100 ms.
+**Mended by [the fixed age](../fixed-age.md).** A source that falls to half its speed or less in the last fifth of a group is left about 100 ms later than one that stalls. 3 or 4 of 74 then freeze, for under 100 ms.
 
-**Tests.** `TestAFullEdgeLeavesASlowSourceInTime` and `TestAFullEdgeOutlastsEveryFaultOfASource`, in `internal/check/world`. The second marks what is open.
+**Tests.** `TestAFullEdgeLeavesASlowSourceInTime` and `TestAFullEdgeOutlastsEveryFaultOfASource`, in `internal/check/world`.

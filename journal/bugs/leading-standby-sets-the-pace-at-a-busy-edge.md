@@ -6,4 +6,6 @@
 
 **Cause.** `Turn.hold` adds the lead only up to `ResumeWithin` less the period, which is 750 ms with groups of 2 s. `room.Hold` has the same limit, so a viewer whose hold is full gets nothing added. On a thin channel most holds are.
 
+**Mended for the libraries** by [the fixed age](../fixed-age.md), which goes by the earlier source. It is open for stock viewers.
+
 **Test.** None: seen on real processes.

@@ -83,3 +83,5 @@ These are the viewers of 32 who froze, with four tracks on 5 Mbit/s, in virtual 
 Neither was kept.
 
 Nor was a quicker move. With a spare connection for every viewer, and with an earlier question too, 46 of 48 froze at the pause at 90%, as without them. The longest gap went from 3,286 to 3,281 ms, in six seeds.
+
+[The fixed age](../fixed-age.md) has since ended those freezes, and `TestViewersOnPoorLinesAreUnharmed` has no mark.

@@ -53,3 +53,13 @@ func TestViewersWaitForTheirSecondCopiesWhereTheyAre(t *testing.T) {
 		}
 	})
 }
+
+// The promise's clock starts at the last frame of the group before, and so must the age.
+func TestFewFramesASecondResumeInTime(t *testing.T) {
+	t.Parallel()
+	for _, position := range []int{0, 80, 95} {
+		c := brief(0, "kill", position, newsViewers+"count: 10, join: 1s..8s")
+		c.edits = []string{"frames: 20", "frames: 4"}
+		sweep(t, fmt.Sprint(position), c.run(t), 1, "", unharmed)
+	}
+}
