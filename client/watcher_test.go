@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,7 @@ func (w *world) viewThrough(cfg client.WatcherConfig, track string, opts client.
 
 func (v *viewing) subscribe(channel, track string, opts client.SubscribeOptions) {
 	var err error
-	opts.Age = client.AtOnce // so that the story and the lateness are those of arrival
+	opts.Age = cmp.Or(opts.Age, client.AtOnce) // so that the story and the lateness are those of arrival
 	if v.sub, err = v.Subscribe(channel, track, opts); err != nil {
 		v.w.t.Fatal(err)
 	}

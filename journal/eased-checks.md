@@ -1,8 +1,53 @@
 # Were the checks eased?
 
-A model that wrote none of the changes read every test, judge and scenario that has changed since dcde4000, and the excuses of the drill's judge.
+## Since c47ae07b
 
-## Tests whose expectation changed
+A model that wrote none of the changes read every test, judge, scenario and rig that has changed or gone, and each new mark. Those not listed here are as strict or stricter.
+
+### Eased without cause, and made strict again
+
+| Check | Change | Now |
+|---|---|---|
+| The rig of package `client` | Every viewer asked for its groups at once, so no test there judged P2 or P3 at the default age. | `held_promises_test.go` judges both at the default age. |
+| The drill's lateness | A stall of the load while a group was only being held set its lateness aside. | Only a stall before its arrival does. |
+
+### Eased, with a cost to users
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestOnlyAGroupThatLostPicturesIsDropped`, `TestAReceiverDropsTheGroupsThatItsFeedDamaged` | Their losses are now marked, or the rate is declared. Without that, five of the first test's losses pass for whole. | It follows the rule that only proof drops the last copy. That goes beyond a group's end: outside H.264, an unmarked gap in its middle is published too. |
+| `TestReceiversAgreeAfterASplice` and two like it | The receiver that starts later is told of its partner's numbers. Without that it counts one lower after four of the six splices. | A cost of losing no picture at a splice, since numbers then drift from times. `test/feeds` still demands that one beyond a cut joins its partner. |
+| `TestTheFirstGroupAfterASpliceBackwardsIsSentAsItIsMade` | It bounded a group's start at 0.1 s. Its successor bounds the end, and demands every picture. | Stricter for whole groups. Early frames are now held for up to 0.84 s there. |
+| `TestATakenSourceThatKeepsStallingDoesNotOscillate` | A taken source that stalled every 18 s stayed off the air. Viewers now return to it each time, and only one that fails within 7 s is held off. | It follows the rule that a taken source which works is served. |
+| `TestAFailoverBetweenEncodersThatShareNoClockSkipsNothing` | Deleted, with its mark. | No picture may come twice, so such a failover may skip. `two_encoders_test.go` bounds that. |
+| The player's tests | The delay is 3.9 s. A group that outlasts the buffer is tested early, before the delay has grown. | It follows the fixed age. Failovers of 1.75 s must now be hidden, up from 0.9 s. |
+| Crowds in virtual time | Their library viewers all hold their own groups. | No crowd tests the relay's hold for libraries of c47ae07b. The cursor's sweep and the test of two releases do. |
+
+### Changed, and as strict
+
+| Check | Verdict |
+|---|---|
+| Freezes, skips and promises under the fixed age | Still judged at the application, and lateness at arrival. As before, the first group does not set the judge's player's clock. A player whose clock it does set gains nothing from the hold. |
+| Seconds in which a host withheld a third of the cores | The limit of 2% stands, harm that is set aside makes a run inconclusive, and raw counts are printed. The brake on dials acts only after a stall, and excuses nothing. |
+| The stock viewer's wait for its readers | It excuses no group. A late one is still judged by its age, and in the order of its own connection. |
+| `scripts/test` | It has every earlier stage, with the same skips. A stage with no verdict fails the run, and so did a planted failure. |
+| Tests of mesh protocol 5, and of a mover's stated pace | Each deleted one needed that protocol, or a statement that libraries no longer make. |
+| The three tests of a false `ended` | Each demanded what no relay could know, and now supplies the fact: a process, or a group's number. A stock viewer that names no group can still get an earlier programme's end. |
+| The retired key's test | It now follows the runbook, and also demands that the source is closed. |
+| `TestAChannelEndsWhileARelayThatDrainedIsAway`, `TestAListedPairEndsWithinTwoSeconds…` | A false `ended` is worse than none. The first is kept for a listed channel, and the second begins after a relay's first 45 s, with the same limits. |
+| `TestASegmentsURLHasTheSameBytesAtEveryRelay` | It asks five relays for every URL that any leads to. The fixture follows one redirect, as players do. |
+| Slow lines | The judge now counts their groups. One case demanded the impossible of a stock viewer, and now demands no stale group, beside two new ones that demand 90. |
+| Events | `renumbered` is now a breach, numbers must rise, and the excuse for overtaken captions is gone. |
+| `TestViewersDoNotFailBackToAnotherFeed` | It is kept for sources of one cost. From a costlier one they must now return. |
+| The rig of package `core` | A story's repeated reconnections are one process, and so start no contest. `shared_name_test.go` has the rivals. |
+| The simulator's finale | Other channels' finishes get 20 ms to leave an ingress that may then crash. No relay could know of them otherwise, and every viewer must still be told. |
+| New marks in the simulator | Each of the four fails in the same way on c47ae07b. |
+
+## Before c47ae07b
+
+A model that wrote none of the changes read every test, judge and scenario that changed between dcde4000 and c47ae07b, and the excuses of the drill's judge.
+
+### Tests whose expectation changed
 
 | Test | Change | Verdict |
 |---|---|---|
@@ -15,7 +60,7 @@ A model that wrote none of the changes read every test, judge and scenario that 
 
 The rest are as strict or stricter. The eight drills that were held only to the promises now also have a bound on their freezes and hits, and may skip nothing.
 
-## The judge's excuses
+### The judge's excuses
 
 Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 narrow seeds of the simulator.
 
@@ -32,7 +77,7 @@ Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 na
 | A group is owed only if its path was up when it began | 1 | Lenient by up to a group after a heal or a start. |
 | `stranded`, `cutShort` | Read only | They excuse a stock viewer whose one relay is dead. `cutShort` forgives a whole burst. |
 
-## Tries at the remaining gaps
+### Tries at the remaining gaps
 
 | Gap | Try | Result |
 |---|---|---|
@@ -42,7 +87,7 @@ Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 na
 | A marked test that may pass | `scripts/test` now names each that did | Ten in one run and eleven in another. |
 | A relay that exited with 1 as it started | 500 starts and kills on the same ports, on busy cores | None exited. The drill and the test meshes keep the log of one that does. |
 
-## Later tries
+### Later tries
 
 | Gap | Change | Result |
 |---|---|---|

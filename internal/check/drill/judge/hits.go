@@ -155,8 +155,10 @@ func (t *trial) outcomes() (outcomes []outcome) {
 			offset := e.At - time.Duration(group)*t.Channel.Group
 			o.at, o.late, o.gap, o.froze = e.At, e.Arrived()-o.due, e.At-t.deliveries[i-1].At, offset > earliest+playerMargin
 			o.raw = o.late + t.sendTime(relay)
-			waited := min(o.due, e.At) - inFlight
-			o.aside = t.ranLate(waited, e.At) && (!o.froze || t.explains(offset-earliest-playerMargin, waited, e.At))
+			waited := min(o.due, e.Arrived()) - inFlight
+			if o.aside = t.ranLate(waited, e.Arrived()); o.froze {
+				o.aside = t.ranLate(waited, e.At) && t.explains(offset-earliest-playerMargin, waited, e.At)
+			}
 			if o.pace = pace; offset < earliest {
 				earliest, pace = offset, e
 			}
