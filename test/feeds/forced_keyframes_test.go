@@ -203,3 +203,17 @@ func TestACuedBreakInAFeedWithSceneCutsCostsNothing(t *testing.T) {
 		}
 	})
 }
+
+// The first two are held until their boundaries, at both sources.
+func TestSceneCutsChangeNoSource(t *testing.T) {
+	each(t, []time.Duration{440 * ms, 720 * ms, 1400 * ms}, func(st *station, at time.Duration) {
+		st.drift(-100 * ms)
+		for range 4 {
+			st.play(at)
+			st.encoder.sceneCut = true
+			st.play(4*s - at)
+		}
+		st.wantEverythingAfter(0)
+		st.viewer.wantOnly("main", 6*s)
+	})
+}
