@@ -217,3 +217,51 @@ func TestSceneCutsChangeNoSource(t *testing.T) {
 		st.viewer.wantOnly("main", 6*s)
 	})
 }
+
+// The standby has another encoder, whose keyframes don't move. Either may have started first.
+func TestAStandbyOnAnotherClockKeepsUpWithNumbersThatDrift(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{4400 * ms, 4960 * ms, 5600 * ms, 4320 * ms} {
+		for _, wait := range []time.Duration{300 * ms, 2500 * ms, 9 * s} {
+			for _, senior := range []bool{false, true} {
+				t.Run(fmt.Sprint(lasts, " ", wait, " ", senior), func(t *testing.T) {
+					t.Parallel()
+					onAir(t, pal, usualStart, func(st *station) {
+						joiner := map[bool]*receiver{false: st.backup, true: st.main}[senior]
+						joiner.kill()
+						st.play(2600 * ms)
+						joiner.startOwnEncoder(fromStart)
+						st.viewer.excuse(0, st.now()+30*s)
+						st.play(30 * s)
+						from := st.now()
+						for range 8 {
+							st.play(lasts)
+							st.main.encoder.forceKeyframe()
+						}
+						st.play(wait)
+						st.viewer.wantOnly("main", from)
+						st.main.kill()
+						st.viewer.excuse(st.now()-3*s, st.now()+2*s)  // the group that it cut, and the rest of the standby's
+						st.viewer.excuse(st.now(), st.now()-wait+5*s) // until word of the last move has reached that
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestATakeOutlastsBreaks(t *testing.T) {
+	each(t, []time.Duration{-300 * ms, 0, 300 * ms}, func(st *station, lag time.Duration) {
+		st.drift(lag)
+		taken := st.take("backup")
+		st.play(8 * s)
+		st.must(<-taken)
+		from := st.now()
+		for _, into := range []time.Duration{1160 * ms, 120 * ms, s, 320 * ms, 400 * ms, 1880 * ms, 600 * ms} {
+			st.play(4*s + into)
+			st.encoder.forceKeyframe()
+		}
+		st.wantEverythingAfter(6 * s)
+		st.viewer.wantOnly("backup", from)
+	})
+}

@@ -111,8 +111,8 @@ func (s *Source) move(by time.Duration) error {
 		s.recount(by)
 	}
 	if !s.times.cut {
-		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 {
-			s.cutter.keys = []time.Duration{lead.start + by} // so the next group need not wait for a second keyframe
+		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 && by.Abs() > estimateError {
+			s.cutter.keys = []time.Duration{lead.start + by} // viewers could use none of its groups, so the next must not wait
 		}
 		s.sound = nil
 		return nil
@@ -160,6 +160,7 @@ func (s *Source) restartCutter() {
 		s.cutter.spliced = s.times.spliced
 		s.cutter.earlier = func() count { return before }
 	}
+	s.cutter.rival = s.times.rival
 	for _, t := range s.tracks {
 		s.cutter.AddTrack(t.input, t.out.name, t.nextTurn())
 		now, was := s.cutter.tracks[t.input.ID], old.tracks[t.input.ID]

@@ -105,14 +105,39 @@ func (c *Cutter) followPartner(t *track, key fmp4.Sample) {
 	if t.seq < 0 || (pts-c.grid.boundary(next)).Abs() > tolerance(t.frame, c.length) || pts-t.lastKey <= sceneCutFrames*t.frame {
 		return
 	}
-	own, known := c.startNear(c.Partner().Timestamp, media.Mark{Seq: media.Seq(next), Timestamp: key.Track.Time(key.DTS)})
-	if !known {
-		return
+	begins, n := media.Mark{Seq: media.Seq(next), Timestamp: key.Track.Time(key.DTS)}, int64(0)
+	if own, known := c.startNear(c.Partner().Timestamp, begins); known {
+		n = c.groupsBehind(int64(own.Seq), own.Timestamp)
 	}
-	if n := c.groupsBehind(int64(own.Seq), own.Timestamp); n > 0 {
+	if n = max(n, c.groupsOutrun(t, begins)); n > 0 {
 		c.wander.unsure = false
 		c.renumber(grid{c.grid.seq + n, c.grid.start, c.length}, n, pts)
 	}
+}
+
+// groupsOutrun returns by how many numbers a partner with other keyframes has drifted ahead. Edges would take this source for late, unless it
+// keeps within a group. One whose own keyframes move is likelier to be on the air, so it is slower to leave out a number.
+func (c *Cutter) groupsOutrun(t *track, next media.Mark) int64 {
+	theirs, live := c.rival()
+	at := theirs.Timestamp
+	if live {
+		at = max(at, next.Timestamp-wordDelay) // it would have said so by now, if its keyframes had moved before then
+	}
+	i := slices.IndexFunc(c.starts, func(own media.Mark) bool { return own.Timestamp > at+maxReorder })
+	if i < 0 {
+		i = len(c.starts)
+	}
+	if i == 0 || at > next.Timestamp || theirs == (media.Mark{}) {
+		return 0
+	}
+	lead, allowed := theirs.Lead(c.starts[i-1], c.length), c.length*3/5
+	if t.beat.moves > 0 {
+		allowed = c.length * 3 / 4
+	}
+	if lead <= allowed || !c.mayHaveDrifted(lead, next.Timestamp) {
+		return 0
+	}
+	return int64(lead.Round(c.length) / c.length)
 }
 
 // startNear returns the group of this source's by which to judge the partner's word for some time, given the one that is about to begin.
