@@ -643,6 +643,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [An encoder that restarts behind the manual's pipeline darkens the channel](bugs/restart-behind-ffmpeg-darkens-the-channel.md)
 - [An encoder that restarts with later boundaries is taken for up to 2 s late](bugs/restart-with-later-boundaries-passes-for-late.md)
 - [An encoder whose timestamps lose a few seconds over a restart is dark for 28 s more](bugs/encoder-that-loses-time-is-dark.md)
+- [Drifting numbers make a standby on another clock late](bugs/drift-leaves-a-standby-on-another-clock-late.md)
 - [An encoder's dropped frames cost whole groups](bugs/dropped-frames-cost-whole-groups.md)
 - [An encoder's restart costs 2 s more sound than picture](bugs/restart-costs-more-sound-than-picture.md)
 - [An ended programme's state is served in the next](bugs/ended-programmes-state-is-served.md)

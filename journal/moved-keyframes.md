@@ -60,3 +60,6 @@ In virtual time, `TestRandomBreaks` and `TestRandomLoops` passed 100 seeds each.
 - If a lone source and every relay restart together, the drift is forgotten, and the numbers go back by it.
 - Marks can be 4 s old. Where keyframes move more often than that, a receiver that joins may be one number low for some seconds.
 - A hold freezes viewers of early frames for up to 1.7 s, at a feed's first restart and its first two scene cuts.
+- A [standby with other keyframes](bugs/drift-leaves-a-standby-on-another-clock-late.md) has to follow the drift too.
+- A hold can still make an edge change source or path, with nothing lost: in 2 of 12 pairs on real processes.
+- After ffmpeg's MP4 has hidden a step back, early frames wait up to 0.9 s, where they waited 0.1 s and pictures were lost.

@@ -11,4 +11,4 @@ A hole at a group's very end may leave no frame to mark, so the ingress also fla
 
 **Tests.** `TestALoneEncodersDroppedFramesCostNoOthers` and `TestDroppedFramesComeFromThePartner` in `test/feeds`, and `TestPicturesThatAnEncoderDropsCostNoOthers` in `internal/clients/grouping`.
 
-**Cost.** Behind an ffmpeg that lacks `hitless mend`, a lone source's loss of several pictures passes for whole unless `frame_num` shows it.
+**Cost.** Behind an ffmpeg that lacks `hitless mend`, a lone source's loss of several pictures passes for whole unless `frame_num` shows it. That holds in the middle of a group too, and H.265 has no such count.
