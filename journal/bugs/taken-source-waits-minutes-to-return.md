@@ -15,6 +15,9 @@ On five secured relays with ffmpeg, after an outage of both, that lasted up to 2
 
 **Fix.** Viewers return at the first boundary after it works. [Takes](../takes.md#when-viewers-return) has the options. A track puts a planned move off for one group if a sibling can't go with it. After an outage, the other source's first group gives way if the taken source opens within the allowed skew.
 
+The first version of that covered only new connections, and an outside check found the rest. Publishers whose feed stops stay connected. A source that has flapped counts as away until its first group. And two routes' delays differ by 2 s for a moment when a held group comes at once.
+So the other source now gives way whenever it has itself just begun to send, for a group at most. With one feed on UDP to both publishers, 9 of 50 resumptions at five relays had begun on the wrong source, and then none of 150 did.
+
 **Still open.**
 
 - Two encoders that each count from their own start, and restart within 0.5 s, pass for one feed. Their shifts can be 0.5 s apart, and the one that gives way holds back a group. If that is the taken one, viewers get about two groups of the other. It showed in two of four such restarts on real processes. The edge is right to fail over, so the cure lies with the publisher.

@@ -95,3 +95,22 @@ func (st *station) outage(dark, later time.Duration, firsts clocks) {
 	st.viewer.wantOnly("backup", due-s)
 	st.viewer.wantTogether(began)
 }
+
+// The publishers stay connected, and their feed stops.
+func TestATakenSourceIsServedFirstWhenTheFeedOfBothReturns(t *testing.T) {
+	each(t, []time.Duration{-400 * ms, -40 * ms, 0, 40 * ms, 400 * ms}, func(st *station, skew time.Duration) {
+		st.main.skew, st.backup.skew = max(-skew, 0), max(skew, 0)
+		taken := st.take("backup")
+		st.play(6 * s)
+		st.must(<-taken)
+		from := st.now()
+		for _, dark := range []time.Duration{8 * s, 3300 * ms, 8700 * ms, 25100 * ms} {
+			st.viewer.excuse(st.now()-2*s, st.now()+dark+2*s)
+			st.main.deaf, st.backup.deaf = true, true
+			st.play(dark)
+			st.main.deaf, st.backup.deaf = false, false
+			st.play(12500 * ms)
+		}
+		st.viewer.wantOnly("backup", from)
+	})
+}

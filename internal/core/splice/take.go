@@ -82,22 +82,28 @@ func (s *Splicer) takeable(now time.Time) *candidate {
 
 // resumeOnTaken makes the taken source active, if viewers have nothing and it works.
 func (s *Splicer) resumeOnTaken(now time.Time) {
-	if c := s.candidates[0]; !s.active.taken() && c.insisted() && c.Live() && s.opensBesideTaken(now, s.active) {
+	if c := s.candidates[0]; !s.active.taken() && c.insisted() && c.healthy() && s.opensBesideTaken(now, s.active) {
 		s.promote(now, c, causeTake)
 	}
 }
 
 // opensBesideTaken reports whether c is opening the track after an outage, and the taken source is too, or may be about to.
 func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
-	if !s.take.routed || !s.output.Started || s.flows(now) || c.taken() || c == s.output.from || c.Clock == nil || c.Clock.Appeared.Before(s.output.At) {
+	if !s.take.routed || !s.output.Started || s.flows(now) || c.taken() || c == s.output.from || c.Clock == nil || c.opened().Before(s.output.At) {
 		return false
 	}
-	taken, by := s.candidates[0], c.Clock.Appeared.Add(unknownSkew)
-	if taken.pending() {
-		return taken.insisted() && !s.passed(now, by)
+	taken, by := s.candidates[0], c.opened().Add(unknownSkew)
+	if !taken.insisted() || !taken.Aligned() {
+		return false
 	}
-	return taken.insisted() && s.working(now, taken) && taken.Clock.Appeared.Before(by) && s.delay(now, taken) <= unknownSkew && !taken.queues()
+	if !s.working(now, taken) {
+		return !s.passed(now, by) // its ingress says that it is away until it has begun a group
+	}
+	return taken.opened().Before(by) && !taken.queues() && !s.passed(now, by.Add(s.edge.LikelyPeriod()+lateAllowance))
 }
+
+// opened returns when c's source last began to send, on a new connection or after a stall. It needs a Clock.
+func (c *candidate) opened() time.Time { return latest(c.Clock.Appeared, c.healthySince) }
 
 // siblingHears reports whether c's source is sending another track of the channel to this relay's viewers, on time.
 // A gap in this one is then in its feed, and is no failure of the source or the path.
