@@ -65,3 +65,6 @@ A library has the longer wait, so an overloaded relay can put a stale group on i
 
 What is open has two marked tests in `internal/check/world`. In `TestALossAtTheEndOfItsBudgetGivesAStockViewerNoStaleGroup`, 2 seeds of 12 gave stock viewers of two tracks a group 15 ms over a budget of 2.6 s, at 200 ms and 0.5% loss.
 `TestARelayThatDropsPacketsPutsNoStaleGroupOnALibrarysWire` shows the library's case, as 21 runs of 24 did.
+
+**Two tracks at 200 ms are marked again.** An unrelated change moved the simulated network's random numbers, and CI's first seed gave four stale groups, the first by 152 ms. On 60 seeds, c47ae07b fails 5 and this build 4, so those 30 seeds had been lucky.
+Two more cures were tried, and the same four seeds failed with each: a late end waits for other packets on any connection that has ever lost one, and such a connection also gets the shorter grace. The case is not traced on the wire.
