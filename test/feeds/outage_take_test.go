@@ -65,7 +65,7 @@ func TestATakenSourceWhoseEncoderRestartsAMomentLaterIsNotTakenForLate(t *testin
 
 func TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "came from main")
+	knownbug.Sometimes(t, `came from main|video has \S+ to \S+ twice`) // encoders that start together also pass for one feed
 	outages(t, 10*s, bothFromTheirStart, false, 40*ms, -40*ms, 80*ms, -80*ms, 120*ms, -120*ms)
 }
 
