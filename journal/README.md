@@ -135,6 +135,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [long-shots](long-shots.md) | Detours that all cross one slow gateway drowned it, so they have a small ration of their own |
 | [independent-check](independent-check.md) | A second check that shares nothing, and what it found |
 | [recorded-check](recorded-check.md) | That check on low latency, overload and lossy QUIC |
+| [broadcast-check](broadcast-check.md) | An outside check of a whole broadcast, with breaks, names and an upgrade |
 | [first-runs](first-runs.md) | GStreamer, HE-AAC and the systemd units: what was run, and what was not |
 | [browser-tests](browser-tests.md) | What the tests of the stock player measure, and how they share the cores |
 | [scale](scale.md) | Every run on many machines, failed and void ones too |
