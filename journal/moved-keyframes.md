@@ -61,5 +61,7 @@ In virtual time, `TestRandomBreaks` and `TestRandomLoops` passed 100 seeds each.
 - Marks can be 4 s old. Where keyframes move more often than that, a receiver that joins may be one number low for some seconds.
 - A hold freezes viewers of early frames for up to 1.7 s, at a feed's first restart and its first two scene cuts.
 - A [standby with other keyframes](bugs/drift-leaves-a-standby-on-another-clock-late.md) has to follow the drift too.
-- A hold can still make an edge change source or path, with nothing lost: in 2 of 12 pairs on real processes.
+- A hold can still make an edge change path or source, with nothing lost. That was 2 of 12 pairs on real processes, and none of six runs of twelve breaks once an edge waited for a rival to have more frames.
+- After many long groups in a row, a pair's groups are dated about 0.2 s too old.
+- A publisher from before cuts such a feed differently. When one was stopped between breaks that came every few seconds, its sound's dates were a second early, and library viewers lost 6 s of sound while those still counted.
 - After ffmpeg's MP4 has hidden a step back, early frames wait up to 0.9 s, where they waited 0.1 s and pictures were lost.

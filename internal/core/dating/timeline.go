@@ -64,6 +64,9 @@ func (k *Clock) numberedAheadAt(other *Clock, seq media.Seq) time.Duration {
 	if ahead.Abs() > k.Period/4 {
 		return ahead
 	}
+	if k.Seq+1 == other.Seq && seq >= other.Seq && !k.OtherShift(other) {
+		return max(min(other.overran, ahead), 0) // k's own group runs on too
+	}
 	return 0
 }
 
