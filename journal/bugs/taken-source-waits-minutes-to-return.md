@@ -18,9 +18,14 @@ On five secured relays with ffmpeg, after an outage of both, that lasted up to 2
 The first version of that covered only new connections, and an outside check found the rest. Publishers whose feed stops stay connected. A source that has flapped counts as away until its first group. And two routes' delays differ by 2 s for a moment when a held group comes at once.
 So the other source now gives way whenever it has itself just begun to send, for a group at most. With one feed on UDP to both publishers, 9 of 50 resumptions at five relays had begun on the wrong source, and then none of 150 did.
 
+That still left out a track that had delivered nothing, and library viewers move to such an edge when theirs says `unavailable`. They got two groups of the other source.
+The rule now holds at a start too, for a source that the track has seen begin. One that was running all along does not give way, so a joiner beside a stalled taken source starts at once.
+A paused publisher's backlog can come before its report, and that counts as beginning as well.
+
 **Still open.**
 
+- A track that starts within 0.35 s of a restarted source's first group, or after it, can't tell it from one that was running. If the taken source has yet to send, the viewer gets about two groups of the other. Waiting in every such case would delay viewers who move because the taken source's relay has died.
 - Two encoders that each count from their own start, and restart within 0.5 s, pass for one feed. Their shifts can be 0.5 s apart, and the one that gives way holds back a group. If that is the taken one, viewers get about two groups of the other. It showed in two of four such restarts on real processes. The edge is right to fail over, so the cure lies with the publisher.
 - A stock source that returns with other group numbers than its partner's is `misaligned`, taken or not. Renumbering viewers for a take was not tried: edges tell each other's ingresses which count is astray, and a cold edge would choose the other.
 
-**Tests.** `TestATakenSourceIsServedAsSoonAsItWorksAfterEachOutage` in `test/feeds`, and `take_wait_test.go` and `take_numbers_test.go` in `internal/core`.
+**Tests.** `TestATakenSourceIsServedAsSoonAsItWorksAfterEachOutage` and `cold_take_test.go` in `test/feeds`, and `take_wait_test.go` and `take_numbers_test.go` in `internal/core`.

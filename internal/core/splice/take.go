@@ -89,7 +89,7 @@ func (s *Splicer) resumeOnTaken(now time.Time) {
 
 // opensBesideTaken reports whether c is opening the track after an outage, and the taken source is too, or may be about to.
 func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
-	if !s.take.routed || !s.output.Started || s.flows(now) || c.taken() || c == s.output.from || c.Clock == nil || c.opened().Before(s.output.At) {
+	if !s.take.routed || s.flows(now) || c.taken() || c == s.output.from || !s.opens(c) {
 		return false
 	}
 	taken, by := s.candidates[0], c.opened().Add(unknownSkew)
@@ -102,8 +102,24 @@ func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
 	return taken.opened().Before(by) && !taken.queues() && !s.passed(now, by.Add(s.edge.LikelyPeriod()+lateAllowance))
 }
 
+// opens reports whether c's source has begun to send while viewers had nothing. A new track's first word of a source doesn't show that.
+func (s *Splicer) opens(c *candidate) bool {
+	switch {
+	case c.Clock == nil:
+		return false
+	case s.output.Started:
+		return !c.opened().Before(s.output.At)
+	}
+	return c.opened().After(c.Clock.Appeared) || c.Clock.Appeared.Sub(s.created) > answerWithin
+}
+
 // opened returns when c's source last began to send, on a new connection or after a stall. It needs a Clock.
-func (c *candidate) opened() time.Time { return latest(c.Clock.Appeared, c.healthySince) }
+func (c *candidate) opened() time.Time {
+	if ahead := c.Hold.Since(c.Report.Head + 1); !c.healthy() && len(ahead) > 0 {
+		return ahead[0].Grew // a backlog has outrun the reports
+	}
+	return latest(c.Clock.Appeared, c.healthySince)
+}
 
 // siblingHears reports whether c's source is sending another track of the channel to this relay's viewers, on time.
 // A gap in this one is then in its feed, and is no failure of the source or the path.
