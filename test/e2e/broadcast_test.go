@@ -15,7 +15,6 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // The broadcast's events, by the picture before which they come.
@@ -32,7 +31,6 @@ const (
 
 func TestViewersOfABroadcastLoseNothingButItsOutage(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `the take was not obeyed in the groups that begin with pictures \[768( 818)?\]`)
 	f := shoot(t, 54, 262, 339, 418, 868, 1003, 1095)
 	o := operateAlone(t, "", "a,b,c,d")
 	token, operator := o.run("token", "--publish", "tv", "--watch", "tv"), o.run("token", "--operate", "tv")

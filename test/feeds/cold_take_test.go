@@ -59,13 +59,13 @@ func TestAViewerWhoComesInAnOutageStartsOnTheTakenSource(t *testing.T) {
 						back := st.now() + c.dark
 						st.play(c.dark - max(c.early, 0))
 						if c.early > 0 {
-							st.join(back+2*pal.group)
+							st.join(back + 2*pal.group)
 							st.play(c.early)
 						}
 						main()
 						if backup(); c.early < 0 {
 							st.play(-c.early)
-							st.join(back+2*pal.group)
+							st.join(back + 2*pal.group)
 						}
 						st.play(9 * s)
 						st.viewer.wantOnly("backup", 0)
@@ -88,14 +88,14 @@ func TestAViewerStartsPromptlyIfTheTakenSourceStaysAway(t *testing.T) {
 					stop(st.backup)
 					st.play(4500 * ms)
 					if early > 0 {
-						st.join(26*s) // the first keyframe after the outage
+						st.join(26 * s) // the first keyframe after the outage
 						st.play(early)
 						main()
 						st.play(3500 * ms)
 					} else {
 						main()
 						st.play(-early)
-						st.join(24*s+pal.group)
+						st.join(24*s + pal.group)
 						st.play(s)
 					}
 					st.viewer.wantStarted()
