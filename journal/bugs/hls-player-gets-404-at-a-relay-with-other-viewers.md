@@ -16,3 +16,7 @@ This is fixed once the relay has had the track for 12 s.
 
 **Open.** A relay has nothing from before its first viewer, or before the ingress restarted. A second splicer listed one segment, since it shares the viewers' feed. Having that feed ask again would put 12 s of backlog beside their live groups, and was not built.
 `TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted`, in `internal/core`, is expected to fail.
+
+**A crash brings it about.** The library's viewers reach a neighbour that lacked the channel about a second before Shaka does, and start its tracks. Shaka can be a group behind them, and then skips that group and freezes for 2 s.
+With all of `hls/edge-crash` in one site, one or two of about 105 HLS viewers skipped in 6 of 16 seeds. With only HLS viewers, none did in 16. `TestNoShakaSkipsAtANeighbourThatLackedItsChannel` has one of those seeds.
+A drill in separate parts has no delays between its relays, so they form one site. `TestDrillSteersHLSViewersFromARelayThatCrashes` has failed in this way.

@@ -1,6 +1,8 @@
 package world_test
 
 import (
+	"bytes"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -44,4 +46,20 @@ func TestNoShakaFreezesAtItsRelaysCrash(t *testing.T) {
 	knownbug.Sometimes(t, withinKnownHarm)
 	r := run(t, world.Run{Scenario: scenarios + "hls/edge-crash.yaml", Seed: 11})
 	harmOf(r).expectNone(t, r, harm{glitches: 1})
+}
+
+// The library's viewers reach a neighbour first, and start its tracks with too little of their past.
+func TestNoShakaSkipsAtANeighbourThatLackedItsChannel(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, withinKnownHarm)
+	text, err := os.ReadFile(scenarios + "hls/edge-crash.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	oneSite := filepath.Join(t.TempDir(), "scenario.yaml")
+	if err := os.WriteFile(oneSite, bytes.ReplaceAll(text, []byte("rtt: 80ms"), []byte("rtt: 2ms")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r := run(t, world.Run{Scenario: oneSite, Seed: 15})
+	harmOf(r).expectNone(t, r, harm{breaches{p2: 1}, 2, 6})
 }
