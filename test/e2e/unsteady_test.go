@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -48,9 +49,10 @@ func TestAPairStaysOnTheAirThroughAnUnsteadyFeed(t *testing.T) {
 		lost := map[string]int{}
 		note := func(viewer string, mp4 []byte) {
 			last := feed.lastPicture(mp4)
+			first := last + 1 - bytes.Count(mp4, []byte("\x00\x00\x00\x10mfhd")) // each picture has a fragment
 			if before := reached[viewer]; before > 0 {
-				if lost[viewer] += last - perGroup - before; last-perGroup < before || lost[viewer] > mayLose*perGroup {
-					t.Fatalf("after %s, the %s viewer's picture %d was followed by %d", after, viewer, before, last-perGroup+1)
+				if lost[viewer] += first - 1 - before; first <= before || lost[viewer] > mayLose*perGroup {
+					t.Fatalf("after %s, the %s viewer's picture %d was followed by %d", after, viewer, before, first)
 				}
 			}
 			reached[viewer] = last
@@ -59,7 +61,11 @@ func TestAPairStaysOnTheAirThroughAnUnsteadyFeed(t *testing.T) {
 			event, err := video.Next(meshtest.Context(t))
 			o.check(err) // as it is after Renumbered
 			if g, ok := event.(*client.Group); ok {
-				note("library", g.Frames[len(g.Frames)-1].Payload)
+				var mp4 []byte
+				for _, frame := range g.Frames {
+					mp4 = append(mp4, frame.Payload...)
+				}
+				note("library", mp4)
 				groups, source = groups-1, g.Source
 			}
 			for _, segment := range segments() {
@@ -88,7 +94,7 @@ func TestAPairStaysOnTheAirThroughAnUnsteadyFeed(t *testing.T) {
 		func() {
 			feed.restart("-force_key_frames 7.4,11.9")
 			play("a restart on the same connections", 5, 1)
-			play("both ends of a break", 9, 2)
+			play("both ends of a break", 9, 0)
 		},
 		func() { restartIngest("main") },
 		func() { restartIngest("backup") },

@@ -265,3 +265,29 @@ func TestATakeOutlastsBreaks(t *testing.T) {
 		st.viewer.wantOnly("backup", from)
 	})
 }
+
+// Both sources hold the pictures from each such keyframe, and send them in one burst.
+func TestCuedBreaksThatKeepTheIntervalUndoNoTake(t *testing.T) {
+	each(t, []time.Duration{0, 3 * ms, 8 * ms, 20 * ms}, func(st *station, lag time.Duration) {
+		st.addSite("transit") // for more detours
+		st.play(linkTime + s)
+		st.net.Change(func() {
+			for _, line := range st.sites[1].host.LineTo {
+				line.Delay, line.Jitter, line.Bits, line.Queue = line.Delay+lag, 5*ms, 20e6, s
+			}
+		})
+		st.must(<-st.take("backup"))
+		st.play(30*s - st.now())
+		for i := range 16 {
+			at := time.Duration(10+i) * 40 * ms
+			st.play(at)
+			st.main.announceAhead(uint32(i+1), 2*s)
+			st.backup.announceAhead(uint32(i+1), 2*s)
+			st.play(2 * s)
+			st.encoder.sceneCut = true
+			st.play(2*s - at)
+		}
+		st.wantEverythingAfter(0)
+		st.viewer.wantOnly("backup", 28*s)
+	})
+}

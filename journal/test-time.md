@@ -1,0 +1,20 @@
+# The time that the tests take
+
+**Problem.** The whole suite took 34 minutes on 32 cores, with every stage in turn.
+
+**What the stages use.** On a busy machine, the stages in real time kept few cores at work:
+
+| Stage | Seconds | Cores, on average |
+|---|---|---|
+| `interop` | 780, of which 97 were the web player's tests in virtual time | 1.2, perhaps without the browsers |
+| `live` | 441 | 2.4 |
+| `faults` | 439 | 4 |
+
+Among those that compute, the simulator's, the core's and the cutter's packages ran most of their tests one after another, and so did the library's under the race detector.
+
+| Option | Verdict |
+|---|---|
+| Let the timed stages run beside those that compute | [Failed before](bugs/tests-starve-on-a-shared-host.md). |
+| One pool of timed tests, longest first | Not built. Go, Node and the shell would need one scheduler, and the floods would share cores with browsers. |
+| Mark the tests as parallel | Not done. Some call others with a changed setting. |
+| **Compute first and all at once, with each package's tests dealt out to several processes. Then three lanes, each on cores of its own** | Chosen. No test is dropped, and a machine of under 32 cores runs the lanes in turn. |
