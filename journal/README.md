@@ -126,6 +126,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 |---|---|
 | [region](region.md) | Every run of one region on real machines, and [its breaches](region-breaches.md) |
 | [stalled-load](stalled-load.md) | A stalled load dials only as it has time, and withheld cores count as lateness |
+| [test-time](test-time.md) | Tests that compute run first, and timed ones in lanes |
 | [drill](drill.md) | Each viewer is judged where it ran, from the schedule alone |
 | [ports-and-lines](ports-and-lines.md) | Drills shape real packets, and a late load excuses only what it explains |
 | [simulator](simulator.md), [one-judge](one-judge.md) | The core runs in virtual time, on the drills' scenarios and before their judge |
