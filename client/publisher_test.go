@@ -264,6 +264,8 @@ func TestCloseFinishesACopyWhoseRelayStaysPaused(t *testing.T) {
 	closeDuringPauses(t, 12*time.Second, func(w *world, finisher, other *life) {
 		w.publisher()
 		w.until(21 * time.Second)
+		w.relays[0].mu.Lock()
+		defer w.relays[0].mu.Unlock()
 		process := func(l *life) uint64 { id, _ := l.puller.(port.Identified).Process(); return id }
 		if next := w.relays[0].lives[1]; process(other) != process(finisher) || process(other) == 0 || process(next) == process(other) {
 			w.t.Errorf("process %x finished, %x was lost, and the next publisher is %x", process(finisher), process(other), process(next))

@@ -220,6 +220,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A drain of many sources takes twice as long](bugs/a-drain-of-many-sources-takes-twice-as-long.md)
 - [A drained viewer asks only its full successor](bugs/a-drained-viewer-asks-only-its-full-successor.md)
 - [A draining relay ignores a revocation](bugs/draining-relay-ignores-a-revocation.md)
+- [A draining relay refuses a source that has nowhere else](bugs/draining-relay-refuses-a-source-with-nowhere-else.md)
 - [A drill blames a breach on a fault of long ago, and accepts a false `renumbered`](bugs/drill-blames-an-old-fault.md)
 - [A drill blames the mesh when a source with its own process runs late](bugs/drill-blames-the-mesh-for-its-late-source.md)
 - [A drill hangs on a scenario from a pipe](bugs/drill-hangs-on-a-piped-scenario.md)
@@ -362,6 +363,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A picture with 16 flagged or scrambled packets passes for whole](bugs/unreadable-packets-pass-for-whole.md)
 - [A planned move changes the source in mid-group](bugs/planned-move-changes-the-source-in-mid-group.md)
 - [A player starts with another language](bugs/default-sound-is-another-language.md)
+- [A player's tracks stay at two relays after an outage](bugs/players-tracks-stay-at-two-relays.md)
 - [A playlist's start goes back after a short one](bugs/playlists-start-goes-back-after-a-short-one.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A port that drops packets delivers old groups on TCP (fixed; a few ms are left)](bugs/dropping-port-delivers-old-groups.md)
@@ -729,6 +731,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Half a mesh file is obeyed if it was saved as UTF-16](bugs/half-a-mesh-file-in-utf-16-is-obeyed.md)
 - [Half a mesh file lifts a recent revocation](bugs/half-a-file-lifts-a-recent-revocation.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
+- [Held pictures pass for a silent source](bugs/held-pictures-pass-for-a-silent-source.md)
 - [Hellos that name the mesh darken a relay's viewers](bugs/hellos-that-name-the-mesh-darken-a-relay.md)
 - [Hiccups of its links make an empty relay refuse every newcomer as "full"](bugs/link-hiccups-keep-newcomers-out.md)
 - [Idle HTTP connections keep viewers and sources out](bugs/idle-http-connections-keep-viewers-and-sources-out.md)

@@ -18,7 +18,7 @@ fuzzing && /^FAIL\t/ { failed++ }
 # A marked test that is named here in every run has lost its bug.
 /^=== SKIP: / { name = $3 " " $4 }
 /the test of a known bug passed/ { print "known bug not seen: " name }
-/void: the recorder/ { print "void, so skipped: " name }
+/void: the (recorder|drill)/ { print "void, so skipped: " name }
 
 /^== [a-z_]+ (passed|FAILED) in / { verdicts = verdicts $0 "\n"; stages -= $3 == "passed" }
 

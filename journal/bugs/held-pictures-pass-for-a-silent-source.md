@@ -15,4 +15,6 @@ Comparing the two copies' frames, which was tried first, cured only breaks that 
 
 **Tests.** `TestCuedBreaksThatKeepTheIntervalUndoNoTake` fails in all four cases without the fix. On real processes, over UDP and SRT, all of four runs changed source before, and none of five after.
 
+A rule that had compared the frames of an unfinished copy cost two viewers of `faults/narrow-link` a group, and is gone. `TestTwoOverfullPathsDoNotTakeTurns` has lost its mark: c47ae07b fails it on 24 of 40 seeds, and this build on none.
+
 **Left.** The hold itself still delays viewers of early frames, and costs a second copy over the links at each break.

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/localmesh"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
@@ -38,9 +39,14 @@ func runDrill(t *testing.T, args ...string) *judge.Report {
 	return report
 }
 
-// requireHeld fails the test unless the drill showed that the promises held.
+// requireHeld fails the test unless the drill showed that the promises held. A run in which nothing failed, and that
+// is void only because the load ran late, is skipped. internal/check/world has the same drills in virtual time.
 func requireHeld(t *testing.T, report *judge.Report) {
 	t.Helper()
+	otherwiseVoid := slices.ContainsFunc(report.Void, func(reason string) bool { return !strings.HasPrefix(reason, "the load ran late") })
+	if report.Outcome == judge.Inconclusive && len(report.Late) > 0 && !otherwiseVoid {
+		t.Skipf("void: the drill's load ran late:\n%v", report)
+	}
 	if report.Outcome != judge.Held || report.Groups == 0 {
 		t.Fatal(report)
 	}
@@ -127,6 +133,8 @@ func TestDrillInSeparateParts(t *testing.T) {
 
 func TestDrillSteersHLSViewersFromARelayThatCrashes(t *testing.T) {
 	t.Parallel()
+	// TestNoShakaSkipsAtANeighbourThatLackedItsChannel shows this every time.
+	knownbug.Sometimes(t, `(?s)P1 held\s+P2 BREACHED\s+[1-4] after [^\n]*\(shaka,[^\n]* skipped.*P3 held\s+P4 held\s+P5 held`)
 	report := runInParts(t, "../../scenarios/hls/edge-crash.yaml", 4)
 	requireHeld(t, report)
 	moved := slices.ContainsFunc(report.HLS.Strikes, func(s judge.Strike) bool { return s.Fault == "crash" && s.Samples > 0 })

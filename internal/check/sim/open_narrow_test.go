@@ -173,7 +173,6 @@ faults:
 // Both ways to the edge carry 90% of the channel.
 func TestTwoOverfullPathsDoNotTakeTurns(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P5 at .*the source changed 4 times with no fault in between`)
 	keepsThePromises(t, `
 mesh:
   links:
