@@ -43,6 +43,26 @@ A model that wrote none of the changes read every test, judge, scenario and rig 
 | The simulator's finale | Other channels' finishes get 20 ms to leave an ingress that may then crash. No relay could know of them otherwise, and every viewer must still be told. |
 | New marks in the simulator | Each of the four fails in the same way on c47ae07b. |
 
+### From 42443346 to 1c82da45
+
+Another model, which wrote none of these changes, read them and the judge's change in 1fc7bcc5. It ran nothing.
+
+| Check | Verdict |
+|---|---|
+| The drill's lateness during a hold | Sound. Only a stall before the arrival sets lateness aside, and a freeze still needs a stall long enough to explain it. The window now opens before an early group's arrival, as it did before groups were held. |
+| `requireHeld` skips a void run | It follows the rule for void runs: a failed drill still fails, and so does any other reason to be void. It also skips a run whose only harm was set aside. `TestDrills` and `TestDrillsWithHLSViewers` run all of its scenarios in virtual time, and allow no skip. They don't check a hit's class, the routes before the fault or a drill in separate parts, so a void run leaves those unchecked. |
+| The mark on `TestDrillSteersHLSViewersFromARelayThatCrashes` | **Eased, for a listed bug, and wider than it.** It reads only the first row of P2's breaches, and that row's first viewer. Once Shaka skips, it hides harm to other viewers, a freeze in hls.js and any `FAILED` line. Its twin in one site bounds the harm, on one seed. |
+| The mark on the last step of `page-outage.test.ts` | **Eased, for a listed bug, and wider than it.** The bug gives a count of 2, but the mark accepts any, even 0. The test should demand 1 or 2 outside the mark. |
+| The mark on two tracks at 200 ms | Eased, for a listed bug that c47ae07b has too. Seeds and load are the same. P1 must hold, and the first row may have nine stale groups, the first under 4.2 s old. The ages of the others are not bounded. |
+| The mark on `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` | **Widened, for a listed bug, and wider than it.** The known repeat is of 0.6 s at most, but any length matches. A hole in the same run is hidden too, as it was before. |
+| The count of pictures in `unsteady_test.go` | Stricter. It counts each group's pictures where it assumed them, and a break may lose none, down from two groups. |
+| `in_hands` in `scripts/test` | As strict. Each listed name goes to one hand, which runs it in every package. A failed listing or hand fails the stage. The list is made without `-race`, so it would miss a test built only with that tag. There is none. |
+| `TestTwoOverfullPathsDoNotTakeTurns`, `TestCloseFinishesACopyWhoseRelayStaysPaused` | One lost its mark, and the other only gained a lock. |
+
+`justResumed` keeps a group for 55 ms, and only a frame after 220 ms of silence or after a new request renews that. So a dead route can't, and `nearlyStale` comes first.
+It does come before `longestWait`. A relay that only runs for under 55 ms at a time, over 220 ms apart, could therefore keep a trickling route until 430 ms before the budget. That was not tried.
+`keepsAnswering` only puts off leaving early. An unusable route skips it, and a rival's whole group still wins after the usual grace.
+
 ## Before c47ae07b
 
 A model that wrote none of the changes read every test, judge and scenario that changed between dcde4000 and c47ae07b, and the excuses of the drill's judge.
