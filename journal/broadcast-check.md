@@ -11,7 +11,7 @@ The machine's 32 cores were shared, at load averages of 60 to 300, so **no run w
 
 | Find | First seen | Last run |
 |---|---|---|
-| A forced keyframe makes a healthy source `silent`, since the cutter holds the pictures after it. A taken source was left for up to 28 s of 62. | 9c397f44 | Mostly mended in cd06f682 where the interval restarts. Open on fe508de8 where the old keyframes stay: 5 to 7 switches at two edges in 12 breaks. |
+| A forced keyframe makes a healthy source `silent`, since the cutter holds the pictures after it. A taken source was left for up to 28 s of 62. | 9c397f44 | Mostly mended in cd06f682 where the interval restarts. Where the old keyframes stay it was [mended later](bugs/held-pictures-pass-for-a-silent-source.md). |
 | Breaks put a programme's numbers ahead of colour bars on another clock, which then pass for late. Viewers were dark for 6 to 21 s when the programme died. c47ae07b went to the bars at the first breaks, and stayed. | 687e3a2f | Mended in 58505e70. The bars come in 1.8 s at two phases, and in 3.5 s at a third, which breaks P2. |
 | After an outage of both sources, viewers got two groups of the source that was not taken, often with the other's sound. | c0e515e8 | Mended in 42443346, but not for a viewer who had moved in the outage to an edge that had not played the channel: 3 runs of 7. That is [mended since](bugs/taken-source-waits-minutes-to-return.md). |
 | Viewers had not left the bars 25 s after a programme with breaks was back, against 17 s with no breaks. The first find may be the cause. | 687e3a2f | Open on fadb147e |
@@ -41,6 +41,8 @@ Two things are as documented, but may surprise. A retired key works again once t
 In the void runs the recorder was at fault. Its encoder fell 4 s behind, its SRT sender did not reconnect, it took a decoding time for a picture's, or it started a viewer just as the first name server went down.
 Outside the outage and those runs, no viewer of the main case lost a picture, a block of sound or a cue, or got one twice.
 
+**After the last fix,** on 1c82da45, 14 of 16 runs held: both upgrades and the way back, the old files, seven of eight main runs, and four of five others. One main run had groups 0.33 s before the fixed age, and in one the bars came late.
+
 ## Random faults
 
 These are the chaos runs of [the earlier check](independent-check.md), with its rules unchanged, which also judge captions and catalogs. **14 of 20 fresh seeds were clean**, on cd06f682 to 9990002a, at loads of 100 to 280.
@@ -51,7 +53,8 @@ These are the chaos runs of [the earlier check](independent-check.md), with its 
 | 91203, 91208 | The same | Every edge found the source silent for 0.2 s at once. In the first it had sent on time, and the recorder noted no stall, so its ingress or the rig's network stood still. | Not in 2 runs |
 | 91209 | A dead route was listed for 10 to 13 s | A connection that a cut had left behind timed out after 25 s, and routes to it showed as `failed` for 5 s more. No viewer was harmed. | Not in 1 run |
 
-The first two rows look like the machine, but only a quiet one can show that.
+The first two rows look like the machine. On 1c82da45, ten runs at once beside the main check overloaded it again, with 23% of the cores withheld, and only two were clean. Those that were read had withdrawn frames, and two a skip.
+Four of the failed seeds then ran alone. Three were clean, and none withdrew a frame. In 92006 one viewer changed source three times with no cause (P5), which was not traced. c47ae07b was clean on 92002, and put a catalog back on 92003.
 
 Fifteen earlier runs, seeds 91000 to 91008 and 91100 to 91105 on 6954b4e0 to 5e78d54b, had four clean. Three of the rest had over 100 stalls each and were not traced further, and six had withdrawn frames, one of them with a skip. One had the cue above.
 In 91103 a viewer changed source three times, since it moved to an edge that failed back 6 s after its last. c47ae07b broke the same rule in 91211.

@@ -59,6 +59,8 @@ Another model, which wrote none of these changes, read them and the judge's chan
 | `in_hands` in `scripts/test` | As strict. Each listed name goes to one hand, which runs it in every package. A failed listing or hand fails the stage. The list is made without `-race`, so it would miss a test built only with that tag. There is none. |
 | `TestTwoOverfullPathsDoNotTakeTurns`, `TestCloseFinishesACopyWhoseRelayStaysPaused` | One lost its mark, and the other only gained a lock. |
 
+The first two of those marks were narrowed afterwards, as advised, by their author.
+
 `justResumed` keeps a group for 55 ms, and only a frame after 220 ms of silence or after a new request renews that. So a dead route can't, and `nearlyStale` comes first.
 It does come before `longestWait`. A relay that only runs for under 55 ms at a time, over 220 ms apart, could therefore keep a trickling route until 430 ms before the budget. That was not tried.
 `keepsAnswering` only puts off leaving early. An unusable route skips it, and a rival's whole group still wins after the usual grace.

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/localmesh"
 	"github.com/hitless/hitless/internal/check/meshtest"
 )
@@ -133,16 +132,24 @@ func TestDrillInSeparateParts(t *testing.T) {
 
 func TestDrillSteersHLSViewersFromARelayThatCrashes(t *testing.T) {
 	t.Parallel()
-	// TestNoShakaSkipsAtANeighbourThatLackedItsChannel shows this every time.
-	knownbug.Sometimes(t, `(?s)P1 held\s+P2 BREACHED\s+[1-4] after [^\n]*\(shaka,[^\n]* skipped.*P3 held\s+P4 held\s+P5 held`)
 	report := runInParts(t, "../../scenarios/hls/edge-crash.yaml", 4)
-	requireHeld(t, report)
 	moved := slices.ContainsFunc(report.HLS.Strikes, func(s judge.Strike) bool { return s.Fault == "crash" && s.Samples > 0 })
 	// Shaka draws its wait at random. TestNoShakaFreezesAtItsRelaysCrash has the known bug.
-	froze := slices.ContainsFunc(report.HLS.Strikes, func(s judge.Strike) bool { return s.Player == "hls.js" && s.Froze > 0 })
-	if report.Viewers != 128 || !moved || froze || report.HLS.Skipped > 0 {
+	harmed := slices.ContainsFunc(report.HLS.Strikes, func(s judge.Strike) bool { return s.Player == "hls.js" && s.Froze+s.Skipped > 0 })
+	if !harmed && onlyHLSViewersSkipped(report) {
+		t.Skip("known bug: Shaka skipped a group, as in TestNoShakaSkipsAtANeighbourThatLackedItsChannel")
+	}
+	if requireHeld(t, report); report.Viewers != 128 || !moved || harmed || report.HLS.Skipped > 0 {
 		t.Errorf("want all 128 viewers, some on HLS at the relay that crashed, no skip, and no freeze in hls.js:\n%v", report)
 	}
+}
+
+// onlyHLSViewersSkipped reports whether a few did, and nothing else went wrong.
+func onlyHLSViewersSkipped(r *judge.Report) bool {
+	return r.HLS.Skipped > 0 && r.HLS.Skipped <= 4 && r.Skipped <= r.HLS.Skipped && len(r.Failures) == 0 &&
+		!slices.ContainsFunc(r.Promises, func(p judge.Promise) bool {
+			return slices.ContainsFunc(p.Breaches, func(b judge.Breach) bool { return p.Name != "P2" || !strings.Contains(b.Who, "(shaka,") })
+		})
 }
 
 // runInParts runs a drill's parts with nothing in common but their arguments, as on separate machines.

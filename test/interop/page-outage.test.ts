@@ -56,6 +56,7 @@ test("a take and the count of viewers outlast an outage of both sources", async 
 
   startSources();
   await playsFor(120);
+  await until("the player to count at one relay or both", async () => [1, 2].includes(await viewers()));
   await t.test("the player is back at one relay", knownBug(/the count to return/, "sometimes", async () => {
     await until("the count to return", async () => (await viewers()) === 1);
   }));
