@@ -18,3 +18,8 @@ Among those that compute, the simulator's, the core's and the cutter's packages 
 | One pool of timed tests, longest first | Not built. Go, Node and the shell would need one scheduler, and the floods would share cores with browsers. |
 | Mark the tests as parallel | Not done. Some call others with a changed setting. |
 | **Compute first and all at once, with each package's tests dealt out to several processes. Then three lanes, each on cores of its own** | Chosen. No test is dropped, and a machine of under 32 cores runs the lanes in turn. |
+
+**Result.** One run of everything took 17.5 minutes: 5 to compute, and 12 in the lanes. It found two things:
+
+- Under the race detector, the new tests of names crashed in Go's runtime (`timer.maybeRunChan`, in a synctest bubble). They now run only without it.
+- With three lanes at work, this host withheld 37 to 49% of the cores for seconds, though no timer was over 73 ms late. [The rule on withheld cores](stalled-load.md) then voided five drills, which were skipped. That rule is too eager on a machine that is mostly idle. It should probably also need late timers.
