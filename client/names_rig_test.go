@@ -58,6 +58,9 @@ func onTransports(t *testing.T, all bool, test func(*zone)) {
 
 func inZone(t *testing.T, scheme string, test func(*zone)) {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("under the race detector whole relays take minutes, and their timers can crash Go's runtime in a bubble")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		running, stop := context.WithCancel(context.Background())
 		ctx, leave := context.WithCancel(running)
