@@ -38,12 +38,14 @@ The judge makes no allowance for the brake's wait. It needed one hook in the lib
 
 The last row did not improve. The benchmark stops a process for 170 ms at a time, so no timer is 250 ms late until a backlog has built up, while groups already wait in sockets. A host that withholds cores does the same.
 
-So a process now also counts as late in each second in which its host withheld a third of the machine's cores, by `/proc/stat`. That is the line that, drawn after the region's runs, separated 94 to 99.8% of the harm.
+So a process also counted as late in each second in which its host withheld a third of the machine's cores, by `/proc/stat`. That is the line that, drawn after the region's runs, separated 94 to 99.8% of the harm.
+
+**That alone was too eager.** On a host that withheld 35 to 49%, it voided small drills whose timers were all on time. So the process must now also have been held up for a third of that second, in waits of 50 ms or more.
 The rule is fixed before any further run. The limit of 2% of viewing time stands, a run in which harm was set aside is still inconclusive, and the report prints the skips and freezes with none set aside.
 
 **Not measured.** A signal is no stolen time, so the benchmark can't show this rule's gain. It has only a test with a made-up reading, until the region runs again.
 
-Summing the timers' lateness over a second was the other way. It was not built: sound load machines run timers 50 to 130 ms late in each aligned burst, so it would also set aside load that the drill itself causes.
+Summing the timers' lateness over a second, with no stolen time, was the other way. It was not built: sound load machines run timers 50 to 130 ms late in each aligned burst, so it would also set aside load that the drill itself causes.
 
 ## Before a run
 

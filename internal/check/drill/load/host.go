@@ -24,10 +24,7 @@ type host struct {
 
 // stolen returns how to read the time that has been withheld. A simulated network's machines lose none.
 func (m *Mesh) stolen() func() time.Duration {
-	switch {
-	case m.readStolen != nil:
-		return m.readStolen
-	case m.Network != nil:
+	if m.Network != nil {
 		return func() time.Duration { return 0 }
 	}
 	return cores.Stolen

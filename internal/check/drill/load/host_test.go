@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -18,16 +19,33 @@ func withholding(clock plan.Clock, share float64, during record.Period) func() t
 	}
 }
 
-func TestAProcessIsLateWhileItsHostWithholdsAThirdOfTheCores(t *testing.T) {
+func TestAProcessIsLateOnlyIfItsHostWithholdsCoresAndHoldsItUp(t *testing.T) {
+	const ms = time.Millisecond
 	during := record.Period{From: 3 * time.Second, To: 7 * time.Second}
-	for share, want := range map[float64]record.Periods{0.3: nil, 0.75: {during}} {
+	for name, c := range map[string]struct {
+		share       float64
+		stop, every time.Duration // how the process is stopped meanwhile
+		want        record.Periods
+	}{
+		"withheld, and on time":      {0.75, 0, time.Second, nil},
+		"withheld in short slices":   {0.5, 25 * ms, 50 * ms, nil},
+		"withheld, with one hiccup":  {0.5, 200 * ms, time.Second, nil},
+		"held up, but not by a host": {0.3, 170 * ms, 200 * ms, nil},
+		"withheld and held up":       {0.75, 170 * ms, 200 * ms, record.Periods{during}},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			m := &Mesh{Plan: &plan.Plan{Scenario: new(scenario.Scenario)}, Clock: plan.NewClock(time.Now())}
-			m.Plan.Duration, m.readStolen = 10*time.Second, withholding(m.Clock, share, during)
+			m.Plan.Duration = 10 * time.Second
+			wait := func(ctx context.Context, at time.Duration) bool {
+				if into := at % c.every; during.From < at && at < during.To && into > 0 && into < c.stop {
+					at += c.stop - into
+				}
+				return m.Clock.Wait(ctx, at)
+			}
 			var told record.Periods
-			lag, _ := m.takePulse(t.Context(), 0, nil, func(p record.Period) { told = told.With(p) })
-			if !slices.Equal(lag.Late, want) || !slices.Equal(told, want) || lag.Withheld != share {
-				t.Errorf("with %v withheld it was late in %v, told of %v, and saw %v", share, lag.Late, told, lag.Withheld)
+			lag, _ := m.probe(t.Context(), wait, withholding(m.Clock, c.share, during), 0, nil, func(p record.Period) { told = told.With(p) })
+			if !slices.Equal(lag.Late, c.want) || !slices.Equal(told, c.want) || lag.Withheld != c.share {
+				t.Errorf("%s: it was late in %v, told of %v, and saw %v withheld", name, lag.Late, told, lag.Withheld)
 			}
 		})
 	}

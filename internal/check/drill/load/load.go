@@ -24,8 +24,6 @@ type Mesh struct {
 
 	sockets *client.Sockets // for the QUIC viewers
 	brake   brake
-	// readStolen, if set, takes the place of cores.Stolen.
-	readStolen func() time.Duration
 	pulse
 }
 

@@ -19,19 +19,26 @@ type pulse struct {
 	lastLate atomic.Pointer[record.Period] // the latest time that it ran too late
 }
 
-// takePulse runs from a time until the drill ends, and calls late whenever it ran too late, or its host withheld too much.
+// takePulse runs from a time until the drill ends, and calls late whenever it ran too late, or its host held it up for too long.
 // A pause that the scenario asks for is no lateness.
-func (m *Mesh) takePulse(ctx context.Context, from time.Duration, pauses []*plan.Fault, late func(record.Period)) (lag record.Lag, steps record.Timeline) {
+func (m *Mesh) takePulse(ctx context.Context, from time.Duration, pauses []*plan.Fault, late func(record.Period)) (record.Lag, record.Timeline) {
+	return m.probe(ctx, m.Clock.Wait, m.stolen(), from, pauses, late)
+}
+
+func (m *Mesh) probe(ctx context.Context, wait func(context.Context, time.Duration) bool, stolen func() time.Duration,
+	from time.Duration, pauses []*plan.Fault, late func(record.Period),
+) (lag record.Lag, steps record.Timeline) {
 	steps = record.NewTimeline(m.Plan.Duration)
 	var before effort
-	host := host{stolen: m.stolen()}
+	host := host{stolen: stolen}
+	var heldUp record.Periods // since the host was last read
 	ranLate := func(p record.Period) {
 		lag.Late = lag.Late.With(p)
 		period := lag.Late[len(lag.Late)-1]
 		m.lastLate.Store(&period)
 		late(period)
 	}
-	for t := from; t < m.Plan.Duration && m.Clock.Wait(ctx, t); t += lagStep {
+	for t := from; t < m.Plan.Duration && wait(ctx, t); t += lagStep {
 		now := m.Clock.Now()
 		t = afterPauses(pauses, t, now)
 		after := readEffort(now)
@@ -46,9 +53,15 @@ func (m *Mesh) takePulse(ctx context.Context, from time.Duration, pauses []*plan
 		if last := len(lag.Late) - 1; now-t >= record.TooLate && (last < 0 || now > lag.Late[last].To+lagStep) {
 			ranLate(record.Period{From: t, To: now})
 		}
-		during, share := host.withheld(now)
-		if lag.Withheld = max(lag.Withheld, share); share >= record.TooWithheld {
-			ranLate(during)
+		if now-t >= record.HeldUp {
+			heldUp = heldUp.With(record.Period{From: t, To: now})
+		}
+		if during, share := host.withheld(now); during != (record.Period{}) {
+			own := float64(heldUp.Within(during.From, during.To)) / float64(during.To-during.From)
+			lag.Withheld, heldUp = max(lag.Withheld, share), nil
+			if min(share, own) >= record.TooWithheld {
+				ranLate(during)
+			}
 		}
 		m.probed.Store(int64(t))
 		m.brake.ease(now - t)

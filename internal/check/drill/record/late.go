@@ -10,9 +10,12 @@ import (
 // aside. Anything less counts against the mesh.
 const TooLate = 250 * time.Millisecond
 
-// TooWithheld is the share of its machine's cores that a host must withhold for a second, for the same. Packets
-// then wait on that machine, though its timers may not.
+// TooWithheld is the share of a second for which a host must withhold its machine's cores, and for which the process
+// must be held up too, for the same. Packets then wait on that machine, though no one timer is TooLate.
 const TooWithheld = 1.0 / 3
+
+// HeldUp is how late a timer must be for its wait to count towards TooWithheld.
+const HeldUp = 50 * time.Millisecond
 
 // Period is a stretch of a drill's time.
 type Period struct {
@@ -73,7 +76,7 @@ func (ps Periods) Latest(at time.Duration) (Period, bool) {
 // Lag tells how late one process of the load ran its timers.
 type Lag struct {
 	Timers Histogram `json:"timers"`
-	// Late is when they were overdue by TooLate or more, or TooWithheld of the cores were.
+	// Late is when they were overdue by TooLate or more, or held up for TooWithheld of a second by their host.
 	Late Periods `json:"late"`
 	// Worst is the longest that one was overdue.
 	Worst Stall `json:"worst"`
