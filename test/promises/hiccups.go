@@ -33,9 +33,17 @@ func (r *Record) explains(delay Time, s Span) bool {
 func (c *hearing) findLate(promise string, at, by Time, format string, args ...any) (void bool) {
 	c.find(promise, at, format, args...)
 	near, _ := c.r.hiccupsFelt(Span{at - defaultBudget, at + margin})
-	void = near >= starved || c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)})
+	void = near >= starved || c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)}) || c.misdated(at)
 	c.findings[len(c.findings)-1].Void = void
 	return void
+}
+
+// misdated reports whether hiccups can have used up a short budget's slack. They stall the sources,
+// and one with no clock keeps the error in its dates for as long as it lives.
+func (c *hearing) misdated(at Time) bool {
+	return c.w.Budget < defaultBudget && slices.ContainsFunc(c.lives(), func(l *Life) bool {
+		return l.NoClock && l.From < at && at < l.To+patience && c.r.explains(c.w.Budget-period, Span{l.From, min(at, l.To)})
+	})
 }
 
 // findTimed is find for what any hiccup could cause. The sources run in the recorder, so each is a stall of theirs.

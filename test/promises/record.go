@@ -63,6 +63,7 @@ type Life struct {
 	Clean    bool
 	Skew     Time // how far its encoder runs behind the programme, when nothing holds it up
 	Declared bool // it tells its relay the period of every track
+	NoClock  bool // its frames have no timestamps, so that its relay dates them by their arrival
 	// Counts is when viewers may expect this life's numbers: later than From if
 	// it renumbers the channel, and never if it is a misaligned standby.
 	Counts     Time

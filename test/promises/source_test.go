@@ -90,7 +90,7 @@ type source struct {
 func (w *world) startSource(ch *channel, life *Life, first uint64) *source {
 	ctx, cancel := context.WithCancel(w.ctx)
 	life.Channel, life.Span, life.Sent = ch.name, Span{w.now(), Forever}, map[string][]Sent{}
-	life.Declared = ch.declares
+	life.Declared, life.NoClock = ch.declares, ch.legacy && !ch.declares
 	if life.Name != "main" {
 		life.Skew = ch.skew
 	}

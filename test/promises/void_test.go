@@ -30,6 +30,26 @@ func TestAHiccupExcusesOnlyWhatHappensNearIt(t *testing.T) {
 	}
 }
 
+func TestAnEarlierHiccupExcusesOnlyAShortBudgetOnASourceWithNoClock(t *testing.T) {
+	for name, c := range map[string]struct {
+		noClock        bool
+		budget, hiccup Time
+		breached       bool
+	}{
+		"misdated":       {true, 3 * sec, sec / 2, false},
+		"a brief hiccup": {true, 3 * sec, sec / 5, true},
+		"a usual budget": {true, defaultBudget, sec, true},
+		"a clock":        {false, 3 * sec, sec, true},
+	} {
+		r, w := healthy()
+		w.Events, w.Budget = slices.Delete(w.Events, 8, 11), c.budget
+		r.Lives[0].NoClock, r.Hiccups = c.noClock, []Span{{3 * sec, 3*sec + c.hiccup}}
+		if isBreached(r) != c.breached {
+			t.Errorf("%s: %v", name, Judge(r))
+		}
+	}
+}
+
 // verdict stands in for the test of a run.
 type verdict struct {
 	testing.TB
