@@ -60,6 +60,7 @@ func run() error {
 	names := pflag.StringSlice("subjects", []string{"tls-ahead"}, "what to measure, of "+strings.Join(all, ", ")+"; ahead is as the libraries ask, and low has a 300 ms buffer")
 	one := pflag.Bool("one-channel", false, "short for --channels 1 --tracks 1, with limit and tls as the default subjects")
 	cores := pflag.Int("cores", 1, "cores for the server; the load has the rest")
+	pflag.IntSliceVar(&o.serverCores, "pin", nil, "the `cores` for the server, in place of the last --cores of this process's")
 	bitrate := pflag.Int("bitrate", 3_000_000, "bit/s of each channel's pictures")
 	pflag.IntVar(&o.viewers, "viewers", 0, "viewers (default: enough to keep the cores nearly half busy, as far as open files allow)")
 	pflag.IntVar(&o.Channels, "channels", 200, "channels; each has a viewer, and a few have most of them")
@@ -167,6 +168,10 @@ func (o *options) divideCores(server int) error {
 		if set.IsSet(i) {
 			cores = append(cores, i)
 		}
+	}
+	if len(o.serverCores) > 0 {
+		o.loadCores = slices.DeleteFunc(cores, func(c int) bool { return slices.Contains(o.serverCores, c) })
+		return nil
 	}
 	if server < 1 || server >= len(cores) {
 		return fmt.Errorf("--cores: %d of %d leaves none for the server or for the load", server, len(cores))
