@@ -17,12 +17,20 @@ var ErrMalformed = errors.New("malformed message")
 
 const (
 	readRoom = 16 << 10 // the least room offered to a read: one TLS record
+	// A frame of a size between these is read straight into its own memory. Another is likely
+	// to follow, so the next read is offered only glanceRoom.
+	leastDirect, mostDirect, glanceRoom = 4 << 10, 1 << 20, 256
 
 	// Small frames share allocations. A slab is kept small because one
 	// long-lived frame keeps all of it alive.
 	slabSize  = 8 << 10
 	slabFrame = 1 << 10
 )
+
+// A Prompt source can also read without waiting. That returns 0 and nil if nothing is at hand.
+type Prompt interface {
+	ReadNow(p []byte) (int, error)
+}
 
 // A Reader decodes the messages of one connection.
 type Reader struct {
@@ -35,6 +43,8 @@ type Reader struct {
 	slab   []byte
 	memory memory
 	large  Frame // being put together from Pieces; its capacity is its size
+	direct Frame // being read; likewise
+	glance bool
 	err    error
 }
 
@@ -54,14 +64,35 @@ func (r *Reader) Read() ([]Message, error) {
 		if r.err != nil {
 			return nil, r.err
 		}
-		r.makeRoom()
-		n, err := r.src.Read(r.buf[len(r.buf):cap(r.buf)])
-		r.buf, r.err = r.buf[:len(r.buf)+n], err
-		if err := r.decode(); err != nil {
-			r.err = fmt.Errorf("%w: %w", ErrMalformed, err)
-		}
+		r.fill(r.src.Read)
+	}
+	for src, more := r.src.(Prompt); more && r.err == nil; {
+		more = r.fill(src.ReadNow) > 0
 	}
 	return r.batch, nil
+}
+
+// fill reads once, and adds the messages that this completes to the batch.
+func (r *Reader) fill(read func([]byte) (int, error)) (n int) {
+	if f := &r.direct; f.Data != nil {
+		n, r.err = read(f.Data[len(f.Data):cap(f.Data)])
+		if f.Data = f.Data[:len(f.Data)+n]; len(f.Data) == cap(f.Data) {
+			r.batch, r.glance = append(r.batch, *f), true
+			*f = Frame{}
+		}
+		return n
+	}
+	r.makeRoom()
+	room := r.buf[len(r.buf):cap(r.buf)]
+	if r.glance {
+		room = room[:glanceRoom]
+	}
+	n, r.err = read(room)
+	r.buf, r.glance = r.buf[:len(r.buf)+n], r.glance && n < glanceRoom
+	if err := r.decode(); err != nil {
+		r.err = fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return n
 }
 
 // makeRoom grows the buffer only for bytes that have arrived, and lets go of
@@ -98,8 +129,7 @@ func (r *Reader) decode() error {
 	return nil
 }
 
-// frame decodes the Frame that b starts with, and returns its length, or 0 if
-// some of it has yet to come.
+// frame decodes the Frame that b starts with, and returns how much of b it has used. That is 0 if it needs more.
 func (r *Reader) frame(b []byte) (int, error) {
 	high, n := binary.Uvarint(b[1:])
 	if n < 0 || high > math.MaxUint64>>idBits {
@@ -114,11 +144,16 @@ func (r *Reader) frame(b []byte) (int, error) {
 		return 0, fmt.Errorf("a frame of %d bytes is over the limit of %d", payload, media.MaxFrame)
 	}
 	end := start + header + int(payload)
-	if header == 0 || len(b) < end {
+	if header == 0 || len(b) < end && (payload < leastDirect || payload > mostDirect) {
 		return 0, nil
 	}
 	id := FeedID(high<<idBits | uint64(b[0]&^frameBit))
-	f := Frame{ID: id, Tag: Tag(b[start-1]), Data: append(r.allocate(end-start), b[start:end]...)}
+	f := Frame{ID: id, Tag: Tag(b[start-1]), Data: append(r.allocate(end-start), b[start:min(end, len(b))]...)}
+	if len(b) < end {
+		r.direct = f
+		return len(b), nil
+	}
+	r.glance = r.glance || payload >= leastDirect
 	r.memory.note(f)
 	r.batch = append(r.batch, f)
 	return end, nil

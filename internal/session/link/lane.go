@@ -34,6 +34,8 @@ type lane struct {
 	clock    *clock         // set before any message with a time in it is read
 	early    []wire.Message // read during the handshake, and not yet taken
 	caughtUp time.Time      // when the reader last emptied the socket
+	readAt   time.Duration  // when it last finished with a read
+	sock     *socket.Conn   // under conn, if that is one. It is set after the handshake, which must not read ahead of its clock.
 
 	sent, received atomic.Uint64
 	padding        atomic.Uint64 // is counted just before it is sent
@@ -61,6 +63,15 @@ func (n *lane) peer() (string, error) {
 func (n *lane) Read(p []byte) (int, error) {
 	size, err := n.conn.Read(p)
 	n.received.Add(uint64(size))
+	return size, err
+}
+
+// ReadNow implements wire.Prompt.
+func (n *lane) ReadNow(p []byte) (size int, err error) {
+	if n.sock != nil {
+		size, err = n.sock.ReadNow(n.conn, p)
+		n.received.Add(uint64(size))
+	}
 	return size, err
 }
 

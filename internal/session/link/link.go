@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/wire"
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 const (
@@ -56,6 +57,7 @@ func (m *Manager) newLink(peer string, process, version uint64, lanes []*lane) *
 	}
 	for _, n := range lanes {
 		n.clock = l.clock
+		n.sock, _ = n.conn.NetConn().(*socket.Conn)
 		l.thinMoved = append(l.thinMoved, newSignal())
 	}
 	l.media = newMediaLanes(lanes[thinLane:])
@@ -158,7 +160,9 @@ func (l *link) tick(elapsed time.Duration, beat bool) {
 		l.control.beat.Store(true)
 		l.control.wake.raise()
 	}
-	l.media.tick(beat)
+	if l.media.tick(beat) {
+		l.m.noteForwarding()
+	}
 }
 
 func (l *link) heartbeat() wire.Message {

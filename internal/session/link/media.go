@@ -36,8 +36,10 @@ func (ml *mediaLanes) nextWide() int { return 1 + int((ml.moves.Add(1)-1)%uint64
 // wide reports whether the wide lanes are in use.
 func (ml *mediaLanes) wide() bool { return ml.moves.Load() > 0 }
 
-func (ml *mediaLanes) tick(beat bool) {
+// tick reports whether a wide lane has carried anything since the last.
+func (ml *mediaLanes) tick(beat bool) (carried bool) {
 	for i, s := range ml.senders {
-		s.tick(beat && (i == 0 || ml.wide()))
+		carried = s.tick(beat && (i == 0 || ml.wide())) && i > 0 || carried
 	}
+	return carried
 }

@@ -43,6 +43,9 @@ func (l *link) receive(index int) error {
 				s.raise()
 			}
 		}
+		if index > thinLane {
+			l.lanes[index].rest(l.m)
+		}
 	}
 	return nil
 }

@@ -149,14 +149,15 @@ func (s *mediaSender) wakeBy(now, wait time.Duration) {
 
 // tick makes sure that the peer hears something on this lane at each heartbeat.
 // Besides showing life, that lets TCP notice a lost packet without a timeout.
-func (s *mediaSender) tick(beat bool) {
+// It reports whether any feed's message has been written since the last tick.
+func (s *mediaSender) tick(beat bool) (wrote bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if beat && !s.wrote {
 		s.idle = true
 		s.wake.raise()
 	}
-	s.wrote = false
+	wrote, s.wrote = s.wrote, false
 	now := s.lane.clock.now()
 	if bytes, _ := s.inbox.pending(false); s.queue.Len() == 0 && bytes <= plainBytes {
 		s.window.keep(now)
@@ -164,6 +165,7 @@ func (s *mediaSender) tick(beat bool) {
 	if s.window.warming(now) {
 		s.wake.raise()
 	}
+	return wrote
 }
 
 // remove takes out what a feed has waiting, and returns it behind a Fence for all that has gone.

@@ -21,6 +21,8 @@ type kernel struct {
 
 	read    func(fd uintptr) bool // its result is owned by the reader
 	readErr error
+	drained bool // the last read took all there was
+	resting bool // see Rest
 
 	write, measure func(fd uintptr) // what they use is guarded by Conn.mu
 	writing        []byte
@@ -43,13 +45,17 @@ func newKernel(raw syscall.RawConn) *kernel {
 func (k *kernel) receive(fd uintptr, c *Conn) bool {
 	c.in = buffers.Get().(*[largeBuffer]byte)
 	n, errno := transfer(unix.SYS_RECVFROM, fd, c.in[:], 0)
-	if c.emptied = c.emptied || n < len(c.in); n > 0 {
+	k.drained = n < len(c.in)
+	if c.emptied = c.emptied || k.drained; n > 0 {
 		c.unread, k.readErr = c.in[:n], nil
 		return true
 	}
 	c.releaseIn()
 	switch errno {
 	case unix.EAGAIN:
+		if k.resting {
+			k.setResting(fd, false)
+		}
 		return false
 	case 0:
 		k.readErr = io.EOF

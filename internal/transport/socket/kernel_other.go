@@ -26,6 +26,9 @@ func newKernel(raw syscall.RawConn) *kernel { return &kernel{raw: raw} }
 
 func (c *Conn) fill() error { return c.fillBlocking() }
 
+// Rest returns at once.
+func (*Conn) Rest(time.Time) {}
+
 // RTT is the kernel's smoothed round-trip time, or 0.
 func (*Conn) RTT() time.Duration { return 0 }
 

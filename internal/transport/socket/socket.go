@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -51,6 +52,7 @@ type Conn struct {
 	held    *[smallBuffer]byte // fillBlocking's
 	unread  []byte
 	emptied bool // see the method
+	hurried bool // Read must not ask the kernel for more
 
 	mu       sync.Mutex
 	corked   bool
@@ -105,6 +107,9 @@ func (c *Conn) Close() error {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
+	if c.hurried && len(c.unread) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
 	if _, err := c.Peek(); err != nil {
 		return 0, err
 	}
@@ -117,6 +122,17 @@ func (c *Conn) Read(p []byte) (int, error) {
 		c.releaseIn()
 	}
 	return n, nil
+}
+
+// ReadNow reads from secure, which reads from c, only as far as c has already taken bytes from the kernel.
+// It returns 0 and nil at their end. TLS keeps a record that a deadline cuts short, and goes on with it later.
+func (c *Conn) ReadNow(secure io.Reader, p []byte) (int, error) {
+	c.hurried = true
+	n, err := secure.Read(p)
+	if c.hurried = false; errors.Is(err, os.ErrDeadlineExceeded) {
+		err = nil
+	}
+	return n, err
 }
 
 // Emptied reports whether a read has taken all that the socket held, since the last call. It is for the one reader.

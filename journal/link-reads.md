@@ -1,0 +1,55 @@
+# An edge reads its busy links every 5 ms
+
+**The problem.** With 200 channels and 500 viewers, more than half of an edge's CPU went to the channels.
+The relay woke about 1,200 times a second, made 6,000 reads, of which half found nothing, and took a shard's lock for each TLS record.
+A frame was copied four times, into memory that had just been zeroed.
+
+## The roofline
+
+These are percent of one core, by `perf`, in `bench/fanout` on a shared Xeon. 75 MB and 15,500 frames come in each second, and 195 MB go out.
+A core there moves 8-10 GB/s to or from memory that is not in its own cache, so each such pass over the input costs 0.8.
+
+| | Before | After | Floor |
+|---|---|---|---|
+| Decrypting | 3.3 | 3.1 | 2.9 |
+| The kernel's reads and acknowledgements | 4.0 | 1.9 | 1.0 |
+| Copying, zeroing, allocating and decoding | 6.3 | 4.3 | 1.6 |
+| Passing frames through the feed, the splicer and the track | 4.5 | 4.5 | |
+| The splicers' 3,000 steps a second, and ticks | 3.9 | 4.0 | |
+| The runtime's scheduler and collector | 2.8 | 2.5 | |
+| Pricing and waking each track's viewers | 1.1 | 1.1 | |
+| Sending: the cipher, the kernel and three copies | 16.6 | 16.8 | 16 |
+| Sending: the rest | 4.4 | 4.3 | |
+| All, with what is not listed | 49.6 | 45.2 | 21.5 |
+
+The floor keeps `crypto/tls`, which copies each record twice. Twice the viewers a core would be 24.8, which leaves 3.3 for all that the relay decides.
+
+## Options
+
+Each ran six times beside the others, on its own core of an idle AMD EPYC machine. Figures are viewers a busy core.
+
+| Option | Runs | Kept |
+|---|---|---|
+| As before | 1,091, 1,103, 1,096, 1,116, 1,170, 1,123 | |
+| A read takes every record at hand, and a large frame goes straight into its own memory | 1,113, 1,165, 1,179, 1,077, 1,131, 1,118 | Yes. It is within the noise here, and 1.7 points in the Xeon's profile. |
+| And wide lanes rest for up to 5 ms | 1,275, 1,282, 1,315, 1,358, 1,358, 1,282 | Yes: 17% in all |
+| And the heap has huge pages | 1,231, 1,246, 1,326, 1,344, 1,351, 1,305 | No. On the Xeon they gave 5% and 15% in two pairs, and the machine's own setting does that. |
+
+On another such machine, which was slower:
+
+| Option | Runs | Kept |
+|---|---|---|
+| As kept | 1,037 (profiled), 1,131, 1,170, 1,094, 1,228, 1,196 | |
+| Ticks fall on the same multiples of the clock | 1,157, 1,084, 1,179, 1,111, 1,182, 1,196 | No |
+| And the thin lane rests too | 1,077, 1,057, 1,118, 1,041, 1,106, 1,101 | No |
+| And rests last 10 ms | 1,222, 1,116, 1,182, 1,096, 1,204, 1,144 | No |
+
+- **Sleeping between reads would not do.** Go's poller wakes a thread for every arrival, whoever waits. `SO_RCVLOWAT` stops that, and still ends a rest once 128 KB have come, so a failover's burst is not slowed.
+- **Spacing the sender's writes** was not built. It would delay every hop, and needs the older relay at the other end to change.
+- **A wrong guess:** that skipping the zeroing would save its 0.85. The copy then took the cache misses, and rose from 0.9 to 1.8.
+- **Another:** that a buffer of 128 KB would be cheaper than one record's. It had left the cache by the next read.
+
+## The cost
+
+A frame on a busy wide lane waits up to 5 ms, once, at a relay that forwards no video. Lanes with under 100 reads a second don't rest.
+Part of the gain is loopback's: a resting socket acknowledges on arrival, which is charged to the sender's core. A real card's receiving is in neither figure.
