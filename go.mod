@@ -3,6 +3,7 @@ module github.com/hitless/hitless
 go 1.26.0
 
 require (
+	github.com/Eyevinn/mp4ff v0.64.0
 	github.com/KimMachineGun/automemlimit v1.0.2
 	github.com/abema/go-mp4 v1.7.1
 	github.com/asticode/go-astits v1.17.0
@@ -15,6 +16,7 @@ require (
 	github.com/golang-jwt/jwt/v5 v5.4.0
 	github.com/google/go-cmp v0.7.0
 	github.com/google/renameio/v2 v2.0.2
+	github.com/pion/opus v0.2.0
 	github.com/pires/go-proxyproto v0.15.0
 	github.com/prometheus/client_golang v1.25.0
 	github.com/prometheus/procfs v0.23.0

@@ -16,6 +16,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.channel }} has a track that no source supplies (relays that see it: {{ $value }})"
+      - alert: HitlessSourceBlank
+        expr: count without (instance, risk) (hitless_channel_risk{risk="blank"})
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.channel }} has a source that is black, frozen or silent (relays that see it: {{ $value }})"
       - alert: HitlessStandbyMismatched
         expr: count without (instance, risk) (hitless_channel_risk{risk="mismatched"})
         for: 1m

@@ -27,6 +27,7 @@ tests:
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="missing_source"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="b",channel="news",risk="missing_source"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="silent_track"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="blank"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="mismatched"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="b",channel="news",risk="mismatched"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="contradicted"}', values: 1x40}
@@ -47,7 +48,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 19}]
+        exp_samples: [{labels: "{}", value: 20}]
     alert_rule_test:
       - alertname: HitlessNoStandby
         eval_time: 1m

@@ -50,7 +50,7 @@ type worker struct {
 	cost  uint32
 }
 
-// dropout is a time in which a local source was away or not sending.
+// dropout is a time in which a local source was away, not sending, or blank beside one that was not.
 type dropout struct {
 	source       string
 	ingress      string
@@ -179,7 +179,7 @@ func (r *Router) noteDropouts(now time.Time, channel string, v *vigil, seen []si
 			begin(s.Presence, true)
 		}
 		lasts := func(a *dropout) bool { return a.source == s.Source && a.ended.IsZero() }
-		if !fallsShort(s, seen, s.Source == r.Routes.Taken(channel)) {
+		if !fallsShort(s, seen, s.Source == r.Routes.Taken(channel)) && !r.Routes.Lacks(channel, s.Source) {
 			v.end(now, s.Source)
 		} else if !slices.ContainsFunc(v.dropouts, lasts) {
 			begin(s.Presence, false)

@@ -48,7 +48,7 @@ func (r *Router) AppendRoutes(routes []status.Route, path string) []status.Route
 		out := status.Route{
 			Channel: path, Source: found.Source, Cost: found.Cost, Hops: found.Hops, State: "idle", Record: health.Record, Recorded: health.Made, RecordDue: health.Due,
 			Preferred: found.Taken != 0, Standing: r.Routes.Standing(path), Connected: r.Routes.Connected(found),
-			Mismatches: r.names(path).Mismatches(found.SourceID()), OwnNames: r.names(path).Own(found.SourceID()),
+			Outshone: r.Routes.Blanks(path).Lack(found.Source) > 0, Mismatches: r.names(path).Mismatches(found.SourceID()), OwnNames: r.names(path).Own(found.SourceID()),
 		}
 		if found.Unstable {
 			out.State = "unstable"

@@ -44,6 +44,9 @@ const staysAfter = 2 * time.Second
 // noteSwitch proposes a stay after a failover. A relay does return to a source that an
 // operator has taken, unless that has really failed, since the standby may show the wrong thing.
 func (s *Shard) noteSwitch(sw status.Switch) {
+	if sw.Cause == "failback" && s.blanks(sw.Channel).Lack(sw.From.Source) > s.blanks(sw.Channel).Lack(sw.To.Source) {
+		sw.Cause = "blank"
+	}
 	s.cfg.OnSwitch(sw)
 	if sw.From.Source == sw.To.Source || sw.Planned() || !s.Entry(sw.Channel).Manual {
 		return

@@ -93,7 +93,7 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	defer d.relay.Close()
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
 	server := &http.Server{
-		Handler:           admin.Handler(d.relay, d.describe, switches, admin.Controls{Taker: d.relay, Authorize: d.auth.AuthorizeRequest, HLS: d.relay.HLS()}),
+		Handler:           admin.Handler(d.relay, d.describe, switches, admin.Controls{Taker: d.relay, StateBlank: d.relay.StateBlank, Authorize: d.auth.AuthorizeRequest, HLS: d.relay.HLS()}),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(d.log.Handler(), slog.LevelWarn),

@@ -38,6 +38,12 @@ func (r *Relay) Take(ctx context.Context, take status.Take) (got status.Receipts
 	return got, err
 }
 
+// StateBlank takes an outside monitor's word on the picture of a source that enters here; see core.Shard.StateBlank.
+func (r *Relay) StateBlank(channel, source string, blank bool, stands time.Duration) (err error) {
+	r.engine.shardOf(channel).do(func(s *core.Shard, now time.Time) { err = s.StateBlank(now, channel, source, blank, stands) })
+	return err
+}
+
 // TakeOf returns a channel's latest take, or the zero Take. It waits for no part of the core.
 func (r *Relay) TakeOf(channel string) status.Take {
 	found, _ := r.takes.Load(channel)

@@ -53,6 +53,8 @@ type Entry struct {
 	Manual bool `json:"manual,omitempty"`
 	// Encoders is told to each source by its ingress. Its groups then carry it to edges and libraries.
 	Encoders media.Encoders `json:"-"`
+	// Blank is for the ingress, which states in a source's record what has been blank for that long.
+	Blank Blank `json:"-"`
 	// Bridge is the tracks that any viewer may have from the standby. Each edge goes by its own line-up.
 	// It cuts a low-latency player's freeze at a source's failure from up to 2.6 s to under 0.07 s. It is off because each such
 	// viewer then takes those tracks too, at a second relay, and can see a source that is not on the air. Turn it on, with a

@@ -111,7 +111,7 @@ func (s *source) stopped(now time.Time, record health.Record) media.Timeline {
 func (s *source) endTimeline(now time.Time) {
 	s.noteStop(now)
 	for _, k := range s.tracks {
-		k.marks = marks{ended: k.hold.Report().Life}
+		k.marks, k.look = marks{ended: k.hold.Report().Life}, media.Look{}
 	}
 	if _, told := s.record.Timekeeper(); told {
 		s.told, s.table.urgent = time.Time{}, append(s.table.urgent, s)

@@ -65,7 +65,7 @@ func (t *Table) unlist(r *record, fate Fate, worded bool) {
 	t.touch(c)
 	if len(c.records) == 0 {
 		delete(t.channels, c.name)
-	} else if len(c.preferred.failed) > 0 {
+	} else if len(c.preferred.failed) > 0 || len(c.preferred.blanks.Asked) > 0 {
 		t.Reconsider(c.name)
 	}
 }

@@ -10,16 +10,19 @@ import (
 
 // preference ranks a channel's sources ahead of their costs. Those that have failed come last, in that
 // order. Among the rest, the taken source comes first, and then the line-up's. A Stay overrules it all.
+// Behind all those come the sources that are blank beside one that is not.
 type preference struct {
 	take          Take // if it is in force
 	prefer, stays string
 	failed        []Failure // those in force, the latest last
+	spells        uint64    // how often those that are outshone have changed; splicers obey each change afresh
+	blanks        status.Blanks
 }
 
-// place is Route.Place.
+// place is Route.Place for a source that is not blank.
 func (p *preference) place(source string) uint64 {
 	const stays, taken, preferred, other, kinds = 0, 1, 2, 3, 4
-	switch behind := kinds * min(p.failure(source), 1<<60); source {
+	switch behind := kinds * min(p.failure(source), 1<<58); source {
 	case "":
 		return behind + other
 	case p.stays:
@@ -79,15 +82,26 @@ func (t *Table) Reconsider(name string) {
 		p.stays = t.stays[name]
 		p.failed = slices.DeleteFunc(slices.Clone(t.failed[name]), func(f Failure) bool { return f.Cleared || f.Under != k.Version })
 	}
-	leader := p.leader(c.records)
+	if t.cfg.Blanks != nil {
+		p.blanks = t.cfg.Blanks(name)
+	}
+	if p.spells = c.preferred.spells; !slices.Equal(p.blanks.Outshone, c.preferred.blanks.Outshone) {
+		p.spells++
+	}
+	leader := p.pastBlank(p.leader(c.records), c.records)
 	if leader != c.leader {
 		t.touch(c)
+	} else if !p.blanks.Equal(c.preferred.blanks) {
+		t.noteChange(name)
 	}
 	c.preferred, c.leader = p, leader
 	for _, r := range c.records {
-		next := ranking{place: p.place(r.source)}
+		next := ranking{place: p.rank(r.source)}
 		if r.source == leader && leader != "" {
 			next.taken, next.byOperator = k.Version+1, leader == t.Taken(name)
+			if !next.byOperator {
+				next.taken += p.spells
+			}
 		}
 		if next != r.ranking {
 			r.ranking = next
@@ -111,7 +125,7 @@ func (t *Table) Taken(channel string) string {
 	return k.Source
 }
 
-// Place returns the Route.Place that the mesh gives one of a channel's sources, which may be away. This relay's Stay has no part in it.
+// Place returns the Route.Place that the mesh gives one of a channel's sources, which may be away. This relay's Stay has no part in it, nor has blankness.
 func (t *Table) Place(channel, source string) uint64 {
 	if c := t.channels[channel]; c != nil {
 		shared := c.preferred

@@ -3,6 +3,8 @@ package route
 import (
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 // A Snapshot is the mesh's relays and links at one moment. It never changes, so any goroutine may use it.
@@ -38,6 +40,7 @@ type Listing struct {
 	Lost   bool    // see Table.Lost
 	Paired bool    // it has more than one source within reach
 	Plan   []Route // see Table.Plan; only if it was asked for
+	Blanks status.Blanks
 	// WaitUntil, if set, is when to stop expecting the preferred source, which the plan lacks.
 	WaitUntil time.Time
 	// AllLeft: it has had sources, and the ingress of each has said that it left.
@@ -59,7 +62,7 @@ type listedSource struct {
 
 // Listing returns what is known of a channel now, with a plan if that is wanted.
 func (t *Table) Listing(channel string, withPlan bool) Listing {
-	l := Listing{Routed: t.Has(channel), Lost: t.Lost(channel)}
+	l := Listing{Routed: t.Has(channel), Lost: t.Lost(channel), Blanks: t.Blanks(channel)}
 	l.Paired = l.Routed && len(t.channels[channel].records) > 1
 	l.departed, l.FinishedAt = t.departures(channel), t.FinishedAt(channel)
 	words := t.words.byChannel[channel]

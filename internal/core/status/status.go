@@ -18,7 +18,7 @@ type Route struct {
 	State string `json:"state"`
 	// Timing is "declared", "guessed" or "contradicted", if that is known.
 	Timing string `json:"timing,omitempty"`
-	// Health is what the source's ingress says of it: "working", "stalled" on some track, or "unknown".
+	// Health is what the source's ingress says of it: "working", "stalled" on some track, "blank" beside one that is not, or "unknown".
 	Health string `json:"health,omitempty"`
 	// Preferred: a take, the line-up or manual failback ranks the source first.
 	Preferred bool `json:"preferred,omitempty"`
@@ -34,6 +34,8 @@ type Route struct {
 	Record    string    `json:"-"`
 	Recorded  time.Time `json:"-"`
 	RecordDue bool      `json:"-"` // one that lists its tracks may be on the way
+	// Outshone: it is blank, and another source clearly is not.
+	Outshone bool `json:"-"`
 	// Mismatches describes its sound tracks that have another language or role than the channel's of the same name.
 	Mismatches []string `json:"-"`
 	// OwnNames maps the channel's names for sound tracks to the source's, where they differ; "" is for one that it lacks.
@@ -80,7 +82,7 @@ type Switch struct {
 	To      Route     `json:"to"`
 	Group   uint64    `json:"group"` // the first group from the new route
 	// Cause is "source_lost", "source_ended", "path_broken", "silent", "late",
-	// "incomplete", "misaligned", "failback", "reroute" or "take".
+	// "incomplete", "misaligned", "failback", "reroute", "take" or "blank".
 	Cause   string        `json:"cause"`
 	Hit     time.Duration `json:"hit_ns"` // how much later than usual that group was whole
 	Viewers int           `json:"viewers"`
@@ -92,7 +94,7 @@ type Switch struct {
 
 // Planned reports whether the change was no failover.
 func (s Switch) Planned() bool {
-	return slices.Contains([]string{"failback", "reroute", "take"}, s.Cause)
+	return slices.Contains([]string{"failback", "reroute", "take", "blank"}, s.Cause)
 }
 
 // Counters only rise.

@@ -105,7 +105,7 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 		c.Up[listed.Name] = false
 	}
 	for _, r := range f.routes {
-		c.Up[r.Source] = c.Up[r.Source] || r.Health != "stalled" && (r.Record != "" || r.State != "unstable")
+		c.Up[r.Source] = c.Up[r.Source] || r.Health != "stalled" && r.Health != "blank" && (r.Record != "" || r.State != "unstable")
 	}
 	addWatched(&c, f.tracks, entry, now)
 	c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })

@@ -77,7 +77,9 @@ func (s source) describe() {
 		}
 		return
 	}
-	r.Health, r.Timing = "working", "declared"
+	if r.Health, r.Timing = "working", "declared"; r.Outshone {
+		r.Health = "blank"
+	}
 	for _, t := range s.tracks {
 		if t.Stalled {
 			r.Health = "stalled"
@@ -138,6 +140,9 @@ func diagnose(c *report.Channel, routes []status.Route, entry lineup.Entry, now 
 	}
 	best := d.sources[:min(len(d.sources), maxCompared)]
 	for i, a := range best {
+		if what := a.blankness(best); what != "" {
+			d.found(report.Blank, "Source %s is blank: %s", a.name, what)
+		}
 		for _, b := range best[i+1:] {
 			d.compare(a, b)
 		}
@@ -199,6 +204,8 @@ func (d diagnosis) checkStandby() {
 		switch {
 		case len(stalled) > 0:
 			faults = append(faults, fmt.Sprintf("%s has stalled on %s", s.name, strings.Join(stalled, ", ")))
+		case s.route.Outshone:
+			faults = append(faults, s.name+" is blank")
 		case len(starting) > 0 && len(d.sources) > 1:
 			faults = append(faults, fmt.Sprintf("%s has yet to send a whole group of %s", s.name, strings.Join(starting, ", ")))
 		case len(s.tracks) > 0 || d.unknown(s):

@@ -156,10 +156,14 @@ func (f facts) digest() (sum status.Digest) {
 
 func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.Time, tell func(report.EventKind, string)) {
 	sources, troubles := map[string]time.Time{}, map[trouble]string{}
-	for i, r := range f.routes[:min(len(f.routes), maxCompared)] {
-		source := r.Source + " at " + r.Ingress()
-		sources[source] = r.Connected
-		s, stall := newSource(&f.routes[i]), trouble{report.SourceStalled, source}
+	compared := comparedSources(f.routes)
+	for _, s := range compared {
+		source := s.name + " at " + s.route.Ingress()
+		sources[source] = s.route.Connected
+		if what := s.blankness(compared); what != "" {
+			troubles[trouble{report.SourceBlank, source}] = fmt.Sprintf("Source %s is blank: %s.", source, what)
+		}
+		stall := trouble{report.SourceStalled, source}
 		var stalled []string
 		for _, t := range s.tracks {
 			if t.Stalled {
@@ -187,6 +191,7 @@ func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.
 		connected, present := sources[source]
 		if !present {
 			delete(c.troubles, trouble{report.SourceStalled, source})
+			delete(c.troubles, trouble{report.SourceBlank, source})
 		}
 		if !present || !connected.Equal(c.sources[source]) {
 			delete(c.sources, source)
@@ -215,7 +220,7 @@ func (c *seenChannel) update(name string, f facts, own *lineup.Lineup, now time.
 	}
 }
 
-var causeBeforeEffect = []report.EventKind{report.SourceStalled, report.WentOffAir, report.TrackStopped}
+var causeBeforeEffect = []report.EventKind{report.SourceStalled, report.SourceBlank, report.WentOffAir, report.TrackStopped}
 
 func (t trouble) compare(other trouble) int {
 	return cmp.Or(slices.Index(causeBeforeEffect, t.kind)-slices.Index(causeBeforeEffect, other.kind), cmp.Compare(t.subject, other.subject))
@@ -226,6 +231,8 @@ func (t trouble) over(f facts) (report.EventKind, string) {
 	switch {
 	case t.kind == report.SourceStalled:
 		return report.SourceResumed, "Source " + t.subject + " is sending again"
+	case t.kind == report.SourceBlank:
+		return report.SourceShows, "Source " + t.subject + " no longer counts as blank"
 	case t.kind == report.WentOffAir && len(f.routes) > 0:
 		return report.CameOnAir, "The channel is back on the air"
 	case t.kind == report.TrackStopped && slices.ContainsFunc(f.tracks, func(k status.Track) bool { return k.Track == t.subject && k.Condition == "flowing" }):
@@ -238,7 +245,7 @@ var causeTexts = map[string]string{
 	"source_lost": "the source was lost", "source_ended": "the source finished", "path_broken": "the path broke",
 	"silent": "nothing came", "late": "groups came late", "incomplete": "a group was not whole",
 	"misaligned": "the group numbers disagreed", "failback": "the preferred route was back", "reroute": "a better path was found",
-	"take": "that source was taken",
+	"take": "that source was taken", "blank": "the first was blank",
 }
 
 func describeSwitch(sw status.Switch) report.Event {

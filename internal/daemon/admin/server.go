@@ -1,5 +1,5 @@
 // Package admin serves a relay's admin port: health, metrics, routes, profiles
-// and the live page. Only a take changes anything, and that needs an operator's token.
+// and the live page. Only a take and a monitor's word change anything, and they need an operator's token.
 package admin
 
 import (
@@ -96,6 +96,7 @@ func Handler(relay Relay, process func() Process, switches *Switches, controls C
 	mux.HandleFunc("GET /events", switches.history.serve)
 	mux.HandleFunc("GET /take", s.serveLatestTake)
 	mux.Handle("POST /take", http.NewCrossOriginProtection().Handler(http.HandlerFunc(s.serveTake)))
+	mux.Handle("POST /blank", http.NewCrossOriginProtection().Handler(http.HandlerFunc(s.serveBlank)))
 	mux.HandleFunc("GET /hls/", s.servePreview)
 	mux.Handle("GET /metrics", s.metrics(switches))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)

@@ -24,7 +24,7 @@ const (
 
 // causes are exported at 0 from the start, so that the first switch is an increase.
 var causes = []string{
-	"source_lost", "source_ended", "path_broken", "silent", "late", "incomplete", "misaligned", "failback", "reroute", "take",
+	"source_lost", "source_ended", "path_broken", "silent", "late", "incomplete", "misaligned", "failback", "reroute", "take", "blank",
 }
 
 // Switches logs, counts and remembers a relay's switches.

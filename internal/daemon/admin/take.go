@@ -32,7 +32,9 @@ const (
 type Controls struct {
 	Taker
 	Authorize func(path, token string) (auth.Grant, error)
-	HLS       http.Handler // the relay's, which checks tokens itself
+	// StateBlank is relay.Relay's.
+	StateBlank func(channel, source string, blank bool, stands time.Duration) error
+	HLS        http.Handler // the relay's, which checks tokens itself
 }
 
 // Taker makes takes; see relay.Relay.Take.
@@ -61,12 +63,8 @@ func (s *server) serveTake(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, `send {"channel": PATH, "source": NAME} or {"channel": PATH, "auto": true}`, http.StatusBadRequest)
 		return
 	}
-	token := strings.TrimSpace(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer"))
-	switch grant, err := s.controls.Authorize("/", token); {
-	case err != nil && token != "":
-		http.Error(w, err.Error(), http.StatusUnauthorized)
-	case !grant.CanOperate(req.Channel):
-		http.Error(w, "unauthorized: a take needs a token for its channel from 'hitless token --operate'", http.StatusForbidden)
+	switch grant, allowed := s.operator(w, r, req.Channel, "a take"); {
+	case !allowed:
 	case s.state() == "starting":
 		http.Error(w, "this relay has not caught up with the mesh yet", http.StatusServiceUnavailable)
 	default:
@@ -77,6 +75,21 @@ func (s *server) serveTake(w http.ResponseWriter, r *http.Request) {
 		}
 		writeJSON(w, result)
 	}
+}
+
+// operator reports whether a request's token may operate a channel, and answers it if not.
+func (s *server) operator(w http.ResponseWriter, r *http.Request, channel, what string) (auth.Grant, bool) {
+	token := strings.TrimSpace(strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer"))
+	grant, err := s.controls.Authorize("/", token)
+	switch {
+	case err != nil && token != "":
+		http.Error(w, err.Error(), http.StatusUnauthorized)
+	case !grant.CanOperate(channel):
+		http.Error(w, "unauthorized: "+what+" needs a token for its channel from 'hitless token --operate'", http.StatusForbidden)
+	default:
+		return grant, true
+	}
+	return grant, false
 }
 
 func (s *server) take(ctx context.Context, req report.TakeRequest, holder string) (result report.TakeResult, err error) {

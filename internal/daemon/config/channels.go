@@ -75,10 +75,12 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 			bridge = f
 		case "encoders":
 			r.Encoders = media.Encoders(p.word(f, []string{string(media.SharedEncoders), string(media.SeparateEncoders)}))
+		case "blank":
+			r.Blank = p.blank(f)
 		case "failback":
 			r.Manual = p.word(f, []string{"auto", "manual"}) == "manual"
 		default:
-			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback", "encoders", "bridge")
+			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback", "encoders", "bridge", "blank")
 		}
 	}
 	if len(r.Prefer) > media.MaxName || r.Prefer != "" && len(r.Sources) > 0 && r.RelaysOf(r.Prefer) == nil {
@@ -122,6 +124,38 @@ func (p *parser) bridge(f field, e lineup.Entry) (tracks []string) {
 		tracks = append(tracks, item.Value)
 	}
 	return tracks
+}
+
+// blank reads off, or a time or off for each of picture and sound.
+func (p *parser) blank(parent field) (b lineup.Blank) {
+	if parent.Kind == yaml.ScalarNode {
+		if parent.Value != "off" {
+			p.fail(parent, "%.140q is not off, or times such as {picture: 4s, sound: 10s}", parent.Value)
+		}
+		return lineup.Blank{Picture: lineup.Never, Sound: lineup.Never}
+	}
+	for _, f := range p.fields(parent) {
+		switch f.name {
+		case "picture":
+			b.Picture = p.blankAfter(f)
+		case "sound":
+			b.Sound = p.blankAfter(f)
+		default:
+			p.unknown(f, "picture", "sound")
+		}
+	}
+	return b
+}
+
+func (p *parser) blankAfter(f field) time.Duration {
+	if !p.scalar(f) || f.Value == "off" {
+		return lineup.Never
+	}
+	after, err := time.ParseDuration(f.Value)
+	if err != nil || after < time.Second || after > time.Hour {
+		p.fail(f, "%.140q is not off, or a time from 1s to 1h", f.Value)
+	}
+	return after
 }
 
 // weigh warns of an entry that works, but probably not as was meant.

@@ -58,6 +58,17 @@ func TestALineupIsRead(t *testing.T) {
 	}
 }
 
+func TestTheTimesForABlankSourceAreRead(t *testing.T) {
+	for text, want := range map[string][2]time.Duration{
+		"{}": {4 * time.Second, 10 * time.Second}, "off": {lineup.Never, lineup.Never}, "{picture: off, sound: 1m}": {lineup.Never, time.Minute},
+	} {
+		b := lineupOf(t, twoRelays+"channels: [{match: x, blank: "+text+"}]\n...\n", false).Find("x").Blank
+		if got := [2]time.Duration{b.After(true), b.After(false)}; got != want {
+			t.Errorf("%s: got %v", text, got)
+		}
+	}
+}
+
 func TestOnlyASecuredMeshNeedsClocksByDefault(t *testing.T) {
 	for _, c := range []struct {
 		text, channel string
@@ -78,35 +89,38 @@ func TestOnlyASecuredMeshNeedsClocksByDefault(t *testing.T) {
 
 func TestMistakesInALineupAreNamed(t *testing.T) {
 	for entry, want := range map[string]string{
-		"{period: 2s}":                 "channels[0]: an entry needs match",
-		"news/one":                     "channels[0]: want keys with values",
-		"{match: /}":                   `"**" matches every channel`,
-		"{match: a*b*}":                "match: a pattern may have one *",
-		"{match: x, fallback: manual}": "fallback: unknown key",
-		"{match: x, encoders: locked}": "is not one of shared, separate",
-		"{match: x, failback: never}":  "is not one of auto, manual",
-		"{match: x, sources: {main: a}, prefer: mian}":                      "is not one of this entry's sources",
-		"{match: x, bridge: video2}":                                        "list two sources or more",
-		"{match: x, sources: {m: a, n: b}, bridge: []}":                     "list 1 to 48 tracks",
-		"{match: x, sources: {m: a, n: b}, bridge: catalog.json}":           "is not a track of pictures or sound",
+		"{period: 2s}":                                            "channels[0]: an entry needs match",
+		"news/one":                                                "channels[0]: want keys with values",
+		"{match: /}":                                              `"**" matches every channel`,
+		"{match: a*b*}":                                           "match: a pattern may have one *",
+		"{match: x, fallback: manual}":                            "fallback: unknown key",
+		"{match: x, encoders: locked}":                            "is not one of shared, separate",
+		"{match: x, blank: 4s}":                                   "is not off, or times such as",
+		"{match: x, blank: {picture: 4}}":                         "is not off, or a time from 1s to 1h",
+		"{match: x, blank: {video: 4s}}":                          "video: unknown key",
+		"{match: x, failback: never}":                             "is not one of auto, manual",
+		"{match: x, sources: {main: a}, prefer: mian}":            "is not one of this entry's sources",
+		"{match: x, bridge: video2}":                              "list two sources or more",
+		"{match: x, sources: {m: a, n: b}, bridge: []}":           "list 1 to 48 tracks",
+		"{match: x, sources: {m: a, n: b}, bridge: catalog.json}": "is not a track of pictures or sound",
 		"{match: x, sources: {m: a, n: b}, tracks: {v: h264}, bridge: [w]}": "is not one of this entry's tracks",
-		"{match: x, period: 2}":                                             `"2" is not a period`,
-		"{match: x, period: 8s}":                                            "8s is over the limit of 7s",
-		"{match: x, timing: auto}":                                          "not declared or guess",
-		"{match: x, sources: {main: [c]}}":                                  `sources.main[0]: there is no relay "c"`,
-		"{match: x, sources: {main: [a, a]}}":                               "a is named twice",
-		"{match: x, sources: {main: }}":                                     "list the relays at which",
-		"{match: x, sources: {}}":                                           "list 1 to 8 sources",
-		"{match: x, sources: [main]}":                                       "sources: want keys with values",
-		"{match: x, tracks: {v: avc}}":                                      `"avc" is not one of video, audio, events, h264`,
-		"{match: x, tracks: {v: }}":                                         "a track needs a kind",
-		"{match: x, tracks: {catalog.json: events}}":                        "the catalog is not listed",
-		"{match: x, tracks: {v: {kind: video, codec: aac}}}":                "aac is not a codec of video",
-		"{match: x, tracks: {v: {codec: h264, channels: 2}}}":               "are for audio",
-		"{match: x, tracks: {v: {codec: h264, frames: 50}}}":                "frames needs a period",
-		"{match: x, tracks: {v: {codec: aac, language: en}}}":               "ISO 639-2",
-		"{match: x, tracks: {v: {kind: events, period: 1s}}}":               "events have no period",
-		"{match: 'x/*'}\n  - {match: x/one}":                                "mesh.yaml:8: channels[1]: this entry can never apply, since the one on line 7",
+		"{match: x, period: 2}":                               `"2" is not a period`,
+		"{match: x, period: 8s}":                              "8s is over the limit of 7s",
+		"{match: x, timing: auto}":                            "not declared or guess",
+		"{match: x, sources: {main: [c]}}":                    `sources.main[0]: there is no relay "c"`,
+		"{match: x, sources: {main: [a, a]}}":                 "a is named twice",
+		"{match: x, sources: {main: }}":                       "list the relays at which",
+		"{match: x, sources: {}}":                             "list 1 to 8 sources",
+		"{match: x, sources: [main]}":                         "sources: want keys with values",
+		"{match: x, tracks: {v: avc}}":                        `"avc" is not one of video, audio, events, h264`,
+		"{match: x, tracks: {v: }}":                           "a track needs a kind",
+		"{match: x, tracks: {catalog.json: events}}":          "the catalog is not listed",
+		"{match: x, tracks: {v: {kind: video, codec: aac}}}":  "aac is not a codec of video",
+		"{match: x, tracks: {v: {codec: h264, channels: 2}}}": "are for audio",
+		"{match: x, tracks: {v: {codec: h264, frames: 50}}}":  "frames needs a period",
+		"{match: x, tracks: {v: {codec: aac, language: en}}}": "ISO 639-2",
+		"{match: x, tracks: {v: {kind: events, period: 1s}}}": "events have no period",
+		"{match: 'x/*'}\n  - {match: x/one}":                  "mesh.yaml:8: channels[1]: this entry can never apply, since the one on line 7",
 	} {
 		_, err := Parse("mesh.yaml", []byte(twoRelays+"channels:\n  - "+entry+"\n...\n"))
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {

@@ -19,6 +19,8 @@ const (
 	SourceWent    EventKind = "source_gone"
 	SourceStalled EventKind = "source_stalled"
 	SourceResumed EventKind = "source_resumed"
+	SourceBlank   EventKind = "source_blank"
+	SourceShows   EventKind = "source_not_blank"
 	WentOffAir    EventKind = "off_air"
 	CameOnAir     EventKind = "on_air"
 	Took          EventKind = "take"

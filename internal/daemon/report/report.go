@@ -105,6 +105,7 @@ type Risk string
 const (
 	OffAir        Risk = "off_air"        // no source gives it a picture, or its viewers here get nothing, and it has not ended
 	SilentTrack   Risk = "silent_track"   // no source supplies one of its tracks, while another flows
+	Blank         Risk = "blank"          // a source is black, frozen or silent
 	NoStandby     Risk = "no_standby"     // it has one source, or only one that works
 	MissingSource Risk = "missing_source" // a source that the line-up lists is not connected
 	Misaligned    Risk = "misaligned"     // its sources number their groups differently
@@ -114,4 +115,4 @@ const (
 )
 
 // Risks lists every Risk, the most urgent first.
-var Risks = []Risk{OffAir, SilentTrack, NoStandby, MissingSource, Misaligned, Mismatched, SharedPath, Contradicted}
+var Risks = []Risk{OffAir, SilentTrack, Blank, NoStandby, MissingSource, Misaligned, Mismatched, SharedPath, Contradicted}

@@ -82,12 +82,12 @@ function tiles(report) {
     const up = items.filter((item) => item.state === "up").length;
     return tile(label, `${up} of ${items.length}`, up < items.length);
   };
-  const { working = 0, stalled = 0, unknown = 0, lost = 0, missing = 0 } = report.totals.sources;
+  const { working = 0, stalled = 0, blank = 0, unknown = 0, lost = 0, missing = 0 } = report.totals.sources;
   return [
     tile("Viewers", (report.viewers + report.totals.hls_players).toLocaleString()),
     tile("Channels", report.totals.channels.toLocaleString()),
     tile("Channels at risk", report.totals.at_risk.toLocaleString(), report.totals.at_risk > 0),
-    tile("Sources working", `${working} of ${working + stalled + unknown + lost + missing}`, stalled + lost + missing > 0),
+    tile("Sources working", `${working} of ${working + stalled + blank + unknown + lost + missing}`, stalled + blank + lost + missing > 0),
     tile("Groups skipped", report.counters.skipped.toLocaleString(), report.counters.skipped > 0),
     share("Relays up", drawnRelays()),
     share("Links up", report.peers ?? []),

@@ -56,7 +56,7 @@ export const drawnRelays = () => [...relays.values()];
 const stateOf = (route) => (route.state === "failed" && route.health === "stalled" ? "stalled" : route.state);
 
 /** @type {(route: Route) => string} where nobody watches, the source's health is all that there is to say */
-export const shownState = (route) => (route.state === "idle" ? (route.health ?? "unknown") : stateOf(route));
+export const shownState = (route) => (route.state === "idle" || (route.state === "standby" && route.health === "blank") ? (route.health ?? "unknown") : stateOf(route));
 
 /** @type {(report: Report, routes: Route[]) => void} */
 export function drawMap(report, routes) {
