@@ -24,7 +24,13 @@ type PublisherConfig struct {
 	Source string
 	// Cost ranks sources: the mesh plays the cheapest that works.
 	Cost uint32
+	// Slate makes it the channel's slate, in place of Source and Cost. Viewers get its groups only while no real source
+	// supplies any, and only if they have the numbers that Timeline gives. See docs/slate.md.
+	Slate bool
 }
+
+// Slate is the Source of a Group that comes from the channel's slate.
+const Slate = media.Slate
 
 // Publisher is one source of a channel. No write waits for the network.
 type Publisher struct {
@@ -58,6 +64,9 @@ type Publisher struct {
 func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	relays, err := cfg.prepare()
 	cfg.Channel = media.CleanPath(cfg.Channel)
+	if cfg.Slate {
+		cfg.Source = Slate
+	}
 	cfg.Source = cmp.Or(cfg.Source, "source-"+strings.ToLower(rand.Text()[:8]))
 	err = cmp.Or(err, checkName("channel", cfg.Channel, media.MaxPath), checkName("source", cfg.Source, media.MaxName))
 	if strings.ContainsFunc(cfg.Source, unicode.IsControl) { // every relay would refuse it, each time

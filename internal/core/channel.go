@@ -26,7 +26,7 @@ const (
 type channel struct {
 	shard     *Shard
 	path      string
-	preview   bool // or a bridge
+	preview   bool // or a bridge, or the slates of another
 	shared    splice.Channel
 	watches   []*Watch
 	announced bool
@@ -39,6 +39,9 @@ type channel struct {
 	toReview  bool          // listed in Shard.toReview
 	outage    outage
 	recovered time.Time // when a track came back that had stopped beside others that flowed
+
+	slate      *channel // that of its slates, or nil
+	slateTaken bool
 }
 
 // outage is a time in which all of a channel's watched tracks are stopped.
@@ -75,7 +78,7 @@ func (s *Shard) noteStopped(now time.Time, ch *channel, stopped []string, playin
 func (s *Shard) channel(path string) *channel {
 	ch := s.channels[path]
 	if ch == nil {
-		ch = &channel{shard: s, path: path, preview: media.ChannelOf(path) != path}
+		ch = &channel{shard: s, path: path, preview: media.ChannelOf(path) != path || media.IsSlate(path)}
 		_, bridge := avoided(path) // whose feeds must not give way, since a failover is when they are needed
 		ch.shared.Routing, ch.shared.Preview, ch.shared.Bridge = ch, ch.preview && !bridge, bridge
 		ch.useOwnEntry()
@@ -107,8 +110,9 @@ func (s *Shard) review(now time.Time) {
 				w.drop()
 			}
 		}
-		if !ch.listing.Routed && !ch.announced && len(ch.watches) == 0 && ch.losses == 0 {
+		if !ch.listing.Routed && !ch.announced && len(ch.watches) == 0 && ch.losses == 0 && ch.slate == nil {
 			delete(s.channels, ch.path)
+			s.unlinkSlate(ch)
 			return true
 		}
 		ch.toReview = !s.announce(now, ch) || slices.ContainsFunc(ch.watches, (*Watch).unwatched)
@@ -126,10 +130,13 @@ func (s *Shard) announce(now time.Time, ch *channel) (final bool) {
 		return ch.listing.Routed
 	}
 	var stopped []string
-	playing := false
+	playing, renumbered, offered := false, ch.shared.Renumbered(), ch.listing.Routed || ch.slateOnOffer()
 	for _, w := range ch.watches {
-		switch c := w.splicer.Condition(); {
-		case !w.onAir():
+		if at := w.renumbered(); at.After(renumbered) {
+			renumbered = at
+		}
+		switch c := w.condition(); {
+		case !w.onAir() && (!w.showsSlate() || s.IsState(w.track)):
 		case c == port.Unavailable || c == port.Ended:
 			stopped = append(stopped, w.track)
 		default:
@@ -137,13 +144,13 @@ func (s *Shard) announce(now time.Time, ch *channel) (final bool) {
 		}
 	}
 	s.noteStopped(now, ch, stopped, playing)
-	active := playing || ch.outage.partial() || stopped == nil && (ch.listing.Routed || ch.announced && now.Sub(ch.unrouted) < routelessFor)
-	if now.Sub(ch.shared.Renumbered()) < renumberedFor || now.Sub(ch.recovered) < renumberedFor {
+	active := playing || ch.outage.partial() || stopped == nil && (offered || ch.announced && now.Sub(ch.unrouted) < routelessFor)
+	if now.Sub(renumbered) < renumberedFor || now.Sub(ch.recovered) < renumberedFor {
 		active = false
 	}
 	if active != ch.announced {
 		ch.announced = active
 		s.cfg.Directory.Announce(ch.path, active)
 	}
-	return active && ch.listing.Routed && stopped == nil
+	return active && offered && stopped == nil
 }

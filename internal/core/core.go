@@ -94,8 +94,9 @@ func (c *common) IsState(track string) bool { return slices.Contains(c.cfg.State
 // MeshUse returns the share of the mesh's limit on sources that is in use. Any goroutine may call it.
 func (c *common) MeshUse() float64 { return float64(c.meshSources.Load()) / route.MaxMeshSources }
 
-// ShardOf returns which of so many shards has a channel, and its previews.
+// ShardOf returns which of so many shards has a channel, its previews and its slates.
 func ShardOf(channel string, shards int) int {
+	channel, _ = media.CutSlate(channel)
 	h := fnv.New64a()
 	_, _ = h.Write([]byte(media.ChannelOf(channel)))
 	// FNV's low bits depend only on the low bits of each byte, so the high ones are folded in.

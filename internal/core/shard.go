@@ -36,6 +36,7 @@ type Shard struct {
 	due      []time.Time       // of each one's splicer; kept here, so that a tick fetches only those that are due
 	woken    []*splice.Splicer // waiting for a step
 	toReview []*channel        // whose announcement may change with time
+	refills  []*Watch          // whose watches of slates are to start or stop
 	requests []Request         // since the last Settle
 	counted  int               // of Sources, in common.sources
 	born     time.Time         // the first tick
@@ -125,16 +126,21 @@ func (s *Shard) step(now time.Time) {
 	for i := range count {
 		sp := s.woken[i]
 		sp.Queued = false
-		ch := s.watches[sp.Index].channel
+		ch, w := s.watches[sp.Index].channel, s.watches[sp.Index].filled()
 		if !ch.planned || now.Before(ch.listing.WaitUntil) {
 			continue // a plan or a tick will wake it
 		}
-		before, renumbered := sp.Condition(), ch.shared.Renumbered()
+		before, renumbered, slated := w.condition(), w.renumbered(), w.showsSlate()
+		if w.filler != nil {
+			w.filler.SetTime(now)
+		}
 		sp.Step(now)
-		if s.due[sp.Index] = sp.Due(); sp.Condition() != before || ch.shared.Renumbered().After(renumbered) {
-			s.reviewLater(ch)
+		s.due[sp.Index] = sp.Due()
+		if s.fill(now, w); w.condition() != before || w.renumbered().After(renumbered) || w.showsSlate() != slated {
+			s.reviewLater(w.channel)
 		}
 	}
 	s.woken = slices.Delete(s.woken, 0, count)
+	s.refill(now)
 	s.Feeds.Flush(now)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Counters returns the shard's totals.
@@ -41,6 +42,16 @@ var stateOrder = []string{"idle", "failed", "standby", "misaligned", "unstable",
 // RoutesOf returns a channel's routes in rank order, each idle or unstable. See Shard.Held.
 func (r *Router) RoutesOf(path string) []status.Route { return r.AppendRoutes([]status.Route{}, path) }
 
+// AppendSlates appends the routes to a channel's slates.
+func (r *Router) AppendSlates(routes []status.Route, channel string) []status.Route {
+	for _, found := range r.Routes.Routes(media.SlatePath(channel)) {
+		routes = append(routes, status.Route{
+			Channel: channel, Source: media.Slate, Cost: found.Cost, Hops: found.Hops, State: "idle", Slate: true, Preferred: r.slateTaken(found.Channel),
+		})
+	}
+	return routes
+}
+
 // AppendRoutes appends RoutesOf a channel.
 func (r *Router) AppendRoutes(routes []status.Route, path string) []status.Route {
 	for _, found := range r.Routes.Routes(path) {
@@ -65,7 +76,14 @@ func (s *Shard) Held(r status.Route) status.Route {
 		return r
 	}
 	for _, w := range ch.watches {
-		if !w.onAir() {
+		if r.Slate && w.showsSlate() && w.slates != nil && !s.IsState(w.track) {
+			for f := range w.slates.splicer.Feeds {
+				if f.Ingress() == r.Ingress() && f.State == "active" {
+					r.State = f.State
+				}
+			}
+		}
+		if !w.onAir() || r.Slate {
 			continue
 		}
 		for f := range w.splicer.Feeds {
@@ -83,6 +101,9 @@ func (s *Shard) Held(r status.Route) status.Route {
 // Digest sums those of the sources.
 func (r *Router) Digest() (sum status.Digest) {
 	for by := range r.Routes.Sources {
+		if media.IsSlate(by.Channel) {
+			continue
+		}
 		health := r.Routes.Health(by)
 		sum += status.SourceDigest(by.Channel, by.Source, by.Ingress(), health.Record, health.Due, r.Routes.Connected(by))
 	}

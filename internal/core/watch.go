@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/slate"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -32,6 +33,10 @@ type Watch struct {
 	track   string
 	splicer *splice.Splicer
 	closed  time.Time // when its sink left; zero while it has one
+
+	filler        *slate.Filler // nil for a preview or a slate, and while it has no sink
+	wantsSlate    bool
+	slates, fills *Watch // the same track of the channel's slates, and the reverse
 }
 
 // Watch starts splicing a track into sink.
@@ -41,6 +46,11 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 	}
 	if avoid, own, ok := media.CutBridge(track); ok {
 		path, track = bridgePath(media.ChannelOf(path), avoid), own
+	}
+	if channel, source := media.CutPreview(path); source == media.Slate {
+		if slates := s.channels[media.SlatePath(channel)]; slates != nil && slates.listing.Routed {
+			path = slates.path
+		}
 	}
 	ch := s.channel(path)
 	s.reviewLater(ch)
@@ -67,6 +77,10 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 		s.spliced.Add(1)
 		w.splicer.Index = len(s.watches)
 		ch.watches, s.watches, s.due = append(ch.watches, w), append(s.watches, w), append(s.due, now)
+	}
+	if !ch.isPreview() {
+		w.filler = slate.New(now, sink, s.IsState(track))
+		sink = w.filler.Real()
 	}
 	w.splicer.SetSink(sink)
 	w.splicer.SetDemand(1, budget)
@@ -96,8 +110,9 @@ func (w *Watch) ResumeAt(seq media.Seq) { w.splicer.ResumeAt(seq) }
 
 // Close takes the sink away.
 func (w *Watch) Close(now time.Time) {
-	w.closed = now
+	w.closed, w.filler = now, nil
 	w.splicer.SetSink(nil)
+	w.dropSlates()
 	if !w.lingers(now) {
 		w.drop()
 	}

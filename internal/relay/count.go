@@ -40,7 +40,8 @@ func (e *engine) Numbering(channel, source string) (n port.Numbering) {
 	var own media.Mark
 	var others []health.Track
 	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route {
-		n.Timeline = c.Timeline(time.Now(), channel, source)
+		slated, _ := media.CutSlate(channel) // a slate follows the real sources
+		n.Timeline = c.Timeline(time.Now(), slated, source)
 		return c.RoutesOf(channel)
 	}) {
 		record, ok := health.Decode(route.Record)
@@ -72,7 +73,8 @@ func (e *engine) Numbering(channel, source string) (n port.Numbering) {
 func (e *engine) Sourced(channel string) bool {
 	channel, only := media.CutPreview(channel)
 	return readRouter(e.router, func(c *core.Router) bool {
-		return slices.ContainsFunc(c.Routes.Routes(channel), func(r route.Route) bool { return only == "" || r.Source == only })
+		return slices.ContainsFunc(c.Routes.Routes(channel), func(r route.Route) bool { return only == "" || r.Source == only }) ||
+			(only == "" || only == media.Slate) && c.Routes.Has(media.SlatePath(channel)) && c.Routes.FinishedAt(channel).IsZero()
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
 	"github.com/hitless/hitless/internal/session/link"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -23,12 +24,17 @@ func (r *Relay) Routes(channel string) []status.Route {
 	e, channels := r.engine, []string{channel}
 	if channel == "" {
 		channels = readRouter(e.router, func(c *core.Router) []string { return c.Routes.Channels() })
+		for i := range channels {
+			channels[i], _ = media.CutSlate(channels[i])
+		}
+		slices.Sort(channels)
+		channels = slices.Compact(channels)
 	}
 	routes := make([]status.Route, 0, 2*len(channels))
 	for some := range slices.Chunk(channels, listedAtOnce) {
 		e.router.do(func(c *core.Router, _ time.Time) {
 			for _, path := range some {
-				routes = c.AppendRoutes(routes, path)
+				routes = c.AppendSlates(c.AppendRoutes(routes, path), path)
 			}
 		})
 	}

@@ -121,7 +121,7 @@ func New(timing Timing, rules ...Rule) *Lineup {
 
 // Find returns a channel's entry.
 func (l *Lineup) Find(channel string) (e Entry) {
-	if l == nil {
+	if l == nil || media.IsSlate(channel) {
 		return e
 	}
 	if i := l.first(channel, func(p pattern.Pattern) bool { return p.Matches(channel) }); i < len(l.rules) {

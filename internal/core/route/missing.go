@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // missedFor is how long operators are shown a relay that vanished, or a channel whose sources
@@ -53,6 +55,9 @@ func (t *Table) LostSourcesOf(channels []string) (n int) {
 
 // missed is LostSources for one channel.
 func (t *Table) missed(channel string) (n int) {
+	if media.IsSlate(channel) {
+		return 0
+	}
 	for _, w := range t.words.byChannel[channel] {
 		if t.lost(*w, 0) && t.now.Sub(w.At) < missedFor && !t.isDismissed(channel, w) {
 			n++

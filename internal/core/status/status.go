@@ -22,6 +22,8 @@ type Route struct {
 	Health string `json:"health,omitempty"`
 	// Preferred: a take, the line-up or manual failback ranks the source first.
 	Preferred bool `json:"preferred,omitempty"`
+	// Slate: it leads to a slate, which ranks below every real source and is no standby.
+	Slate bool `json:"slate,omitempty"`
 	// HeldHops and HeldCost are the path that State is about, if that is not the shortest. A standby's avoids the active route.
 	HeldHops []string `json:"held_hops,omitempty"`
 	HeldCost uint64   `json:"held_cost,omitempty"`

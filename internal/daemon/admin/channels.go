@@ -10,6 +10,7 @@ import (
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // startsWithin is how long a source that has connected may take to send a first group.
@@ -17,11 +18,20 @@ const startsWithin = 6 * time.Second
 
 // facts is what a relay knows of one channel.
 type facts struct {
-	known  bool // it has a source or viewers here, was lately lost, or is awaited
-	lost   bool // see lostChannels
-	routes []status.Route
+	known  bool           // it has a source or viewers here, was lately lost, or is awaited
+	lost   bool           // see lostChannels
+	routes []status.Route // to its real sources
+	slates []status.Route
 	tracks []status.Track
 	take   status.Take // the latest, which outlasts the routes
+}
+
+// setRoutes takes all of a channel's, of which its slates' are the last.
+func (f *facts) setRoutes(routes []status.Route) {
+	f.routes = routes
+	if i := slices.IndexFunc(routes, func(r status.Route) bool { return r.Slate }); i >= 0 {
+		f.routes, f.slates = routes[:i:i], routes[i:]
+	}
 }
 
 func (s *server) gather(own *lineup.Lineup) map[string]facts {
@@ -42,7 +52,7 @@ func (s *server) gather(own *lineup.Lineup) map[string]facts {
 		note(tracks[0].Channel, func(f *facts) { f.tracks = tracks })
 	}
 	for routes := range byChannel(s.relay.Routes(""), func(r *status.Route) string { return r.Channel }) {
-		note(routes[0].Channel, func(f *facts) { f.routes = routes })
+		note(routes[0].Channel, func(f *facts) { f.setRoutes(routes) })
 	}
 	return all
 }
@@ -99,8 +109,8 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 	} else if f.lost {
 		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"No source is connected, and the channel is not known to have finished."}
 	}
-	c.Take, c.Choice = describeChoice(f.take, f.routes, entry)
-	checkSources(&c, f.routes, entry)
+	c.Take, c.Choice = describeChoice(f.take, slices.Concat(f.routes, f.slates), entry)
+	checkSources(&c, f, entry)
 	for _, listed := range entry.Sources {
 		c.Up[listed.Name] = false
 	}
@@ -108,6 +118,9 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 		c.Up[r.Source] = c.Up[r.Source] || r.Health != "stalled" && r.Health != "blank" && (r.Record != "" || r.State != "unstable")
 	}
 	addWatched(&c, f.tracks, entry, now)
+	if c.Routes = append(slices.Clip(c.Routes), f.slates...); len(f.slates) > 0 {
+		c.Up[media.Slate] = true
+	}
 	c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })
 	return c
 }

@@ -30,17 +30,17 @@ func entryOf(routes []status.Route, own lineup.Entry) lineup.Entry {
 func meantToBeAlone(entry lineup.Entry) bool { return len(entry.Sources) == 1 }
 
 // checkSources compares a channel's sources with those that its entry lists.
-func checkSources(c *report.Channel, routes []status.Route, entry lineup.Entry) {
+func checkSources(c *report.Channel, f facts, entry lineup.Entry) {
 	found := func(risk report.Risk, format string, args ...any) {
 		c.Risks, c.Reasons = append(c.Risks, risk), append(c.Reasons, fmt.Sprintf(format, args...))
 	}
 	for _, s := range entry.Sources {
-		if !slices.ContainsFunc(routes, func(r status.Route) bool { return r.Source == s.Name }) {
+		if !slices.ContainsFunc(slices.Concat(f.routes, f.slates), func(r status.Route) bool { return r.Source == s.Name }) {
 			c.Missing++
 			found(report.MissingSource, "Source %s is not connected at %s.", s.Name, strings.Join(s.Relays, " or "))
 		}
 	}
-	for _, r := range routes {
+	for _, r := range f.routes {
 		if len(entry.Sources) > 0 && entry.Admit(r.Source, r.Ingress()) != nil {
 			found(report.Mismatched, "The line-up no longer lists source %s at %s, which will be refused when it reconnects.", r.Source, r.Ingress())
 		}

@@ -95,13 +95,14 @@ func (s *server) operator(w http.ResponseWriter, r *http.Request, channel, what 
 func (s *server) take(ctx context.Context, req report.TakeRequest, holder string) (result report.TakeResult, err error) {
 	p, now, latest := s.process(), time.Now(), s.controls.TakeOf(req.Channel)
 	take := status.Take{Channel: req.Channel, Source: req.Source, Holder: holder, Version: cmp.Or(req.Stamp, status.Stamp(now, latest))}
-	f := facts{routes: s.relay.Routes(req.Channel)}
+	var f facts
+	f.setRoutes(s.relay.Routes(req.Channel))
 	switch c := describeChannel(req.Channel, f, p.Lineup, now); {
 	case take.Version > max(maxStamp, latest.Version+1):
 		err = errors.New("the stamp must be in milliseconds since 1970")
 	case len(c.Up) == 0 && (!req.Auto || latest.Source == "" && !p.Lineup.Find(req.Channel).Manual):
 		err = fmt.Errorf("this relay knows no source of %s just now, so nothing was taken", req.Channel)
-	case !req.Auto:
+	case !req.Auto && (req.Source != media.Slate || len(f.slates) == 0):
 		result.Warnings, err = vetTake(c, f.routes, req.Source, now)
 	}
 	if err != nil {

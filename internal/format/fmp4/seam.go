@@ -37,8 +37,8 @@ func WithSeam(fragment []byte, s Seam) []byte {
 	return append(fragment, makeBox("skip", body)...)
 }
 
-// seamOf returns what WithSeam put in a frame, or the zero Seam.
-func seamOf(frame []byte) Seam {
+// SeamOf returns what WithSeam put in a frame, or the zero Seam.
+func SeamOf(frame []byte) Seam {
 	body := tagged(frame, seamTag)
 	if len(body) < seamSize {
 		return Seam{}

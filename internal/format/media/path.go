@@ -41,6 +41,9 @@ func Preview(channel, source string) string {
 
 // CutPreview undoes Preview.
 func CutPreview(path string) (channel, source string) {
+	if IsSlate(path) {
+		return path, ""
+	}
 	channel, source, _ = strings.Cut(path, "//")
 	return channel, source
 }

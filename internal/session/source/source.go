@@ -43,6 +43,7 @@ type Config struct {
 	First   bool   // its process has no earlier connection
 	Process uint64 // random, and the same on all of one publisher's connections; 0 if it is not stated
 	Cost    uint32
+	Slate   bool   // it publishes the slates of its channels
 	Hop     uint64 // this relay's id in announcements
 	// Declared is what the URL says of the tracks. What the publisher itself says of one goes first.
 	Declared Declarations
@@ -189,6 +190,9 @@ func (s *Session) attach(path string) error {
 		return fmt.Errorf("%w: a channel's path has 1 to %d bytes, and is not %q", ErrLimit, media.MaxPath, lite.NoticePath)
 	case !s.Grant.CanPublish(channel):
 		return fmt.Errorf("%w: the token does not allow publishing %q", auth.ErrUnauthorized, channel)
+	}
+	if s.Slate {
+		channel = media.SlatePath(channel)
 	}
 	l := newLife(s, path, channel)
 	s.mu.Lock()

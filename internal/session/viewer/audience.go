@@ -72,7 +72,7 @@ func (v *Viewer) count(track fanout.Key, change int) {
 // counts reports whether a track makes its viewer one of the channel's. A player gets its bridge on a second session.
 func (v *Viewer) counts(track fanout.Key) bool {
 	_, _, bridge := media.CutBridge(track.Name)
-	return v.Preview == "" && !bridge
+	return v.Preview == "" && !bridge && !v.Unseen
 }
 
 // watches needs v.mu.

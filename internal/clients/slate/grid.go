@@ -1,0 +1,57 @@
+package slate
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hitless/hitless/client"
+)
+
+// mostStep is how far a channel's times may move with the slate following on. The sources of a pair differ by less.
+const mostStep = 750 * time.Millisecond
+
+// grid is a channel's numbers and times.
+type grid struct {
+	seq     uint64        // a group,
+	at      time.Duration // and its first timestamp
+	reorder time.Duration // how much later that picture is shown, and its sound begins
+	period  time.Duration
+
+	reached time.Duration // the timestamp
+	when    time.Time     // at some moment
+	origin  time.Time     // the date of timestamp 0
+}
+
+// unixGrid is for a channel that has had no source. A feed that counts from 0 is numbered much the same.
+func unixGrid(now time.Time, period time.Duration) grid {
+	return grid{period: period, reached: time.Duration(now.UnixNano()), when: now, origin: time.Unix(0, 0)}
+}
+
+// following returns the grid that a relay has told of, or g if it knows of none.
+func (g grid) following(t client.Timeline, now time.Time) grid {
+	if t.Reached <= 0 || t.At < 0 {
+		return g
+	}
+	next := grid{seq: t.Seq, at: t.At, reorder: t.Reorder, period: cmp.Or(t.Period, g.period), reached: t.Reached, when: now, origin: t.Origin}
+	if t.Origin.UnixMilli() == 0 { // the source states none, or has Unix time
+		if next.origin = now.Add(-t.Reached); next.origin.Sub(g.origin).Abs() < time.Minute {
+			next.origin = g.origin
+		}
+	}
+	return next
+}
+
+// leadsTo reports whether groups can go on from g to another.
+func (g grid) leadsTo(next grid, now time.Time) bool {
+	seq := g.seqAt(g.timestamp(now))
+	return next.period == g.period && (next.timestamp(now)-g.timestamp(now)).Abs() <= mostStep && (next.start(seq)-g.start(seq)).Abs() <= mostStep
+}
+
+func (g grid) timestamp(now time.Time) time.Duration { return g.reached + now.Sub(g.when) }
+
+func (g grid) start(seq uint64) time.Duration { return g.at + time.Duration(seq-g.seq)*g.period }
+
+// seqAt returns the group that has a timestamp, or the grid's own if that is later.
+func (g grid) seqAt(timestamp time.Duration) uint64 {
+	return g.seq + uint64(max(timestamp-g.at, 0)/g.period)
+}

@@ -1,0 +1,138 @@
+package slate
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// ownShift is the Run's. It puts the slate's own times ten years from any feed's, so that
+// no viewer takes a real group for a repeat of the slate's, or the reverse.
+const ownShift = -10 * 365 * 24 * time.Hour
+
+// material makes the groups of one of a channel's tracks.
+type material struct {
+	mp4    *fmp4.Track
+	header []byte
+	// fill appends the samples of a group.
+	fill func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample
+}
+
+// pictureFor returns the file's picture for a rendition. Keyframes carry their own size and profile, so only the codec must be the same.
+func (f *File) pictureFor(r catalog.Rendition, period time.Duration) (m material, err error) {
+	i := slices.IndexFunc(f.pictures, func(s *stream) bool { return s.format == r.Format() })
+	if i < 0 {
+		return m, fmt.Errorf("the file has no picture in %s; encode it in that", r.Format())
+	}
+	s, l := f.pictures[i], f.loop(f.pictures[i], period)
+	return material{s.track, s.Container.Init, func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
+		pictures := l.groups[seq%uint64(len(l.groups))]
+		start, length := s.track.Ticks(g.start(seq)), s.track.Ticks(g.start(seq+1))-s.track.Ticks(g.start(seq))
+		at := func(i int) int64 { return start + length*int64(i)/int64(len(pictures)) }
+		delay := s.track.Ticks(max(l.delay, g.reorder))
+		for i, p := range pictures {
+			samples = append(samples, fmp4.Sample{
+				Track: s.track, DTS: at(i), Duration: uint32(at(i+1) - at(i)), Offset: int32(max(at(p.rank)+delay-at(i), 0)), Key: i == 0, Data: p.Data,
+			})
+		}
+		return samples
+	}}, nil
+}
+
+// soundFor returns the file's sound under a rendition's own header, which has its language. If the two differ in format, it returns silence with an error.
+func (f *File) soundFor(r catalog.Rendition, period time.Duration) (m material, err error) {
+	mp4, err := r.MP4()
+	if err != nil {
+		return m, err
+	}
+	silence, step := mp4.SilentFrame(nil)
+	var blocks []fmp4.Sample
+	if i := slices.IndexFunc(f.sounds, func(s *stream) bool { return s.format == r.Format() }); i >= 0 {
+		blocks, step = f.sounds[i].samples, f.sounds[i].step
+	} else if step == 0 {
+		return m, fmt.Errorf("the file has no sound in %s, and no silence can be made in that; give it such a stream", r.Format())
+	} else if len(f.sounds) > 0 {
+		err = fmt.Errorf("the file's sound is %s and the track's is %s, so it is silent; encode it alike", f.sounds[0].format, r.Format())
+	}
+	// It starts again with the picture if all of that is shown, and else plays on by itself.
+	groupTicks, length := mp4.Ticks(period), max(int64(len(blocks)), 1)*step
+	if len(f.pictures) > 0 {
+		if l := f.loop(f.pictures[0], period); l.whole {
+			length = int64(len(l.groups)) * groupTicks
+		}
+	}
+	return material{mp4, r.Container.Init, func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
+		from, to := mp4.Ticks(g.start(seq)+g.reorder), mp4.Ticks(g.start(seq+1)+g.reorder)
+		place := int64(seq%uint64(length))*groupTicks%length - from
+		for at := (from + step - 1) / step * step; at < to; at += step {
+			data := silence
+			if i := (place + at) % length / step; len(blocks) > 0 && (i < int64(len(blocks)) || silence == nil) {
+				data = blocks[i%int64(len(blocks))].Data
+			}
+			samples = append(samples, fmp4.Sample{Track: mp4, DTS: at, Duration: uint32(step), Key: true, Data: data})
+		}
+		return samples
+	}}, err
+}
+
+func usualSound() (*fmp4.Track, error) {
+	config := mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: 48_000, ChannelConfig: 2}
+	return fmp4.NewTrack(fmp4.Description{ID: 1, Timescale: 48_000, Codec: &codecs.MPEG4Audio{Config: config}})
+}
+
+// track writes a material as its times come.
+type track struct {
+	material // has no fill while the channel lacks the track
+	out      *client.Track
+	scale    uint32 // of out, which cannot change
+
+	seq      uint64 // the next to begin, or the one that is open
+	samples  []fmp4.Sample
+	written  int // of those
+	fragment uint32
+	buffer   []byte
+}
+
+// writeUntil writes the samples that are due by a timestamp. It begins with the group that is under way.
+func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run) (err error) {
+	for t.fill != nil {
+		if t.written == len(t.samples) {
+			if t.seq = max(t.seq, g.seqAt(now-g.reorder)); g.start(t.seq) > now {
+				return nil
+			}
+			if t.samples, t.written = t.fill(t.samples[:0], g, t.seq), 0; len(t.samples) == 0 {
+				return fmt.Errorf("groups of %v are too short for a block of sound", g.period)
+			}
+		}
+		s := t.samples[t.written]
+		if s.Track.Time(s.DTS) > now {
+			return nil
+		}
+		t.fragment++
+		if t.buffer, err = fmp4.AppendFragment(t.buffer[:0], t.fragment, s); err != nil {
+			return err
+		}
+		if t.written == 0 {
+			t.buffer = fmp4.WithInit(fmp4.WithRun(t.buffer, run), t.header)
+			t.out.Made(s.Track.Ticks(now), time.Now())
+			err = t.out.Begin(t.seq)
+		}
+		err = errors.Join(err, t.out.Write(s.DTS, t.buffer))
+		if t.written++; t.written == len(t.samples) {
+			err = errors.Join(err, t.out.Finish())
+			t.seq++
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

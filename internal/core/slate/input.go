@@ -1,0 +1,146 @@
+package slate
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// input is what one splicer has given.
+type input struct {
+	*Filler
+	described media.Info
+	condition port.Condition
+	detail    string
+	heard     time.Time // its latest group, or since when one has been awaited
+	any       bool      // it has given one
+	waiting   []arrival
+
+	source string // of the open group
+	isOpen bool
+	seq    media.Seq
+	born   time.Time
+	frames []media.Frame // only the slate's are kept
+}
+
+// arrival is a whole group, and when it came.
+type arrival struct {
+	*media.Group
+	at time.Time
+}
+
+func (in *input) name() string {
+	if in == &in.slate {
+		return media.Slate
+	}
+	return in.source
+}
+
+func (in *input) Append(frame media.Frame) {
+	if in.shown == in {
+		in.sink.Append(frame)
+	}
+}
+
+func (in *input) Cut() {
+	if in.isOpen, in.frames = false, nil; in.shown == in {
+		in.hide()
+	}
+}
+
+func (in *input) Deliver(g *media.Group) {
+	in.isOpen, in.frames, in.any = false, nil, true
+	if in.shown == in && !in.leads(in) {
+		in.hide()
+	}
+	in.take(in, g)
+}
+
+// slateInput is the sink of the slates' splicer. The step that follows shows its open group.
+type slateInput struct{ *input }
+
+func (in slateInput) Info(info media.Info) { in.described = info }
+
+func (in slateInput) Open(seq media.Seq, born time.Time) {
+	in.Cut()
+	in.isOpen, in.seq, in.born = true, seq, born
+}
+
+func (in slateInput) Append(frame media.Frame) {
+	in.frames = append(in.frames, frame)
+	in.input.Append(frame)
+}
+
+func (in slateInput) Signal(c port.Condition, _ string) {
+	if in.condition = c; c == port.Renumbered {
+		in.waiting = nil
+	}
+}
+
+func (slateInput) Failover()   {}
+func (slateInput) Lapsed(bool) {}
+
+// realInput is the sink of the real sources' splicer. Until the slate has supplied a group, every call goes straight on.
+type realInput struct{ *input }
+
+func (in realInput) Info(info media.Info) {
+	in.described = info
+	in.describe(info)
+}
+
+func (in realInput) From(source string) { in.source = source }
+
+func (in realInput) Open(seq media.Seq, born time.Time) {
+	if in.isOpen, in.seq, in.born = true, seq, born; in.leads(in.input) && in.follows(in.input, seq, born) {
+		in.show(in.input, seq, born, nil)
+	}
+}
+
+func (in realInput) Signal(c port.Condition, detail string) {
+	in.cutOff = !in.isState && (c == port.CutOff || c == port.Unavailable && in.cutOff)
+	in.condition, in.detail = c, detail
+	if in.tell(); c == port.Renumbered || c == port.Ended && in.isState {
+		in.forget()
+	}
+}
+
+func (in realInput) Failover() { in.sink.Failover() }
+
+func (in realInput) Lapsed(lapsed bool) { in.sink.Lapsed(lapsed) }
+
+func (in realInput) Behind(link string) {
+	if sink, ok := in.sink.(port.Warnable); ok {
+		sink.Behind(link)
+	}
+}
+
+func (in realInput) Over(at time.Time) {
+	if sink, ok := in.sink.(port.Concluder); ok {
+		sink.Over(at)
+	}
+}
+
+func (in realInput) Reached(last media.Seq, known bool) {
+	if sink, ok := in.sink.(port.Delimiter); ok {
+		sink.Reached(last, known)
+	}
+}
+
+func (in realInput) Rests(rests bool) {
+	if sink, ok := in.sink.(port.Rester); ok {
+		sink.Rests(rests)
+	}
+}
+
+func (in realInput) Revise(r media.Revision) {
+	if sink, ok := in.sink.(port.Reviser); ok {
+		sink.Revise(r)
+	}
+}
+
+func (in realInput) Outdated() {
+	if sink, ok := in.sink.(port.Outdater); ok {
+		sink.Outdated()
+	}
+}
