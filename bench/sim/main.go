@@ -43,6 +43,7 @@ var (
 	takes   = flag.Bool("takes", false, "add an operator's takes")
 	operate = flag.Bool("operated", false, "replace the faults with cuts, pauses and restarts of relays, and takes beside them")
 	events  = flag.Bool("events", false, "add cues, captions and a state track")
+	slate   = flag.Bool("slate", false, "add a slate, and an outage of all the sources")
 	with    = flag.String("with", "", "run only the seeds that have two or more faults of this kind, such as 'slow link'")
 	near    = flag.String("near", "", "make a seed's scenario by moving the times in one of the scenario files that match this pattern")
 	sources = flag.String("sources", "declared", "what the sources say of their timing: declared (and aligned), stamped (only media time), guessed (as the scenario has them), or mixed")
@@ -88,6 +89,7 @@ func chooseGenerator() error {
 	vary(*takes, sim.WithTakes)
 	vary(*operate, sim.Operated)
 	vary(*events, sim.WithEvents)
+	vary(*slate, sim.WithSlate)
 	if draft := generate; *budget > 0 {
 		generate = func(seed uint64) *scenario.Scenario { return sim.Budgeted(draft(seed), *budget) }
 	}

@@ -62,6 +62,7 @@ func (r *relay) watch(c *channel) {
 				Viewer: s.first, Stay: plan.Stay{Channel: c.spec, From: w.Elapsed(), To: plan.Never}, Track: t, Notes: map[int]record.Note{},
 			}}
 			v.note(record.Event{Kind: record.Asked}, "")
+			v.slate.gotAt, v.slate.unowedAt = w.Elapsed(), w.Elapsed()
 			var sink port.Sink = v
 			if w.tamper != nil {
 				sink = w.tamper(v)
@@ -115,6 +116,8 @@ type viewer struct {
 	condition port.Condition
 	over      bool
 	last      *record.Event // delivered; nil before the first, and after a renumbering
+	next      media.Seq     // the lowest number that may follow
+	slate     slateView
 }
 
 func (v *viewer) String() string {
@@ -137,8 +140,8 @@ func (v *viewer) Open(seq media.Seq, _ time.Time) {
 	switch {
 	case v.open || !v.described:
 		v.breach("sink order", "%v: group %d is opened out of turn", v, seq)
-	case v.last != nil && uint64(seq) <= v.last.Seq:
-		v.breach("sink order", "%v: group %d is opened after %d was delivered", v, seq, v.last.Seq)
+	case seq < v.next:
+		v.breach("sink order", "%v: group %d is opened after %d was delivered", v, seq, v.next-1)
 	}
 	v.open, v.openSeq, v.appended = true, seq, v.appended[:0]
 }
@@ -170,6 +173,15 @@ func (v *viewer) Deliver(g *media.Group) {
 		return
 	}
 	v.logf("%v: group %d from %s", v, g.Seq, g.Source)
+	if v.slate.gotAt = v.Elapsed(); g.Source == media.Slate {
+		v.deliverSlate(g)
+		return
+	}
+	if v.slate.told {
+		v.slate.told = false
+		v.note(record.Event{Kind: record.Resumed}, "")
+	}
+	v.next = g.Seq + 1
 	first := stampOf(g.Frames[0])
 	source, group, flaw := v.world.sources[first.source], first.frame/v.frames, ""
 	note, finished := v.endings[stampOf(g.Frames[len(g.Frames)-1])]
@@ -206,7 +218,7 @@ func (v *viewer) Signal(c port.Condition, detail string) {
 		v.result.CutOff = v.Elapsed()
 	}
 	if v.condition = c; c == port.Renumbered {
-		v.last = nil
+		v.last, v.next = nil, 0
 		v.note(record.Event{Kind: record.Restarted}, "") // as its viewers do
 	}
 }

@@ -100,8 +100,10 @@ func (in realInput) Open(seq media.Seq, born time.Time) {
 func (in realInput) Signal(c port.Condition, detail string) {
 	in.cutOff = !in.isState && (c == port.CutOff || c == port.Unavailable && in.cutOff)
 	in.condition, in.detail = c, detail
-	if in.tell(); c == port.Renumbered || c == port.Ended && in.isState {
+	if in.tell(); c == port.Renumbered {
 		in.forget()
+	} else if c == port.Ended {
+		in.supplier = nil
 	}
 }
 

@@ -33,7 +33,8 @@ func ReadFile(data []byte) (samples []Sample, omitted []error, err error) {
 		if handler := findBox(b.body, "mdia", "hdlr"); len(handler) < handlerAt+4 || !slices.Contains([]string{"vide", "soun"}, string(handler[handlerAt:][:4])) {
 			continue
 		}
-		alone := slices.Concat(makeBox("mvhd", findBox(moov, "mvhd")), makeBox("trak", rewriteBoxes(b.body, removeBox, "edts")), makeBox("mvex", findBox(moov, "mvex")))
+		trak := rewriteBoxes(rewriteBoxes(b.body, removeBox, "edts"), withoutSamples, "mdia", "minf", "stbl")
+		alone := slices.Concat(makeBox("mvhd", findBox(moov, "mvhd")), makeBox("trak", trak), makeBox("mvex", findBox(moov, "mvex")))
 		own, _, err := parseMovie(alone)
 		if err != nil {
 			omitted = append(omitted, fmt.Errorf("stream %d: %w", i, cause(err)))
@@ -69,6 +70,12 @@ func ReadFile(data []byte) (samples []Sample, omitted []error, err error) {
 		samples[i], sets[s.Track] = s.withSets(sets[s.Track])
 	}
 	return samples, omitted, nil
+}
+
+// withoutSamples returns an stbl box that lists none, as an initialization segment's must.
+func withoutSamples(stbl []byte) []byte {
+	none := make([]byte, 12)
+	return makeBox("stbl", makeBox("stsd", findBox(stbl, "stsd")), makeBox("stts", none[:8]), makeBox("stsc", none[:8]), makeBox("stsz", none), makeBox("stco", none[:8]))
 }
 
 func cause(err error) error {

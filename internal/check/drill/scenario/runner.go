@@ -31,6 +31,7 @@ func (s *Scenario) checkDrill() *checker {
 		c.require(!used, key, "only the simulator can do this; see docs/simulator.md")
 	}
 	refuse("events", s.Events)
+	refuse("slates", len(s.Slates) > 0)
 	c.eachLine(func(key string, l Line) { refuse(key+"free", l.Free) })
 	each(c, "channels", s.Channels, func(set *Channels) {
 		each(c, "sources", set.Sources, func(s *Source) {

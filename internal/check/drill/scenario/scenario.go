@@ -26,6 +26,8 @@ type Scenario struct {
 	Flat bool `yaml:"flat,omitempty"`
 	// Events gives every channel cues, captions and a state track, which are judged by their payloads. Only the simulator has it.
 	Events bool `yaml:"events,omitempty"`
+	// Slates gives every channel a slate at each of these relays. Only the simulator has it.
+	Slates []string `yaml:"slates,omitempty,flow"`
 	// Metrics are the prefixes of the relays' metrics to report.
 	Metrics  []string   `yaml:"metrics,omitempty"`
 	Mesh     Mesh       `yaml:"mesh,omitempty"`
