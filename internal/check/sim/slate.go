@@ -8,7 +8,6 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
-	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/ingress"
 	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
@@ -22,6 +21,8 @@ const (
 	slateStamp = 1 << 20
 	// slateReadyAfter is how long a slate and the way to it must have worked for viewers to be owed it.
 	slateReadyAfter = 6 * time.Second
+	// toldAfter is when the judge is told of an outage, which is about as late as a relay with no slate would say so.
+	toldAfter = 9 * time.Second
 	// slateWithin is how much longer than a period they may then be without a group. The slate waits up to a second, and then crosses the mesh.
 	slateWithin = 1400 * time.Millisecond
 )
@@ -168,15 +169,16 @@ func (*slate) Replaced() {}
 
 // slateView is what a viewer has had of the slate.
 type slateView struct {
-	gotAt    time.Duration // its latest group from anywhere, or when it last was not owed one
-	unowedAt time.Duration
-	told     bool // the judge has been told of an outage that the slate covers
+	gotAt    time.Duration // its latest group from anywhere
+	unowedAt time.Duration // when it last was not owed the slate
+	onAir    bool          // the last was the slate's
+	told     bool          // the judge has been told of an outage that the slate covers
 }
 
 // deliverSlate checks one of the slate's groups.
 func (v *viewer) deliverSlate(g *media.Group) {
 	group := stampOf(g.Frames[0]).frame / v.frames
-	if v.open = false; v.track == v.catalog {
+	if v.open, v.next, v.slate.onAir = false, g.Seq+1, true; v.track == v.catalog {
 		return
 	}
 	for i := range v.frames {
@@ -188,27 +190,50 @@ func (v *viewer) deliverSlate(g *media.Group) {
 		v.breach("slate", "%v: group %d is %v old", v, g.Seq, age)
 	}
 	v.result.SlateGroups++
-	v.next = g.Seq + 1
 }
 
-// surveySlate tells the judge what the real sources' splicer says, and checks that viewers are not left without a slate that works.
+// surveySlates follows each survey.
+func (w *world) surveySlates() {
+	if len(w.slates) == 0 {
+		return
+	}
+	if slices.ContainsFunc(w.relays, func(r *relay) bool { return !r.healthy() }) ||
+		slices.ContainsFunc(w.Links, func(l *simnet.Link) bool { return !l.Working() || l.Slow() || l.Loss > 0 }) ||
+		slices.ContainsFunc(w.slates, func(s *slate) bool { return s.conn == nil }) {
+		w.slatesFailedAt = w.Elapsed()
+	}
+	for _, c := range w.channels {
+		c.eachViewer((*viewer).surveySlate)
+	}
+}
+
+// leavesSlateForLateSource reports whether a renumbering is the known cost of a slate: it has used the numbers that a source which is late for good has yet to reach.
+func (v *viewer) leavesSlateForLateSource() bool {
+	return v.slate.onAir && slices.ContainsFunc(v.sources, func(s *source) bool {
+		return s.conn != nil && s.offset == 0 && s.frameTime(s.due+1-s.next) > 2*v.period
+	}) && !slices.ContainsFunc(v.sources, func(s *source) bool { return s.offset != 0 })
+}
+
+// surveySlate tells the judge of an outage, and checks that viewers are not left without a slate that works.
 func (v *viewer) surveySlate() {
 	s, now := &v.slate, v.Elapsed()
-	real := v.relay.node.Describe([]*core.Watch{v.watch})
-	out := v.condition <= port.CutOff && (len(real) == 1 && real[0].Condition == "unavailable" || len(real) == 0 && v.next > 0 && v.last == nil && now-v.seen.From > 7*time.Second)
-	if out && !s.told {
+	lastReal := v.seen.From
+	if v.last != nil {
+		lastReal = v.last.At
+	}
+	if v.condition <= port.CutOff && s.onAir && !s.told && now-lastReal > toldAfter {
 		s.told = true
 		v.note(record.Event{Kind: record.Unavailable}, "")
 	}
 	if !v.owedSlate() {
 		s.unowedAt = now
 	}
-	if waited := now - max(s.gotAt, s.unowedAt+slateReadyAfter); waited > v.period+slateWithin {
+	if waited := now - max(s.gotAt, max(s.unowedAt, v.slatesFailedAt)+slateReadyAfter); waited > v.period+slateWithin {
 		v.breach("no slate", "%v has had no group for %v", v, now-s.gotAt)
 	}
 }
 
-// owedSlate reports whether nothing is wrong with the mesh or the slates, and no other track of the viewer's is live.
+// owedSlate reports whether the channel has not finished or been renumbered, and no other track of the viewer's is live.
 func (v *viewer) owedSlate() bool {
 	if v.track == v.catalog || v.condition == port.Ended || v.period > 2*time.Second || v.seen.Viewer.Audience.Budget < media.DefaultBudget {
 		return false
@@ -216,9 +241,7 @@ func (v *viewer) owedSlate() bool {
 	live := func(other *viewer) bool {
 		return other != v && other.track != v.catalog && other.last != nil && v.Elapsed()-other.last.At < v.period+slateWithin && other.last.Seq >= uint64(v.next)
 	}
-	return !slices.ContainsFunc(v.relays, func(r *relay) bool { return !r.healthy() }) &&
-		!slices.ContainsFunc(v.Links, func(l *simnet.Link) bool { return !l.Working() || l.Slow() || l.Loss > 0 }) &&
-		!slices.ContainsFunc(v.slates, func(s *slate) bool { return s.conn == nil }) &&
+	return v.relay.node.Routes.FinishedAt(v.spec.Path).IsZero() &&
 		!slices.ContainsFunc(v.sources, func(s *source) bool { return s.offset != 0 }) &&
 		!slices.ContainsFunc(v.relay.seats[v.spec.Index].viewers, live)
 }

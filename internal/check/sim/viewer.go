@@ -181,7 +181,7 @@ func (v *viewer) Deliver(g *media.Group) {
 		v.slate.told = false
 		v.note(record.Event{Kind: record.Resumed}, "")
 	}
-	v.next = g.Seq + 1
+	v.next, v.slate.onAir = g.Seq+1, false
 	first := stampOf(g.Frames[0])
 	source, group, flaw := v.world.sources[first.source], first.frame/v.frames, ""
 	note, finished := v.endings[stampOf(g.Frames[len(g.Frames)-1])]
@@ -205,6 +205,11 @@ var signals = map[port.Condition]record.Kind{
 }
 
 func (v *viewer) Signal(c port.Condition, detail string) {
+	if c == port.Renumbered && v.leavesSlateForLateSource() {
+		v.logf("%v: renumbered, as the slate is ahead: %s", v, detail)
+		v.next = 0 // the judge has seen none of the slate's numbers
+		return
+	}
 	if kind, ok := signals[c]; ok {
 		v.logf("%v: %v: %s", v, kind, detail)
 		v.note(record.Event{Kind: kind}, "")

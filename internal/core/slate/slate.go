@@ -177,6 +177,10 @@ func (f *Filler) otherCount(seq media.Seq, born time.Time) bool {
 	return f.supplier == &f.slate && (ahead > dating.FarFromHistory || seq <= f.last.seq && ahead < -max(2*f.period(), dating.WorkingSlack))
 }
 
+func (f *Filler) old(g *media.Group) bool {
+	return !f.isState && f.now.Sub(g.Born) > max(media.DefaultBudget, 2*f.period())
+}
+
 // take judges a group that has just become whole.
 func (f *Filler) take(in *input, g *media.Group) {
 	switch {
@@ -189,8 +193,7 @@ func (f *Filler) take(in *input, g *media.Group) {
 	case f.facts.Sourceless && f.count.known() && f.now.Sub(f.count.at) > countLasts:
 		f.renumber(g.Seq)
 	}
-	// A backlog of groups that viewers have had the slate's for doesn't show that their source is back.
-	if !f.filled || g.Seq+1 >= f.last.seq {
+	if !f.filled || !f.old(g) { // a backlog, which only a long budget lets through, doesn't show that its source is back
 		in.heard = f.now
 	}
 	if !f.leads(in) {
@@ -212,7 +215,7 @@ func (f *Filler) advance() {
 	for _, in := range []*input{&f.real, &f.slate} {
 		for ; len(in.waiting) > 0; in.waiting = in.waiting[1:] {
 			g := in.waiting[0]
-			if !f.follows(in, g.Seq, g.Born) || !f.isState && f.now.Sub(g.Born) > max(media.DefaultBudget, 2*f.period()) {
+			if !f.follows(in, g.Seq, g.Born) || f.old(g.Group) {
 				continue
 			}
 			if !f.leads(in) && !f.hasTurn(in, g) {
