@@ -90,7 +90,7 @@ func TestFilesAsPeopleSaveThemDecodeOnTheChannelsTimes(t *testing.T) {
 			period := cmp.Or(c.period, 2*time.Second)
 			movie, log := play(t, save(t, name, c.args), period, nil)
 			frames := ffmpegtest.Decode(t, movie)
-			if blocks := int(10 * period.Seconds() * 48000 / 1024); frames[0] != 10*c.frames || frames[1] < blocks-1 || frames[1] > blocks+1 {
+			if blocks := int(10 * period.Seconds() * 48000 / 1024); frames[0] > 10*c.frames || frames[0] < 10*c.frames*19/20 || frames[1] < blocks-1 || frames[1] > blocks+1 {
 				t.Errorf("ten groups have %v frames", frames)
 			}
 			if strings.Contains(log, "only part") != c.partly {

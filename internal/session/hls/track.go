@@ -107,7 +107,9 @@ func (t *track) add(s *segment, now time.Time) error {
 	s.came, s.origin, s.counted = now, c.originOf(s), countOf(s).period
 	c.noteRun(s)
 	t.pace(s)
-	t.meter.add(s, t.period)
+	if s.source != media.Slate { // the index describes the programme
+		t.meter.add(s, t.period)
+	}
 	t.last, t.reached, t.came, c.sourceless = s, s.number, now, false
 
 	s = new(*s)
