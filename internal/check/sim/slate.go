@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
@@ -242,6 +243,6 @@ func (v *viewer) owedSlate() bool {
 		return other != v && other.track != v.catalog && other.last != nil && v.Elapsed()-other.last.At < v.period+slateWithin && other.last.Seq >= uint64(v.next)
 	}
 	return v.relay.node.Routes.FinishedAt(v.spec.Path).IsZero() &&
-		!slices.ContainsFunc(v.sources, func(s *source) bool { return s.offset != 0 }) &&
+		!slices.ContainsFunc(v.plan.Faults, func(f *plan.Fault) bool { return f.Do == scenario.Renumber }) &&
 		!slices.ContainsFunc(v.relay.seats[v.spec.Index].viewers, live)
 }
