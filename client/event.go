@@ -18,7 +18,7 @@ type Group struct {
 	Seq       uint64
 	Frames    []Frame
 	Timescale uint64        // timestamp units a second; it can change with the relay
-	Source    string        // name of the source that sent it
+	Source    string        // name of the source that sent it, or Slate
 	Relay     string        // URL of the relay that delivered it, as listed or as the mesh named it
 	Age       time.Duration // from its first frame, at the earlier source, to hand-over
 	Arrived   time.Time     // when the library had all of it; see SubscribeOptions.Age

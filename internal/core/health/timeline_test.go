@@ -13,7 +13,7 @@ func TestOnlyATrackWithACountAndAMarkHasATimeline(t *testing.T) {
 	for track, want := range map[Track]media.Timeline{
 		{Name: `},"mark":`, Count: count}: {},
 		{Stalled: true, Mark: mark}:       {},
-		{Count: count, Mark: mark}:        {Reached: 213300 * time.Millisecond, Shift: time.Minute, At: mark.Timestamp, Seq: 100},
+		{Count: count, Mark: mark}:        {Reached: 213300 * time.Millisecond, Shift: time.Minute, At: mark.Timestamp, Seq: 100, Period: count.Period},
 	} {
 		record := Record{Tracks: []Track{track}}.Encode()
 		if got := TimelineOf(record, 10*time.Second); got != want || HasTimeline(record) != (want.Reached > 0) {

@@ -55,3 +55,16 @@ func TestATakeOfASourceThatHasJustDiedSaysSo(t *testing.T) {
 		t.Errorf("the answer is %v", err)
 	}
 }
+
+func TestASlateIsListedAndHidesNoAlarm(t *testing.T) {
+	slate := status.Route{Channel: "news", Source: "slate", Hops: []string{"a"}, State: "active", Slate: true}
+	main := status.Route{Channel: "news", Source: "main", Hops: []string{"a"}, State: "idle"}
+	for want, relay := range map[report.Risk]fakeRelay{
+		report.OffAir:    {ready: true, routes: []status.Route{slate}, lost: []string{"news"}},
+		report.NoStandby: {ready: true, routes: []status.Route{main, slate}},
+	} {
+		if c := reportOf(relay, nil).Chosen; len(c.Risks) != 1 || c.Risks[0] != want || !c.Routes[len(c.Routes)-1].Slate || c.Sources != len(relay.routes)-1 {
+			t.Errorf("for %s the channel is %+v", want, c)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestSeedsWithASlate(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			pass(t, Declaring(WithSlate(Random(seed), seed)).String())
+		})
+	}
+}
+
+func TestASourceBehindALinkThatIsTooSlowGetsItsViewersBackFromTheSlate(t *testing.T) {
+	got := pass(t, `
+slates: [r0]
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 18ms}
+    - {between: [r2, r0], rtt: 24ms}
+channels:
+  - {path: news/one, tracks: [video, audio], bitrate: 20.48kbit, group: 1s, frames: 10, keyframe: 1, sources: [{name: main, at: [r2]}]}
+viewers:
+  - {at: [r1], join: 364ms}
+faults:
+  - {do: slow, links: [[r0, r2]], at: 12.244s, for: 21.783s, rate: 18.432kbit}`)
+	if got.SlateGroups == 0 {
+		t.Error("the slate was never needed")
+	}
+}

@@ -1,0 +1,33 @@
+# A slate that is not one of the channel's sources
+
+## The problem
+
+With both sources gone the picture froze, and HLS players gave up. A third encoder with a high cost did take over. But it needed an encoder for each channel, it hid `no_standby` and `off_air`, no channel could end, and a programme that returned took the slate's numbers and was then left `misaligned`.
+
+## Where the slate ranks
+
+| Option | Verdict |
+|---|---|
+| A third source with a stated rank, in the same plan | Reasoned through, and not built. A slate is always on time, so it would be the live edge, outvote a source that returns on other numbers, win hedges against a lone source's stall, and be held for a failback's 3 s and two groups. It would also be a partner for dating, naming, manual failback, last words and every alarm. That is over twenty exceptions, and a relay of the last release would make none of them. |
+| The edge holds the file | Each relay would need it on disk, and would build media. |
+| One slate for all channels, whose times the edge rewrites | The edge would build media, and two edges would give one number different bytes. |
+| **A channel of its own, and a stage after the splicer** | Chosen. |
+
+Slates are routed under `media.SlatePath`. So routing, ending, alarms and the splicer have no rule for them, and two slates are an ordinary pair. `core/slate` has one rule: the second in rank supplies a group once the first has let its turn pass. A take swaps the ranks.
+
+The wait counts from the first's latest group, and not from when the next was due. Otherwise a source that is 1.2 s late for good would lose every group. It is 0.7 s, which leaves 0.3 s of a player's margin and of the 3 s for its line. It is 1 s while real frames are coming, since a standby may trail by 0.5 s and then take 0.6 s.
+
+The publisher says `cost=slate`, which an older relay refuses. It would have ignored a new parameter, and served the slate as a source.
+
+## What it follows
+
+It takes its numbers from the timeline that every publisher is told, which gained the period and the pictures' reordering. It takes its tracks from the catalog, as a viewer. That costs a right in the token. But health records have only the name of a format, and the catalog has the real headers, so sound keeps its language, and a newcomer's HLS index has the programme's sizes.
+
+Its groups state a shift of ten years. With the channel's own, libraries would drop a returning source's group as a repeat wherever the two overlap.
+
+## Wrong guesses
+
+- I gave the header of an unfragmented file to viewers with its table of samples. ffmpeg then read those, at offsets in another file.
+- Nobody asks for a slate until a group is overdue, and the library never offers a group that is already whole. Each stall lost the first group. A slate now offers it.
+- Only a real group within one number of the slate's counted as its source's return. In the sweeps, a source behind a link of 90% then never got its viewers back. Any group within the default budget now counts.
+- The count of a catalog began again when a channel ended, and went back.
