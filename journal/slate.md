@@ -28,6 +28,7 @@ Its groups state a shift of ten years. With the channel's own, libraries would d
 ## Wrong guesses
 
 - I gave the header of an unfragmented file to viewers with its table of samples. ffmpeg then read those, at offsets in another file.
+- A file with B-frames, on a channel without, was first shown 80 ms later than the channel's own pictures. hls.js stopped at that hole. Only the times of decoding now make room for the reordering.
 - Nobody asks for a slate until a group is overdue, and the library never offers a group that is already whole. Each stall lost the first group. A slate now offers it.
 - Only a real group within one number of the slate's counted as its source's return. In the sweeps, a source behind a link of 90% then never got its viewers back. Any group within the default budget now counts.
 - The count of a catalog began again when a channel ended, and went back.

@@ -56,6 +56,9 @@ func play(t *testing.T, path string, period time.Duration, c *catalog.Catalog) (
 			if start, end := m.mp4.Time(first.DTS), m.mp4.Time(last.DTS)+last.Length(); (start-g.start(seq)).Abs() > first.Length() || (end-g.start(seq+1)).Abs() > last.Length() || !first.Opens() {
 				t.Fatalf("group %d of track %d runs from %v to %v, or cannot be joined", seq, i, start, end)
 			}
+			if shown := m.mp4.Time(first.DTS + int64(first.Offset)); i == 0 && (shown-g.start(seq)).Abs() > time.Millisecond {
+				t.Fatalf("group %d is shown from %v", seq, shown)
+			}
 			for j := range samples {
 				samples[j].Track = tracks[i]
 			}
@@ -121,8 +124,8 @@ func TestAFileThatFitsIsShownExactlyAndAgain(t *testing.T) {
 func TestSoundInAnotherFormatIsSilenceUnderTheChannelsHeader(t *testing.T) {
 	t.Parallel()
 	log := slog.New(slog.DiscardHandler)
-	real, _ := Open(save(t, "real.mp4", both+"-t 1 -metadata:s:a language=deu"), 0, log)
-	channel, _ := real.ownCatalog(2 * time.Second)
+	programme, _ := Open(save(t, "real.mp4", both+"-t 1 -metadata:s:a language=deu"), 0, log)
+	channel, _ := programme.ownCatalog(2 * time.Second)
 	for args, silent := range map[string]bool{"-ar 44100": true, "-ar 48000": false} {
 		movie, logged := play(t, save(t, "slate.mp4", both+"-t 2 "+args), 2*time.Second, channel)
 		sound, _ := ffmpegtest.Filter(t, movie, "-i - -map 0:a -f s16le -")

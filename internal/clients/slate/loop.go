@@ -18,7 +18,7 @@ const mostRepeats = 4
 // loop is a file's picture, cut into groups of one length.
 type loop struct {
 	groups [][]picture
-	delay  time.Duration // by which a picture must be shown after the first is decoded, for none to be shown before it is
+	delay  int // the most places by which a picture is decoded after its turn
 	// whole: the groups have nearly all of the file, so its sound can keep in step with them.
 	whole bool
 }
@@ -66,7 +66,7 @@ func cut(s *stream, period time.Duration) (l *loop, shown int) {
 			}
 		}
 		group, delay := s.pictures(start, end)
-		l.groups, l.delay = append(l.groups, group), max(l.delay, period*time.Duration(delay)/time.Duration(len(group)))
+		l.groups, l.delay = append(l.groups, group), max(l.delay, delay)
 		shown += min(end, total) - start
 		for start = end; start < total && !opens(start); {
 			start++

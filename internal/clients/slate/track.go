@@ -36,12 +36,20 @@ func (f *File) pictureFor(r catalog.Rendition, period time.Duration) (m material
 	return material{s.track, s.Container.Init, func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
 		pictures := l.groups[seq%uint64(len(l.groups))]
 		start, length := s.track.Ticks(g.start(seq)), s.track.Ticks(g.start(seq+1))-s.track.Ticks(g.start(seq))
-		at := func(i int) int64 { return start + length*int64(i)/int64(len(pictures)) }
-		delay := s.track.Ticks(max(l.delay, g.reorder))
+		// Players stop at a hole in either the times of decoding or those of showing, so both go on from the channel's. If the
+		// file reorders its pictures further than the channel does, the first few are decoded in a hurry and the last at leisure.
+		count, reorder := int64(len(pictures)), s.track.Ticks(g.reorder)
+		early := max(length*int64(l.delay)/count-reorder, 0)
+		decoded := func(i int) int64 {
+			if i == len(pictures) {
+				return start + length
+			}
+			turn := length * int64(i) / count
+			return start + max(turn-early, turn/int64(l.delay+1))
+		}
 		for i, p := range pictures {
-			samples = append(samples, fmp4.Sample{
-				Track: s.track, DTS: at(i), Duration: uint32(at(i+1) - at(i)), Offset: int32(max(at(p.rank)+delay-at(i), 0)), Key: i == 0, Data: p.Data,
-			})
+			offset := max(start+reorder+length*int64(p.rank)/count-decoded(i), 0)
+			samples = append(samples, fmp4.Sample{Track: s.track, DTS: decoded(i), Duration: uint32(decoded(i+1) - decoded(i)), Offset: int32(offset), Key: i == 0, Data: p.Data})
 		}
 		return samples
 	}}, nil
