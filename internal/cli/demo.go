@@ -19,7 +19,8 @@ func newDemo() *cobra.Command {
 source, stall one, and kill two relays, and show each group as the viewers get it.
 
 With ffmpeg installed there is also a channel of real video, with ten viewers of its
-own and a page that plays it. The exit code is 1 if a viewer missed a group.`,
+own and a page that plays it. One of its sources also goes black. The exit code is 1 if
+a viewer missed a group.`,
 		Args: cobra.NoArgs,
 	}
 	var o demo.Options

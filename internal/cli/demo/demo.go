@@ -113,6 +113,11 @@ func (d *demo) play(ctx context.Context) error {
 				return err
 			}
 		}
+		if d.FFmpeg != "" {
+			if err := d.goBlack(ctx); err != nil {
+				return err
+			}
+		}
 		if !d.Loop {
 			return nil
 		}

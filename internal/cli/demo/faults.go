@@ -60,13 +60,7 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 	}
 	action, undo := f.do(active)
 	fmt.Fprintf(d.Out, "\n%s: %s\n", f.name, action)
-	defer func() {
-		var tallies []tally
-		for _, a := range d.audiences {
-			tallies = append(tallies, a.takeTally())
-		}
-		d.note(f.name, tallies)
-	}()
+	defer d.noteTallies(f.name)
 	if err := d.eachAudience(func(a *audience) error { return a.await(ctx, groupsAFault) }); err != nil {
 		return err
 	}
@@ -78,6 +72,45 @@ func (d *demo) inflict(ctx context.Context, f fault) error {
 		return err
 	}
 	return d.eachAudience(func(a *audience) error { return a.await(ctx, 1) })
+}
+
+// goBlack has the video's active source send black until its viewers have left it.
+func (d *demo) goBlack(ctx context.Context) error {
+	const name = "The active source goes black"
+	video := d.audiences[len(d.audiences)-1]
+	if _, err := d.awaitHealth(ctx); err != nil {
+		return err
+	}
+	awaitOneSource(ctx, d.audiences)
+	active, err := d.awaitStandby(ctx, videoChannel)
+	if err != nil {
+		return err
+	}
+	s, began := d.sources[active.Source], time.Now()
+	fmt.Fprintf(d.Out, "\n%s: %s stays connected, and its video is black. The synthetic channel below is untouched.\n", name, s.name)
+	defer d.noteTallies(name)
+	if err := s.blacken(1); err != nil {
+		return err
+	}
+	for strings.Contains(video.sources(), s.name) {
+		if err := video.await(ctx, 1); err != nil {
+			return err
+		}
+		if time.Since(began) > patience {
+			return errors.New("the video's viewers are still watching black")
+		}
+	}
+	fmt.Fprintf(d.Out, "  the video's viewers have had a group from %s, after %.0f s; bringing the picture back\n", video.sources(), time.Since(began).Seconds())
+	return s.blacken(0)
+}
+
+// noteTallies records what the viewers have seen since the last fault.
+func (d *demo) noteTallies(fault string) {
+	var tallies []tally
+	for _, a := range d.audiences {
+		tallies = append(tallies, a.takeTally())
+	}
+	d.note(fault, tallies)
 }
 
 // awaitHealth returns the synthetic channel's active route once every relay is ready and both sources work.

@@ -2,6 +2,7 @@ package demo
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -22,6 +23,7 @@ type source struct {
 	name, ingress, colour string
 	cost                  int
 	processes             []*localmesh.Process
+	commands              io.Writer // its encoder's keyboard
 }
 
 func (d *demo) startSource(s *source) error {
@@ -41,6 +43,9 @@ func (d *demo) startSource(s *source) error {
 		defer w.Close()
 		encoder, publisher := exec.Command(d.FFmpeg, encoderArgs(s.colour)...), publish(videoChannel)
 		encoder.Stdout, publisher.Stdin = w, r
+		if s.commands, err = encoder.StdinPipe(); err != nil {
+			return err
+		}
 		commands = append(commands, encoder, publisher)
 	}
 	for _, cmd := range commands {
@@ -60,11 +65,17 @@ func encoderArgs(colour string) []string {
 	// The realtime filter paces frames by their timestamps, here squeezed so that
 	// those already due come at once. Its limit is raised, or it would take a stall for a
 	// jump in time and stay behind for good.
-	return strings.Fields(fmt.Sprintf(`-v error -nostdin -f lavfi -i testsrc2=size=640x360:rate=30
-		-vf drawbox=color=%s:thickness=28,setpts=max(0\,PTS-(RTCSTART/1e6-%d)/TB),realtime=limit=86400,setpts=N/30/TB
+	return strings.Fields(fmt.Sprintf(`-v error -f lavfi -i testsrc2=size=640x360:rate=30
+		-vf drawbox=color=%s:thickness=28,drawbox@black=color=black:thickness=fill:enable=0,setpts=max(0\,PTS-(RTCSTART/1e6-%d)/TB),realtime=limit=86400,setpts=N/30/TB
 		-c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -pix_fmt yuv420p -b:v 800k -g 60 -sc_threshold 0 -x264-params repeat-headers=1
 		-output_ts_offset %[2]d -avoid_negative_ts disabled -use_editlist 0
 		-f mp4 -movflags empty_moov+default_base_moof+frag_discont -frag_duration 1 -`, colour, start))
+}
+
+// blacken turns the picture black or back, by a command to one of ffmpeg's filters.
+func (s *source) blacken(on int) error {
+	_, err := fmt.Fprintf(s.commands, "cdrawbox@black -1 enable %d\n", on)
+	return err
 }
 
 func (s *source) kill() {
