@@ -24,9 +24,9 @@ const (
 	frozen = moving + ",loop=-1:1"
 )
 
-// samplesOf encodes a little over 6 s of one of ffmpeg's own sources.
+// samplesOf encodes one of ffmpeg's own sources.
 func samplesOf(t testing.TB, source, encoder string) (all []fmp4.Sample) {
-	movie := ffmpegtest.Output(t, "-f lavfi -i "+source+" -t 6.2 "+encoder+" -g 50 -f mp4 -movflags empty_moov+default_base_moof -frag_duration 500000 -")
+	movie := ffmpegtest.Output(t, "-f lavfi -i "+source+" "+encoder+" -g 50 -f mp4 -movflags empty_moov+default_base_moof -frag_duration 500000 -")
 	in, err := fmp4.NewReader(bytes.NewReader(movie))
 	for err == nil {
 		var samples []fmp4.Sample
@@ -46,7 +46,7 @@ func samplesOf(t testing.TB, source, encoder string) (all []fmp4.Sample) {
 func lookOf(t *testing.T, source, encoder string) (look media.Look) {
 	var j Judge
 	next := 2 * time.Second
-	for _, s := range samplesOf(t, source, encoder) {
+	for _, s := range samplesOf(t, source, "-t 6.2 "+encoder) {
 		if s.Key && s.PTS() >= next {
 			look, next = j.End(), next+2*time.Second
 		}
@@ -109,7 +109,7 @@ func TestSoundIsSilentOnlyIfEveryChannelIs(t *testing.T) {
 func FuzzJudge(f *testing.F) {
 	var tracks []*fmp4.Track
 	for _, c := range [][2]string{{moving, x264}, {moving, x265}, {"sine", "-c:a aac"}, {"sine", "-c:a libopus"}} {
-		samples := samplesOf(f, c[0], c[1])
+		samples := samplesOf(f, c[0], "-t 0.2 "+c[1])
 		f.Add(uint8(len(tracks)), samples[0].SelfContained().Data[:min(len(samples[0].Data), 1500)], samples[1].Data)
 		tracks = append(tracks, samples[0].Track)
 	}
