@@ -35,7 +35,7 @@ func (s source) blankness(all []source) string {
 		case t.Blank.Still:
 			says = append(says, t.Name+" is frozen")
 		case t.Video:
-			says = append(says, t.Name+" is black or empty")
+			says = append(says, t.Name+" is black or one colour")
 		default:
 			says = append(says, t.Name+" is silent")
 		}

@@ -33,11 +33,11 @@ func TestWhatIsBlankIsARiskUnlessItIsUsualInAProgramme(t *testing.T) {
 	pause := silence
 	pause.Role = "description"
 	for want, routes := range map[string][]status.Route{
-		"[blank no_standby] blank main is blank: video is black or empty": {showing("main", true, blackVideo), showing("backup", false, movingVideo)},
-		"[blank no_standby] blank main is blank: video is frozen":         {showing("main", true, stillVideo), showing("backup", false, movingVideo)},
-		"[blank no_standby] working main is blank: video is frozen":       {showing("main", false, stillVideo)},
-		"[blank] working backup is blank: video is black or empty":        {showing("main", false, blackVideo), showing("backup", false, blackVideo)},
-		"[blank] working backup is blank: audio is silent":                {showing("main", false, silence), showing("backup", false, silence)},
+		"[blank no_standby] blank main is blank: video is black or one colour": {showing("main", true, blackVideo), showing("backup", false, movingVideo)},
+		"[blank no_standby] blank main is blank: video is frozen":              {showing("main", true, stillVideo), showing("backup", false, movingVideo)},
+		"[blank no_standby] working main is blank: video is frozen":            {showing("main", false, stillVideo)},
+		"[blank] working backup is blank: video is black or one colour":        {showing("main", false, blackVideo), showing("backup", false, blackVideo)},
+		"[blank] working backup is blank: audio is silent":                     {showing("main", false, silence), showing("backup", false, silence)},
 		"[] working ": {showing("main", false, stillVideo), showing("backup", false, stillVideo)},
 		"[] working":  {showing("main", false, pause), showing("backup", false, pause)},
 	} {

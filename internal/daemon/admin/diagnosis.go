@@ -205,7 +205,7 @@ func (d diagnosis) checkStandby() {
 		case len(stalled) > 0:
 			faults = append(faults, fmt.Sprintf("%s has stalled on %s", s.name, strings.Join(stalled, ", ")))
 		case s.route.Outshone:
-			faults = append(faults, s.name+" is blank")
+			faults = append(faults, s.name+" is no standby while it is blank")
 		case len(starting) > 0 && len(d.sources) > 1:
 			faults = append(faults, fmt.Sprintf("%s has yet to send a whole group of %s", s.name, strings.Join(starting, ", ")))
 		case len(s.tracks) > 0 || d.unknown(s):
