@@ -125,7 +125,7 @@ func (r aacBlock) channel(w *aacWindow) volume {
 	case first >= 0 && gain+bookGain[books[first]] >= loudGain && books[first] <= largestBook:
 		return loud
 	case !w.short && tonal(books):
-		return loud
+		return tone
 	}
 	return faint
 }

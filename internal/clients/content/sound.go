@@ -14,12 +14,13 @@ const (
 	faint volume = iota // or unreadable
 	silent
 	loud
+	tone // of an unknown level. Dither seems so now and then.
 )
 
-// sound is empty if a group's blocks are silent, and lively if some are loud.
+// sound is empty if a group's blocks are silent, and lively if some are loud or most are a tone.
 type sound struct {
 	hear   func(block []byte) volume
-	blocks [3]int // by volume
+	blocks [tone + 1]int // by volume
 }
 
 const (
@@ -37,10 +38,10 @@ func (s *sound) add(sample fmp4.Sample) {
 
 func (s *sound) end() (media.Content, uint8) {
 	n := s.blocks
-	switch s.blocks = [3]int{}; {
-	case n[faint]+n[loud] <= settling && n[silent] > settling:
+	switch clear(s.blocks[:]); {
+	case n[faint]+n[loud]+n[tone] <= settling && n[silent] > settling:
 		return media.Empty, 0
-	case n[loud] == loudBlocks:
+	case n[loud] == loudBlocks, n[tone] > max(loudBlocks, 4*(n[faint]+n[silent])):
 		return media.Lively, 0
 	}
 	return media.Unclear, 0
