@@ -37,11 +37,29 @@ pion/opus decodes Opus. A group is no longer decoded once 0.2 s of it has been l
 AAC is not decoded. Two of the Go decoders are under the LGPL, which a static binary would pass on, and a third is a first release with AAC-LC in stereo only. gen2brain/aac is MIT and claims HE-AAC,
 but could not be obtained to try. It is the next thing to try, since it would find silence that has dither. So silence is a block in which no channel codes a band. The first guess for "loud", the
 global gain, failed: ffmpeg gives a tone a gain of 106 to 130 and dither 114 to 128. A tone is now known by large codebooks in its low bands alone. That rule's first form took dither in 5.1 for sound,
-which made 2 wrong switches from Opus in the second set. Dither can still pass for sound for 8 s, which matters only beside an encoder that codes none of it.
+which made 2 wrong switches from Opus in the second set. In the third, dither seemed a tone in a fifth of its blocks, so four fifths must now be.
 
 ## Results
 
-To follow.
+These are for the third set, whose footage, size, frame rate and encoders were not used in choosing any threshold for pictures. A fault is paired with three ordinary programmes in its own codec.
+"In time" is within two groups of the threshold, and "missed" is no switch within 16 s of the fault.
+
+| Fault | Like encoders: in time, late, missed | Unlike encoders |
+|---|---|---|
+| Black, and the same for blue | 19, 2, 0 | 53, 3, 10 |
+| Colour bars | 18, 2, 1 | 49, 8, 9 |
+| A frozen picture | 9, 8, 4 | 23, 31, 12 |
+| Black with faint noise | 12, 0, 9 | 20, 6, 40 |
+| Digital silence | 14, 0, 1 | 22, 0, 2 |
+| Dither | 6, 0, 9 (all of AAC) | 6, 0, 18 |
+
+**Wrong switches: none in 798 pairs of pictures,** which include fades, credits, slides, night scenes, radio and every fault at both sources. The other two sets now have none in 1,634.
+Sound had 2 in 260, which the last rule above removed. A fourth set of sound, with six other settings and another voice, then had none in 390.
+
+So the target is met for black between like encoders in 19 of 21 pairs, and is missed for most frozen pictures. An encoder that is refining a still looks like one that has little
+to code. Every encoder here is ffmpeg's, and no hardware encoder was tried.
+
+With `bench/sim -blanks`, none of 1,400 seeds failed or skipped a group: 700 with `-lineup` from 1000, 250 with `-takes` too from 5000, 200 `-crowded` from 7000, and 250 of mixed sources from 9000.
 
 ## Who says what
 

@@ -98,6 +98,7 @@ func TestSoundIsSilentOnlyIfEveryChannelIs(t *testing.T) {
 		{"anoisesrc=c=pink:seed=1,pan=stereo|c1=c0", "-c:a aac -aac_ms 0", media.Lively},
 		{"anoisesrc=c=pink:seed=1,pan=5.1|FC=c0", "-c:a aac", media.Lively},
 		{"anoisesrc=c=pink:seed=1,pan=5.1|BR=c0", "-c:a aac -aac_ms 0", media.Lively},
+		{"anoisesrc=a=0.00004:seed=1", "-c:a aac -b:a 96k -ar 44100 -ac 2", media.Unclear},
 		{"anoisesrc=a=0.00003:seed=1", "-c:a aac", media.Unclear},
 	} {
 		if look := lookOf(t, c.source, c.encoder); look.Content != c.want || look.Groups < 2 && c.want != media.Unclear {
