@@ -42,7 +42,7 @@ which made 2 wrong switches from Opus in the second set. In the third, dither se
 ## Results
 
 These are for the third set, whose footage, size, frame rate and encoders were not used in choosing any threshold for pictures. A fault is paired with three ordinary programmes in its own codec.
-"In time" is within two groups of the threshold, and "missed" is no switch within 16 s of the fault.
+"In time" is within two groups of the threshold, and "missed" is no switch in the 14 s that follow a fault of the picture, or the 26 s for sound.
 
 | Fault | Like encoders: in time, late, missed | Unlike encoders |
 |---|---|---|
