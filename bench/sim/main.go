@@ -41,6 +41,7 @@ var (
 	shared  = flag.Bool("shared", false, "add channels that share the first viewer's links")
 	listed  = flag.Bool("lineup", false, "give the relays a line-up that describes the channels")
 	takes   = flag.Bool("takes", false, "add an operator's takes")
+	blanks  = flag.Bool("blanks", false, "add spells of black or silence, at one source or at all")
 	operate = flag.Bool("operated", false, "replace the faults with cuts, pauses and restarts of relays, and takes beside them")
 	events  = flag.Bool("events", false, "add cues, captions and a state track")
 	slate   = flag.Bool("slate", false, "add a slate, and an outage of all the sources")
@@ -88,6 +89,7 @@ func chooseGenerator() error {
 	vary(*floor, sim.AtTheFloor)
 	vary(*takes, sim.WithTakes)
 	vary(*operate, sim.Operated)
+	vary(*blanks, sim.WithBlanks)
 	vary(*events, sim.WithEvents)
 	vary(*slate, sim.WithSlate)
 	if draft := generate; *budget > 0 {

@@ -66,6 +66,9 @@ func (s stamp) payload(size int) []byte {
 
 func stampOf(f media.Frame) stamp {
 	_, b, _ := f.Split()
+	if string(b[4:8]) == stampBox {
+		b = b[8:]
+	}
 	field := func(i int) int { return int(binary.BigEndian.Uint32(b[4*i:])) }
 	return stamp{field(0), field(1), field(2), field(3)}
 }
@@ -322,6 +325,9 @@ const readTime = 20 * time.Microsecond
 func (s *source) sendFrame(t, frame int) {
 	k := s.tracks[t] // as it is now, since the ingress may be paused
 	at, seq, payload := (s.frameTime(frame) - s.frameTime(s.stampZero)), k.seq, stamp{s.Index, s.life, t, frame}.payload(s.spec.FrameSize(0, frame%s.frames))
+	if frame%s.frames == 0 {
+		payload = s.withLook(t, frame/s.frames, payload)
+	}
 	s.send(func(conn *ingress.Source, now time.Time) {
 		if s.Unstamped {
 			at = max(s.Elapsed(), *k.stamp+readTime)

@@ -194,7 +194,7 @@ func (v *viewer) Deliver(g *media.Group) {
 			break
 		}
 	}
-	if note != (record.Note{}) {
+	if v.checkShown(source, group); note != (record.Note{}) {
 		v.seen.Notes[len(v.seen.Events)] = note
 	}
 	v.open, v.last = false, v.note(record.Event{Kind: record.Delivered, Seq: uint64(g.Seq), Group: int32(group), Source: uint8(source.Rank)}, flaw)

@@ -18,7 +18,7 @@ const (
 
 // checkRelapses bounds the changes of source that a recurring fault causes. checkSwitches starts its count again at each.
 func (t *trial) checkRelapses() {
-	if len(t.Channel.Takes) > 0 {
+	if len(t.Channel.Steers()) > 0 {
 		return
 	}
 	stalled, returns := map[int]bool{}, map[int][]time.Duration{} // by source
@@ -53,7 +53,7 @@ func (t *trial) stalledBriefly(from, to time.Duration) bool {
 
 // checkRestlessness bounds all changes of source, failovers too, in a run whose only faults are stalls that players can wait out.
 func (t *trial) checkRestlessness() {
-	if len(t.Channel.Takes) > 0 || !t.onlyStalls() {
+	if len(t.Channel.Steers()) > 0 || !t.onlyStalls() {
 		return
 	}
 	var changes []time.Duration

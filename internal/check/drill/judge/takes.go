@@ -118,14 +118,14 @@ func (w *world) mayCarry(f *plan.Fault, s *plan.Source, relay int) bool {
 	})
 }
 
-// takesBy counts the starts and ends of the channel's takes up to a time. Each explains one change of source.
+// takesBy counts the starts and ends of the channel's takes and blank spells up to a time. Each explains one change of source.
 func (t *trial) takesBy(at time.Duration) int {
-	return len(slices.DeleteFunc(plan.Edges(t.Channel.Takes), func(e plan.Edge) bool { return e.At > at }))
+	return len(slices.DeleteFunc(plan.Edges(t.Channel.Steers()), func(e plan.Edge) bool { return e.At > at }))
 }
 
-// addTakeWindows has what follows a take count as a planned change.
+// addTakeWindows has what follows a take or a blank spell count as a planned change.
 func (t *trial) addTakeWindows() {
-	for _, e := range plan.Edges(t.Channel.Takes) {
+	for _, e := range plan.Edges(t.Channel.Steers()) {
 		if e.At <= t.To {
 			later := slices.IndexFunc(t.windows, func(w *window) bool { return w.At > e.At })
 			if later < 0 {

@@ -25,6 +25,15 @@ type Channel struct {
 	CMAF    bool // HLS viewers may watch it
 	Sources []*Source
 	Takes   []*Fault // in order of time
+	Blanks  []*Fault // likewise. They excuse no skip, and are not among any Faults.
+}
+
+// Steers returns the takes, and the blank spells that some source does not share. Each start or end may move viewers.
+func (c *Channel) Steers() []*Fault {
+	shared := func(f *Fault) bool {
+		return !slices.ContainsFunc(c.Sources, func(s *Source) bool { return !slices.Contains(f.Sources, s) })
+	}
+	return slices.Concat(c.Takes, slices.DeleteFunc(slices.Clone(c.Blanks), shared))
 }
 
 // Rate returns a track's bitrate. A catalog, which follows the listed tracks, counts as the usual one.

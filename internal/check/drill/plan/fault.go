@@ -82,6 +82,7 @@ func (p *Plan) addFaults() error {
 	}
 	slices.SortStableFunc(p.Faults, func(a, b *Fault) int { return cmp.Compare(a.At, b.At) })
 	p.Faults = slices.DeleteFunc(p.Faults, p.fileTake)
+	p.Faults = slices.DeleteFunc(p.Faults, fileBlank)
 	for _, f := range p.Faults {
 		for _, s := range f.Sources {
 			s.Faults = append(s.Faults, f)
@@ -103,6 +104,16 @@ func (p *Plan) fileTake(f *Fault) bool {
 		s.Channel.Takes = append(s.Channel.Takes, f)
 	}
 	return true
+}
+
+// fileBlank is fileTake for a blank spell.
+func fileBlank(f *Fault) bool {
+	for _, s := range f.Sources {
+		if f.Do == scenario.Blank && !slices.Contains(s.Channel.Blanks, f) {
+			s.Channel.Blanks = append(s.Channel.Blanks, f)
+		}
+	}
+	return f.Do == scenario.Blank
 }
 
 // Taken returns the source of a channel that the start of a take names, or nil for its end.

@@ -136,7 +136,7 @@ func (c *checker) fault(f *Fault) {
 		chosen  bool
 		actions []Action
 	}{
-		{f.Sources != nil, []Action{Kill, Pause, Exit, Stall, Slow, Lag, Truncate, Renumber, Omit, Drop, Move, Take}},
+		{f.Sources != nil, []Action{Kill, Pause, Exit, Stall, Slow, Lag, Truncate, Renumber, Omit, Drop, Move, Take, Blank}},
 		{len(f.Relays) > 0, []Action{Kill, Pause, PowerOff, Drain, Starve, Twin, StepClock, Isolate}},
 		{len(f.Links) > 0, []Action{Cut, CutOneWay, Reset, Slow, Reprice}},
 		{f.Viewers != "", []Action{Pause, Slow}},
@@ -165,7 +165,7 @@ func (c *checker) fault(f *Fault) {
 	c.require(!onLinks || !c.Mesh.Direct || f.Outside, "do", "needs proxies, which mesh.direct turns off")
 	if s := f.Sources; s != nil {
 		c.require(slices.Contains([]string{Active, Standby, Both}, s.Role), "sources.role", "must be active, standby or both")
-		c.require(s.Track == "" || f.Do == Stall || f.Do == Omit, "sources.track", "goes with stall or omit")
+		c.require(s.Track == "" || f.Do == Stall || f.Do == Omit || f.Do == Blank, "sources.track", "goes with stall, omit or blank")
 		c.require(s.Track != "" || f.Do != Omit, "sources.track", "is required for omit")
 		c.require(!f.Outside, "outside", "faults of sources are always the drill's own")
 		between(c, "sources.first", s.First, 0, maxChannels)

@@ -43,7 +43,7 @@ func (s *Scenario) checkDrill() *checker {
 	})
 	each(c, "viewers", s.Viewers, func(v *Viewers) { refuse("expect", v.Expect != nil) })
 	each(c, "faults", s.Faults, func(f *Fault) {
-		refuse("do", slices.Contains([]Action{Drop, Move, Reprice}, f.Do))
+		refuse("do", slices.Contains([]Action{Drop, Move, Reprice, Blank}, f.Do))
 		refuse("finish", f.Finish)
 		refuse("to", f.To != "" && f.Do == Twin)
 	})

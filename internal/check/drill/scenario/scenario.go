@@ -310,6 +310,7 @@ const (
 	Move      Action = "move"    // a source connects to the relay To
 	Reprice   Action = "reprice" // a link's cost becomes Cost
 	Take      Action = "take"
+	Blank     Action = "blank" // a source sends black or silence, and its publisher says so
 )
 
 // Aftermath is how long a scenario with no duration goes on after its last event. It outlasts
