@@ -94,7 +94,7 @@ func (s *source) outshone(group, more int) bool {
 				return slices.Contains(f.Sources, other.Source) && f.At < time.Duration(group+1)*s.period
 			})
 		}
-		if first > 0 && s.usesLibrary() && throughout(func(g int) bool { return s.blank(t, g) }) && slices.ContainsFunc(s.channel.sources, shows) {
+		if first > 0 && s.usesLibrary() && throughout(func(g int) bool { return s.blank(t, g) }) && slices.ContainsFunc(s.sources, shows) {
 			return true
 		}
 	}
@@ -106,7 +106,7 @@ func (v *viewer) checkShown(s *source, group int) {
 	const groups = 2
 	// After that time the run ends the sources, with faults of its own.
 	calm := v.Elapsed() < v.lastEvent+scenario.Aftermath && !slices.ContainsFunc(slices.Concat(v.plan.Faults, v.plan.Takes), func(f *plan.Fault) bool { return f.At <= v.Elapsed() })
-	if len(v.spec.Blanks) > 0 && len(v.channel.sources) == 2 && calm && v.track != v.catalog && v.last != nil && s.outshone(group, groups) {
+	if len(v.spec.Blanks) > 0 && len(v.sources) == 2 && calm && v.track != v.catalog && v.last != nil && s.outshone(group, groups) {
 		v.breach("blank", "%v: group %d is from %s, which has been blank for too long", v, group, s.Name)
 	}
 }
