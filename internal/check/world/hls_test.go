@@ -41,6 +41,33 @@ func TestDrillsWithHLSViewers(t *testing.T) {
 	}
 }
 
+// variantOf returns a scenario's file with one text in place of another.
+func variantOf(t *testing.T, name, old, replacement string) string {
+	text, err := os.ReadFile(scenarios + name)
+	if err != nil || !bytes.Contains(text, []byte(old)) {
+		t.Fatalf("%s lacks %q: %v", name, old, err)
+	}
+	file := filepath.Join(t.TempDir(), "scenario.yaml")
+	if err := os.WriteFile(file, bytes.ReplaceAll(text, []byte(old), []byte(replacement)), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return file
+}
+
+func TestDrillsWithPacedParts(t *testing.T) {
+	t.Parallel()
+	for name, mostDelay := range map[string]float64{"sources": 4000, "edge-crash": 4000, "edge-drain": 4000, "edge-silence": 5200} {
+		file := variantOf(t, "hls/"+name+".yaml", " hls: ", " parts: true, hls: ")
+		sweep(t, name, world.Run{Scenario: file}, 1, "", func(t *testing.T, r *judge.Report) {
+			if delay := r.HLS.Delay.P50; delay == 0 || delay > mostDelay {
+				t.Errorf("the median delay is %.0f ms, want at most %.0f", delay, mostDelay)
+			}
+			t.Log(r)
+			harmOf(r).expectNone(t, r, harm{})
+		})
+	}
+}
+
 func TestNoShakaFreezesAtItsRelaysCrash(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, withinKnownHarm)
@@ -52,14 +79,7 @@ func TestNoShakaFreezesAtItsRelaysCrash(t *testing.T) {
 func TestNoShakaSkipsAtANeighbourThatLackedItsChannel(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, withinKnownHarm)
-	text, err := os.ReadFile(scenarios + "hls/edge-crash.yaml")
-	if err != nil {
-		t.Fatal(err)
-	}
-	oneSite := filepath.Join(t.TempDir(), "scenario.yaml")
-	if err := os.WriteFile(oneSite, bytes.ReplaceAll(text, []byte("rtt: 80ms"), []byte("rtt: 2ms")), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	oneSite := variantOf(t, "hls/edge-crash.yaml", "rtt: 80ms", "rtt: 2ms")
 	r := run(t, world.Run{Scenario: oneSite, Seed: 15})
 	harmOf(r).expectNone(t, r, harm{breaches{p2: 1}, 2, 6})
 }

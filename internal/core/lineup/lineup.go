@@ -60,6 +60,10 @@ type Entry struct {
 	// viewer then takes those tracks too, at a second relay, and can see a source that is not on the air. Turn it on, with a
 	// small rendition, for channels that are watched at low latency. See journal/low-latency.md.
 	Bridge []string `json:"-"`
+	// LowDelay has the HLS index lead to playlists with parts. Each edge goes by its own line-up. It halves players' delay. It is off
+	// because a player that changes relay within a group can then join two sources' copies of it, and makes four times the requests.
+	// Turn it on where delay matters more than up to one group of damaged picture at such a change. See journal/hls-parts.md.
+	LowDelay bool `json:"-"`
 }
 
 // Source is a source that should exist.

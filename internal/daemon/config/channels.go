@@ -77,10 +77,12 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 			r.Encoders = media.Encoders(p.word(f, []string{string(media.SharedEncoders), string(media.SeparateEncoders)}))
 		case "blank":
 			r.Blank = p.blank(f)
+		case "hls":
+			r.LowDelay = p.lowDelay(f)
 		case "failback":
 			r.Manual = p.word(f, []string{"auto", "manual"}) == "manual"
 		default:
-			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback", "encoders", "bridge", "blank")
+			p.unknown(f, "match", "period", "timing", "sources", "tracks", "prefer", "failback", "encoders", "bridge", "blank", "hls")
 		}
 	}
 	if len(r.Prefer) > media.MaxName || r.Prefer != "" && len(r.Sources) > 0 && r.RelaysOf(r.Prefer) == nil {
@@ -97,6 +99,18 @@ func (p *parser) rule(item field) (r lineup.Rule) {
 	}
 	p.weigh(item, r.Entry)
 	return r
+}
+
+// lowDelay reads the key hls.
+func (p *parser) lowDelay(parent field) (low bool) {
+	for _, f := range p.fields(parent) {
+		if f.name == "delay" {
+			low = p.word(f, []string{"whole", "low"}) == "low"
+		} else {
+			p.unknown(f, "delay")
+		}
+	}
+	return low
 }
 
 // bridge reads one track's name, or a list of them.

@@ -71,9 +71,9 @@ func (h *Handler) absentSound(ctx context.Context, e *entry, c *catalog.Catalog,
 	switch n.kind {
 	case listSuffix:
 		l.variant, l.lostSound = n.variant, n.track
-		f, err = picture.listFile(ctx, l, func() { h.prepareForLoss(e, c, picture) })
+		f, err = picture.listFile(ctx, l, n.awaited, func() { h.prepareForLoss(e, c, picture) })
 	case initSuffix:
-		f = file{contentType: mp4Type, parts: [][]byte{quiet.Container.Init}, etag: etag(quiet.Container.Init)}
+		f = file{contentType: mp4Type, body: [][]byte{quiet.Container.Init}, etag: etag(quiet.Container.Init)}
 	default:
 		f, err = picture.segmentFile(ctx, n, quiet)
 	}

@@ -32,8 +32,8 @@ func (h *Handler) admit(connection string, rate float64) bool {
 
 // reload counts an answer with the playlist, and reports whether that is more than its players need.
 // A client that asks in a loop takes whatever the network has left, which would leave no room for anybody new.
-func (w *window) reload() (surplus bool) {
-	const perPlayer = 8 // for each segment, subtitles included
+func (w *window) reload(parts int) (surplus bool) {
+	const perPlayer = 8 // for each segment, subtitles included, and two more for each part
 	players := 1
 	if w.whole != nil {
 		players = max(players, w.whole.fetches)
@@ -43,5 +43,5 @@ func (w *window) reload() (surplus bool) {
 	}
 	newest := w.newest()
 	newest.reloads++
-	return newest.reloads > perPlayer*players
+	return newest.reloads > (perPlayer+2*parts)*players
 }

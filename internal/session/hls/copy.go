@@ -3,7 +3,7 @@ package hls
 import (
 	"hash/fnv"
 	"math/rand/v2"
-	"strconv"
+	"net/http"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -19,9 +19,9 @@ type copyName uint64
 // anyCopy marks a name that was made up for one request, and stands for whatever the relay has.
 const anyCopy copyName = 1
 
-func copyOf(f file) copyName {
+func copyOf(etag string) copyName {
 	h := fnv.New64a()
-	h.Write([]byte(f.etag))
+	h.Write([]byte(etag))
 	return copyName(h.Sum64()>>1|2) &^ anyCopy
 }
 
@@ -34,19 +34,31 @@ func (c *channel) hasListedURL(s *segment) bool {
 	return s.asSent && s.source == first
 }
 
+// copyIn returns what the link to a part says. A first part is named as a segment is, since a hint gives it before its group has come.
+func (c *channel) copyIn(s *segment, ordinal int) copyName {
+	if ordinal <= 1 || s.gap() || c.hasListedURL(s) {
+		return 0
+	}
+	return copyOf(s.etag())
+}
+
+var errOtherCopy = refusal{http.StatusNotFound, "this relay has that segment from another source, whose part would not follow on"}
+
 // orRedirect returns a segment's file if n is its name, and otherwise the way to one that is.
-func (f file) orRedirect(n name, l links) file {
+func (f file) orRedirect(n name, l links) (file, error) {
 	switch {
-	case l.source != "", n.copy == 0 && f.listed, n.copy == copyOf(f):
-		return f
+	case l.source != "", n.copy == 0 && f.listed, n.part <= 1 && n.copy == copyOf(f.etag), n.part > 1 && n.copy == copyOf(f.whole):
+		return f, nil
+	case n.part > 1:
+		return file{}, errOtherCopy
 	case n.copy&anyCopy != 0:
 		f.substitute = true
-		return f
+		return f, nil
 	case n.copy == 0:
-		return file{location: l.toCopy(n, copyOf(f)), lifetime: time.Second}
+		return file{location: l.toCopy(n, copyOf(f.etag)), lifetime: time.Second}, nil
 	}
 	// Another relay sent the player here. A balancer could pass it between the two for ever, if each named its own copy.
-	return file{location: l.toCopy(n, copyName(rand.Int64())|anyCopy), substitute: true}
+	return file{location: l.toCopy(n, copyName(rand.Int64())|anyCopy), substitute: true}, nil
 }
 
 // toCopy writes the name where a playlist's variant has its floor, which an older relay ignores in a segment's path.
@@ -56,5 +68,5 @@ func (l links) toCopy(n name, c copyName) string {
 	if n.packed {
 		suffix = packedSuffix
 	}
-	return l.media(n.track, "."+strconv.FormatUint(uint64(n.number), 10)+"_"+n.String()+suffix, variant{period: n.counted})
+	return l.media(n.track, numberLabel(n.number, n.part)+"_"+n.String()+suffix, variant{period: n.counted})
 }

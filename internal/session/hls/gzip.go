@@ -18,7 +18,7 @@ var compressors = sync.Pool{New: func() any {
 
 // playlistFile returns a playlist, which is compressed when the first player asks for that.
 func playlistFile(text []byte, lifetime time.Duration) file {
-	return file{contentType: playlistType, parts: [][]byte{text}, lifetime: lifetime, gzipped: sync.OnceValue(func() []byte { return compress(text) })}
+	return file{contentType: playlistType, body: [][]byte{text}, lifetime: lifetime, gzipped: sync.OnceValue(func() []byte { return compress(text) })}
 }
 
 func compress(text []byte) []byte {

@@ -68,10 +68,11 @@ func New(edge Edge, authorize Authorize, gate Gate) *Handler {
 // file is the answer to a request.
 type file struct {
 	contentType string
-	parts       [][]byte
+	body        [][]byte
 	gzipped     func() []byte // of a playlist
 	etag        string        // of media
 	listed      bool          // of a segment: its bytes are those of the URL that playlists give
+	whole       string        // of a segment or a part of one: the entity tag of all of it
 	location    string        // where to find it instead
 	lifetime    time.Duration // in caches
 	outageTag   string        // of a playlist that ends in a gap
@@ -137,7 +138,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if query.Has("start") || query.Has("window") {
 		return errNoPast
 	}
-	n.readFrom(query)
+	if err := n.readFrom(query); err != nil {
+		return err
+	}
 	p, err := h.permit(r, query, n)
 	if err != nil {
 		return err
@@ -153,7 +156,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if n.kind == indexFile {
 		p.ffmpeg, p.lacksAC3 = isFFmpeg(r), isChromeOrFirefox(r.UserAgent())
 		vary(w.Header(), "User-Agent")
+		if n.delay == "" && h.table.edge.OwnEntry(media.ChannelOf(n.channel)).LowDelay {
+			n.delay = low
+		}
 	}
+	p.low = n.delay == low
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
 	cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""
 	newcomer := n.kind == indexFile && !cached && p.source == ""
@@ -169,6 +176,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	var f file
 	if n.kind == listSuffix {
 		p.language, p.waits = query.Get(languageParam), parseWaiting(query.Get(waitParam))
+		p.cached = p.low && r.Header.Get(failoverHeader) != ""
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
 		f, err = h.openOrDecline(ctx, n, p.links)
@@ -238,10 +246,10 @@ func send(w http.ResponseWriter, r *http.Request, f file) (size int) {
 		vary(w.Header(), "Accept-Encoding")
 		if acceptsGzip(r) {
 			w.Header()["Content-Encoding"] = gzipCoding
-			f.parts = [][]byte{f.gzipped()}
+			f.body = [][]byte{f.gzipped()}
 		}
 	}
-	for _, p := range f.parts {
+	for _, p := range f.body {
 		size += len(p)
 	}
 	w.Header().Set("Content-Type", f.contentType)
@@ -251,7 +259,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) (size int) {
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	if transport.WriteBody(w, r, f.parts) != nil || r.Context().Err() != nil {
+	if transport.WriteBody(w, r, f.body) != nil || r.Context().Err() != nil {
 		return 0
 	}
 	return size

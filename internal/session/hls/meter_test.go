@@ -20,7 +20,7 @@ func TestAStillPictureDoesNotLowerTheRatesInTheIndex(t *testing.T) {
 		} {
 			for range scene.segments {
 				s, size := &segment{header: h, duration: period}, scene.rate/4
-				s.setParts(make([]byte, size*scene.percent/100), make([]byte, size*(100-scene.percent)/100))
+				s.setBody(make([]byte, size*scene.percent/100), make([]byte, size*(100-scene.percent)/100))
 				m.add(s, period)
 			}
 			if peak, average := m.rates(h); average < moving*9/10 || average > peak || peak > moving*5/4 {

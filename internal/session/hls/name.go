@@ -16,10 +16,11 @@ import (
 // differ by path wherever they can, since a CDN may ignore the query.
 const (
 	indexFile     = "index.m3u8"
+	delaySuffix   = ".m3u8"  // after a delay, for an index of that kind
 	accessFile    = "access" // empty; a cache asks for it to check a viewer's token
 	listSuffix    = ".list.m3u8"
 	initSuffix    = ".mp4" // after TRACK.init-ID_TIMESCALE, or TRACK.init for the latest
-	segmentSuffix = ".m4s" // after TRACK.NUMBER, and any _VARIANT
+	segmentSuffix = ".m4s" // after TRACK.NUMBER, any -PART, and any _VARIANT
 )
 
 // variant is what a URL says beyond its track. An index gives it to a playlist as ?from=, which passes it on to its segments.
@@ -117,6 +118,9 @@ type name struct {
 	track     string
 	header    string // the id of an initialization segment
 	number    media.Seq
+	part      int   // of that segment, counted from 1, or 0 for all
+	delay     delay // of an index or a playlist, if it states one
+	awaited   awaited
 	subtitles string // those within the track are wanted, and not its own media
 	packed    bool
 	copy      copyName
@@ -124,17 +128,21 @@ type name struct {
 }
 
 // readFrom adds what the query says. For media that is what not every relay's playlists say: hls.js stops if a number's path changes.
-func (n *name) readFrom(query url.Values) {
+func (n *name) readFrom(query url.Values) (err error) {
 	switch v, _ := parseVariant(query.Get("from")); {
 	case n.kind == listSuffix:
 		joined, _ := strconv.ParseUint(query.Get(joinedParam), 10, 63)
 		n.variant, n.joined = v, media.Seq(joined)
+		if n.delay = delay(query.Get(delayParam)); n.delay == low {
+			n.awaited, err = parseAwaited(query)
+		}
 	case n.kind == indexFile:
 	case v.absent:
 		n.absent, n.codec, n.timescale = true, v.codec, v.timescale
 	default:
 		n.counted = v.period
 	}
+	return err
 }
 
 // matches reports whether n asks for s, or for its initialization segment.
@@ -162,6 +170,10 @@ func parseName(path string) (name, bool) {
 		n.kind = file
 		return n, true
 	}
+	if file == string(low+delaySuffix) || file == string(whole+delaySuffix) {
+		n.kind, n.delay = indexFile, delay(strings.TrimSuffix(file, delaySuffix))
+		return n, true
+	}
 	file, n.subtitles = cutSubtitles(file)
 	if file, n.packed = strings.CutSuffix(file, packedSuffix); n.packed {
 		file += segmentSuffix
@@ -180,9 +192,12 @@ func parseName(path string) (name, bool) {
 			n.header, n.timescale, ok = id, parseTimescale(timescale), first == "init"
 		} else {
 			digits, rest, _ := strings.Cut(last, "_")
+			digits, ordinal, isPart := strings.Cut(digits, "-")
 			number, err := strconv.ParseUint(digits, 10, 63)
+			part, _ := strconv.ParseUint(ordinal, 10, 8)
 			n.variant, ok = parseVariant(rest)
-			n.number, n.copy, n.floor, ok = media.Seq(number), copyName(n.floor), 0, ok && err == nil
+			n.number, n.part, n.copy, n.floor = media.Seq(number), int(part), copyName(n.floor), 0
+			ok = ok && err == nil && (!isPart || part > 0 && ordinal == strconv.Itoa(n.part))
 		}
 	}
 	return n, ok && n.track != "" && len(n.track) <= media.MaxName
@@ -197,6 +212,7 @@ type links struct {
 	language     string // that a playlist was asked for in; see languageParam
 	tokenDropped bool   // the channel is public, so they leave out the one that the player has
 	waits        waiting
+	low, cached  bool   // playlists list parts, and this one is for a cache
 	lostSound    string // the sound that a picture's playlist stands for; see absentSound
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
@@ -222,11 +238,18 @@ func withQuery(link, key, value string) string {
 	}
 }
 
+func (l links) playlist(track string) string {
+	if l.low {
+		return withQuery(l.to(track, l.suffix(listSuffix)), delayParam, string(low))
+	}
+	return l.to(track, l.suffix(listSuffix))
+}
+
 func (l links) list(r rendition) string {
 	if l.floor, l.silent, l.codec = r.floor, r.silent, r.soundCodec; l.ffmpeg {
 		l.timescale = r.timescale
 	}
-	link := withQuery(withQuery(l.to(r.track, l.suffix(listSuffix)), "from", l.String()), languageParam, r.label.Code())
+	link := withQuery(withQuery(l.playlist(r.track), "from", l.String()), languageParam, r.label.Code())
 	if r.joined > 0 {
 		link = withQuery(link, joinedParam, strconv.FormatUint(uint64(r.joined), 10))
 	}
@@ -249,18 +272,28 @@ func (l links) media(track, suffix string, from variant) string {
 // earlyTimes are the timestamps at which two periods can come to one number while a relay still holds the first.
 const earlyTimes = 2 * time.Hour
 
-func (l links) segment(track string, s *segment) string {
+func numberLabel(number media.Seq, part int) string {
+	label := "." + strconv.FormatUint(uint64(number), 10)
+	if part > 0 {
+		label += "-" + strconv.Itoa(part)
+	}
+	return label
+}
+
+func (l links) segment(track string, s *segment) string { return l.part(track, s, 0, 0) }
+
+// part names a part of one copy of a segment, or for 0 all of it.
+func (l links) part(track string, s *segment, ordinal int, c copyName) string {
 	const gapsWithToken = 32 // a long outage is listed whole, and tokens would be most of its bytes
 	if s.gap() && s.gapsFrom > 0 && s.number >= s.gapsFrom+gapsWithToken {
 		l.token = ""
 	}
-	label := "." + strconv.FormatUint(uint64(s.number), 10)
-	suffix := l.suffix(segmentSuffix)
+	label, suffix := numberLabel(s.number, ordinal), l.suffix(segmentSuffix)
 	if l.packs(s.header) {
 		suffix = packedSuffix
 	}
 	path, from := l.variant, variant{}
-	if path.floor, path.joined, path.codec, path.copied = 0, 0, 0, s.copied; !s.copied {
+	if path.floor, path.joined, path.codec, path.copied = media.Seq(c), 0, 0, s.copied; !s.copied {
 		path.run, path.period = 0, 0
 	}
 	if !s.copied && s.counted > 0 && s.number < media.Seq(earlyTimes/s.counted) {

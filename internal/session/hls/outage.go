@@ -121,7 +121,7 @@ func unknownOutage(n name, l links) file {
 	target := targetFor(cmp.Or(n.period, usualPeriod))
 	l.subtitles = n.subtitles
 	gap := &segment{number: n.floor, duration: target}
-	f := playlistFile(appendSegment(playlistHead(target, gap.number), gap, l.to(n.track, "."+strconv.FormatUint(uint64(gap.number), 10)+l.suffix(segmentSuffix))), 0)
+	f := playlistFile(appendSegment(playlistHead(target, gap.number), gap, 0, l.to(n.track, "."+strconv.FormatUint(uint64(gap.number), 10)+l.suffix(segmentSuffix))), 0)
 	f.substitute = true
 	return f
 }

@@ -70,8 +70,8 @@ func vttText(text string) string {
 	return strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;").Replace(strings.Join(rows, "\n"))
 }
 
-// webVTT returns one stream's subtitles for the time of a segment.
-func (s *segment) webVTT(name string) []byte {
+// webVTT returns one stream's subtitles for the time of a segment or a part, given the frames of its group.
+func (s *segment) webVTT(name string, frames [][]byte) []byte {
 	const maxBytes = 64 << 10
 	b := fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:%d,LOCAL:00:00:00.000\n", s.mpegTime())
 	var showing fmp4.Subtitle
@@ -83,8 +83,8 @@ func (s *segment) webVTT(name string) []byte {
 		}
 		showing = next
 	}
-	for _, part := range s.parts {
-		for _, subtitle := range fmp4.SubtitlesOf(part) {
+	for _, frame := range frames {
+		for _, subtitle := range fmp4.SubtitlesOf(frame) {
 			if subtitle.Name == name {
 				change(subtitle)
 			}

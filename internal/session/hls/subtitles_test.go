@@ -16,12 +16,12 @@ func TestASegmentsSubtitlesAreWrittenFromItsOwnFrames(t *testing.T) {
 		{Name: "eng", At: start + 580*ms},
 		{Name: "eng", At: start + 1080*ms, Text: "a --> <b>\n\n& c"},
 	} {
-		s.parts = append(s.parts, fmp4.WithSubtitle(nil, subtitle))
+		s.body = append(s.body, fmp4.WithSubtitle(nil, subtitle))
 	}
 	const want = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:410072608,LOCAL:00:00:00.000\n" +
 		"\n00:00:00.000 --> 00:00:00.500\nFrom before\n" +
 		"\n00:00:01.000 --> 00:00:02.000\na --&gt; &lt;b&gt;\n&amp; c\n"
-	if got := string(s.webVTT("eng")); got != want {
+	if got := string(s.webVTT("eng", s.body)); got != want {
 		t.Errorf("got:\n%s", got)
 	}
 }

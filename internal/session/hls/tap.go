@@ -32,6 +32,8 @@ type Edge interface {
 type Mesh interface {
 	// Entry returns what the line-up says.
 	Entry(channel string) lineup.Entry
+	// OwnEntry returns what this relay's own line-up says, where Entry may be a source's.
+	OwnEntry(channel string) lineup.Entry
 	// Sourced reports whether any source is in reach just now.
 	Sourced(channel string) bool
 	// InView reports whether the line-up says where the channel's sources may enter, and all those relays are in reach.

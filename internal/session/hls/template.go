@@ -44,7 +44,7 @@ func (t *template) file(token string) file {
 	}
 	escaped := []byte(url.QueryEscape(token))
 	text := bytes.Join(t.pieces, escaped)
-	f.parts, f.gzipped = [][]byte{text}, func() []byte {
+	f.body, f.gzipped = [][]byte{text}, func() []byte {
 		tail := t.tail(len(escaped))
 		if tail == nil {
 			return compress(text)

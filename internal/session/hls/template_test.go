@@ -30,7 +30,7 @@ func TestEachPlayerGetsItsOwnTokenFromASharedPlaylist(t *testing.T) {
 				equal(t, string(must(io.ReadAll(must(gzip.NewReader(r.get("video.list.m3u8"+query, "Accept-Encoding", "gzip").Body))))), want)
 			}
 		}
-		equal(t, r.table.channels["news/one"].track("video").templates[links{token: tokenMark}].tail(200) != nil, true)
+		equal(t, r.table.channels["news/one"].track("video").templates[wording{links: links{token: tokenMark}}].tail(200) != nil, true)
 	})
 }
 

@@ -27,8 +27,8 @@ type window struct {
 	lead     []*segment    // in an outage, what has gone before first; see holdStart
 	source   string        // of the latest that is the track's own
 
-	templates map[links]*template // of its playlist,
-	written   playlistState       // as that was then
+	templates map[wording]*template // of its playlist,
+	written   playlistState         // as that was then
 }
 
 func (w *window) empty() bool { return len(w.segments) == 0 }

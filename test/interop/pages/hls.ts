@@ -1,15 +1,19 @@
-// hls.js on ?url=, with its defaults or, given &impatient, with the manual's settings for a relay that goes silent.
+// hls.js on ?url=, with its defaults or, given &impatient, with the preset for a relay that goes silent.
 // &language= is the viewer's choice. With &later it waits for the event go.
 import Hls from "hls.js";
+import { hlsJsPreset } from "../../../web/src/hls.ts";
 
 const query = new URLSearchParams(location.search);
-const policy = { default: { maxTimeToFirstByteMs: 1500, maxLoadTimeMs: 20_000, timeoutRetry: null, errorRetry: { maxNumRetry: 2, retryDelayMs: 500, maxRetryDelayMs: 2000 } } };
+const preset = hlsJsPreset(query.get("url")?.includes("/low.m3u8") ? "low" : "whole");
 const lang = query.get("language");
-const hls = new Hls({ ...(query.has("impatient") ? { playlistLoadPolicy: policy, fragLoadPolicy: policy } : {}), ...(lang ? { audioPreference: { lang } } : {}) });
+const hls = new Hls({ ...(query.has("impatient") ? preset : {}), ...(lang ? { audioPreference: { lang } } : {}) });
 hls.on(Hls.Events.ERROR, (_, { details, fatal }) => console.log(`hls.js: ${details}${fatal ? ", fatal" : ""}`));
 if (query.has("later")) await new Promise((go) => addEventListener("go", go));
 hls.loadSource(query.get("url") ?? "");
-document.querySelectorAll("video").forEach((video) => hls.attachMedia(video));
+for (const video of document.querySelectorAll("video")) {
+  hls.attachMedia(video);
+  video.addEventListener("timeupdate", () => (video.dataset.delay = String((Date.now() - Number(hls.playingDate)) / 1000)));
+}
 
 // The page's data says what hls.js has understood, as lines of text.
 const { dataset } = document.documentElement;

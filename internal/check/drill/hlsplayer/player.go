@@ -1,5 +1,5 @@
 // Package hlsplayer is a model of hls.js and Shaka. It makes their requests over real HTTP, follows
-// content steering, and keeps a playhead, but decodes nothing. It takes one picture and one sound, in whole segments.
+// content steering, and keeps a playhead, but decodes nothing. It takes one picture and one sound, in whole segments or in parts.
 // test/interop/hls-model.test.ts holds it to the real players. See journal/hls-viewers.md.
 package hlsplayer
 
@@ -21,6 +21,8 @@ type Player struct {
 	Fetched func(Segment)
 	// Played has each number that the playhead will reach, once every track has its segment.
 	Played func(Turn)
+	// Begun has what the parts of one more amount to, if any, when Play ends.
+	Begun func(Turn)
 }
 
 // Listing is what a media playlist said.
@@ -49,6 +51,8 @@ type Turn struct {
 	Number uint64
 	At     time.Time
 	Lasts  time.Duration
+	// Came is when the last track had it or, if that was in parts, when it would have had to come whole to play as they do.
+	Came time.Time
 }
 
 // ErrEnded says that the playlists have ended.
@@ -83,7 +87,32 @@ func (p *Player) Play(ctx context.Context, index string) error {
 	fetching.Wait()
 	stop(ErrEnded)
 	reloading.Wait()
+	if turn := l.begun(); turn.Lasts > 0 {
+		p.Begun(turn)
+	}
 	return context.Cause(ctx)
+}
+
+// begun returns what every track has of the segment after the last turn.
+func (l *load) begun() (turn Turn) {
+	for i, t := range l.tracks {
+		own := Turn{Came: t.parts.ready, Lasts: t.parts.reach}
+		if whole := l.head.buffered[i]; len(whole) > 0 {
+			own = whole[0]
+		}
+		if i == 0 || own.Lasts < turn.Lasts {
+			turn.Lasts = own.Lasts
+		}
+		turn.Came = later(turn.Came, own.Came)
+	}
+	return turn
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // update makes a change, and wakes those who wait for one.

@@ -105,7 +105,7 @@ func TestWhatBefallsAPlayer(t *testing.T) {
 	refusing := func(*http.Request) error { return errRefused }
 	silent := func(r *http.Request) error { <-r.Context().Done(); return r.Context().Err() }
 	const segment, gap = "#EXTINF:2,\n107", "#EXT-X-GAP\n#EXTINF:2,\n107"
-	hlsjs, shaka := ProfileOf("hls.js", false), ProfileOf("shaka", false)
+	hlsjs, shaka := ProfileOf("hls.js", false, false), ProfileOf("shaka", false, false)
 	for name, c := range map[string]struct {
 		Profile
 		change func(*http.Request, string) (string, error)
@@ -116,8 +116,8 @@ func TestWhatBefallsAPlayer(t *testing.T) {
 		"a crash, in Shaka":            {shaka, at(refusing, "a"), course{first: 98, host: "b"}},
 		"both crash":                   {hlsjs, at(refusing, "a", "b"), course{first: 98, host: "a", err: errRefused}},
 		"silence":                      {hlsjs, at(silent, "a"), course{first: 98, host: "b", frozen: 6 * time.Second}},
-		"silence, tuned":               {ProfileOf("hls.js", true), at(silent, "a"), course{first: 98, host: "b"}},
-		"silence, in Shaka tuned":      {ProfileOf("shaka", true), at(silent, "a"), course{first: 97, host: "b"}},
+		"silence, tuned":               {ProfileOf("hls.js", true, false), at(silent, "a"), course{first: 98, host: "b"}},
+		"silence, in Shaka tuned":      {ProfileOf("shaka", true, false), at(silent, "a"), course{first: 97, host: "b"}},
 		"a gap at one relay":           {hlsjs, edit(segment, gap, "a"), course{first: 98, host: "b"}},
 		"a gap at both":                {hlsjs, edit(segment, gap, "a", "b"), course{first: 98, host: "b", skipped: 1}},
 		"a gap at one relay, in Shaka": {shaka, edit(segment, gap, "a"), course{first: 98, host: "a", skipped: 1, frozen: period}},
@@ -140,7 +140,7 @@ func TestAPlaylistThatBreaksTheRulesIsFound(t *testing.T) {
 		"went back":          edit("SEQUENCE:102", "SEQUENCE:50", "a"),
 		"malformed":          edit("#EXTINF:2", "#EXTINF:two", "a"),
 	} {
-		if got := watch(t, ProfileOf("hls.js", false), change).flaw; !strings.Contains(got, want) {
+		if got := watch(t, ProfileOf("hls.js", false, false), change).flaw; !strings.Contains(got, want) {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

@@ -19,15 +19,15 @@ type playhead struct {
 // longestWait is in segments. Numbers that leap further stand for no time.
 const longestWait = 1000
 
-// add takes a track's next segment, which has just come, and returns the turns that this makes sure.
-func (h *playhead) add(track int, number uint64, lasts time.Duration, now time.Time) (turns []Turn) {
-	h.buffered[track] = append(h.buffered[track], Turn{Number: number, Lasts: lasts})
+// add takes a track's next segment, and returns the turns that this makes sure.
+func (h *playhead) add(track int, number uint64, lasts time.Duration, came time.Time) (turns []Turn) {
+	h.buffered[track] = append(h.buffered[track], Turn{Number: number, Lasts: lasts, Came: came})
 	for !slices.ContainsFunc(h.buffered, func(b []Turn) bool { return len(b) == 0 }) {
 		turn, whole := h.buffered[0][0], true
 		lowest := slices.MinFunc(h.buffered, func(a, b []Turn) int { return cmp.Compare(a[0].Number, b[0].Number) })[0].Number
 		for i, b := range h.buffered {
 			if b[0].Number == lowest {
-				h.buffered[i] = b[1:]
+				h.buffered[i], turn.Came = b[1:], later(turn.Came, b[0].Came)
 			} else {
 				whole = false
 			}
@@ -38,8 +38,8 @@ func (h *playhead) add(track int, number uint64, lasts time.Duration, now time.T
 		if turn.At = h.dry; h.keepsDelay && !h.dry.IsZero() && turn.Number-h.last <= longestWait {
 			turn.At = h.dry.Add(time.Duration(turn.Number-h.last-1) * turn.Lasts)
 		}
-		if h.last = turn.Number; turn.At.Before(now) {
-			turn.At, h.into = now.Add(-h.into), 0
+		if h.last = turn.Number; turn.At.Before(turn.Came) {
+			turn.At, h.into = turn.Came.Add(-h.into), 0
 		}
 		h.dry, turns = turn.At.Add(turn.Lasts), append(turns, turn)
 	}

@@ -10,22 +10,32 @@ import (
 type Profile struct {
 	shaka    bool
 	holdBack int // target durations from the end of the first playlist to where it starts
+	// partHoldBack takes the place of a paced playlist's, unless it is 0.
+	partHoldBack time.Duration
 	// A request times out with no first byte, with no further one, or with no last.
 	firstByte, nextByte, lastByte time.Duration
 	// How often hls.js asks again for a picture's playlist, and for a segment, before it leaves a pathway.
 	lists, segments retries
+	// How often Shaka looks for a segment once it has had all, and about how long it waits after a failure.
+	tick, retry time.Duration
 }
 
 type retries struct{ timeouts, errors int }
 
-// ProfileOf returns a player with its defaults or, if tuned, with the settings that docs/hls.md gives for a relay that goes silent.
-func ProfileOf(name string, tuned bool) Profile {
+// ProfileOf returns a player with its defaults or, if tuned, with the presets of web/src/hls.ts for that kind of playlist.
+func ProfileOf(name string, tuned, parts bool) Profile {
 	p := Profile{holdBack: 3, firstByte: 10 * time.Second, nextByte: 20 * time.Second, lastByte: 20 * time.Second, lists: retries{2, 2}, segments: retries{4, 6}}
 	if name == scenario.Shaka {
-		p = Profile{shaka: true, holdBack: 3, firstByte: 10 * time.Second, nextByte: 5 * time.Second, lastByte: 30 * time.Second}
+		p = Profile{shaka: true, holdBack: 3, tick: time.Second, retry: time.Second, firstByte: 10 * time.Second, nextByte: 5 * time.Second, lastByte: 30 * time.Second}
 	}
 	if tuned {
 		p.firstByte, p.lists, p.segments = 1500*time.Millisecond, retries{0, 2}, retries{0, 2}
+	}
+	if tuned && parts {
+		p.partHoldBack, p.segments = 2800*time.Millisecond, retries{2, 2}
+	}
+	if p.shaka && parts { // it takes these for itself when it sees parts
+		p.tick, p.retry = 100*time.Millisecond, 100*time.Millisecond
 	}
 	if tuned && p.shaka {
 		p.holdBack = 4

@@ -141,7 +141,7 @@ func (l *load) failed(ctx context.Context, w *pathway, err error, left *retries)
 	switch {
 	case errors.Is(err, context.Canceled): // another request has taken it elsewhere
 	case l.shaka:
-		sleep(ctx, time.Second/2+rand.N(time.Second))
+		sleep(ctx, l.retry/2+rand.N(l.retry))
 		l.update(func() {
 			for _, other := range l.pathways {
 				if other.host() == w.host() {

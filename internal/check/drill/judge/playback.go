@@ -38,7 +38,7 @@ func (j *Judge) Playback(s *record.Subscription, p *record.Playback) {
 	t.checkListings(p.Listed)
 	t.record.Groups += len(t.deliveries)
 	if t.keepsUp() {
-		t.watchPlayhead(p.Played)
+		t.watchPlayhead(p.Played, p.Begun)
 	}
 
 	// A segment shows which source its relay chose when the group ended, however much later it was fetched.
@@ -94,15 +94,19 @@ func (t *trial) checkListings(listed []record.Listing) {
 }
 
 // watchPlayhead counts the groups that the playhead passed over and, for the first track, the times that it stood still.
-func (t *trial) watchPlayhead(played []record.Turn) {
+func (t *trial) watchPlayhead(played []record.Turn, begun record.Begun) {
 	var skips []outcome
 	strikes := map[int]*record.Strike{}
 	group, last := t.firstOwed(), record.Turn{}
 	if len(played) > 0 {
 		group = int(played[0].Group)
 	}
-	// The last turn stands for the end of the stay.
-	for i, turn := range append(slices.Clip(played), record.Turn{Event: record.Event{At: t.To, Group: -1}, Came: t.To}) {
+	// The last turn stands for the end of the stay, less what the playhead had of an unfinished group.
+	end := t.To
+	if len(played) > 0 && begun.Came > played[len(played)-1].Came {
+		end = min(t.To, max(begun.Came, t.To-begun.Lasts))
+	}
+	for i, turn := range append(slices.Clip(played), record.Turn{Event: record.Event{At: end, Group: -1}, Came: end}) {
 		next, relay := int(turn.Group), t.relays[0]
 		if i > 0 {
 			relay = int(last.Relay)

@@ -70,9 +70,13 @@ func (p *hlsPage) play(ctx context.Context, s *record.Subscription) error {
 	}
 	stay.lead = stay.tracks[s.Channel.Tracks[0]]
 	model := hlsplayer.Player{
-		Client: p.client, Profile: hlsplayer.ProfileOf(p.Player, p.Audience.Tuned), Listed: stay.listed, Fetched: stay.fetched, Played: stay.played,
+		Client: p.client, Profile: hlsplayer.ProfileOf(p.Player, p.Audience.Tuned, p.Audience.Parts),
+		Listed: stay.listed, Fetched: stay.fetched, Played: stay.played, Begun: stay.begun,
 	}
 	index := url.URL{Scheme: "https", Path: "/hls/" + s.Channel.Path + "/index.m3u8"}
+	if p.Audience.Parts {
+		index.Path = "/hls/" + s.Channel.Path + "/low.m3u8"
+	}
 	if p.Token != "" {
 		index.RawQuery = "jwt=" + url.QueryEscape(p.Token)
 	}
@@ -200,10 +204,14 @@ func (y *hlsStay) played(turn hlsplayer.Turn) {
 	for i, e := range slices.Backward(y.lead.Events) {
 		if e.Kind == record.Delivered && e.Seq == turn.Number && y.lead.Flaws[i] == "" {
 			e.At = at
-			y.lead.Played = append(y.lead.Played, record.Turn{Event: e, Came: y.Clock.Now()})
+			y.lead.Played = append(y.lead.Played, record.Turn{Event: e, Came: turn.Came.Sub(y.Clock.Start())})
 			return
 		}
 	}
+}
+
+func (y *hlsStay) begun(turn hlsplayer.Turn) {
+	y.lead.Begun = record.Begun{Came: turn.Came.Sub(y.Clock.Start()), Lasts: turn.Lasts}
 }
 
 // bodies remembers what each segment's URL gave the viewers of a process, for as long as a cache might.

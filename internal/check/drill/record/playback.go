@@ -9,13 +9,17 @@ import (
 type Playback struct {
 	// Played has the playhead's passing of the start of each group. All tracks of a stay have the same.
 	Played []Turn
+	Begun  Begun
 	Listed []Listing
 }
+
+// Begun is the parts that a player had of the group after its last turn, when it was last stopped.
+type Begun struct{ Came, Lasts time.Duration }
 
 // Turn is one group's turn to be played.
 type Turn struct {
 	Event               // the group's delivery, but At is when the playhead reached it
-	Came  time.Duration // when the last of its tracks came
+	Came  time.Duration // when the last of its tracks came or, for parts, would have had to come whole
 }
 
 // Listing is one answer with the track's playlist.

@@ -117,6 +117,7 @@ func (c *checker) viewers(v *Viewers) {
 	c.require(slices.Contains([]string{"", HLSJS, Shaka}, v.Player), "player", "must be %s or %s", HLSJS, Shaka)
 	c.require(v.HLS > 0 || v.Player == "", "player", "needs hls")
 	c.require(v.HLS > 0 || !v.Tuned, "tuned", "needs hls")
+	c.require(v.HLS > 0 || !v.Parts, "parts", "needs hls")
 	c.require(v.HLS == 0 || v.Behind == 0, "behind", "does not go with hls, whose players choose where to start")
 	c.require(v.QUIC+v.WebTransport == 0 || v.Rate == 0, "rate", "slows only TCP; use line instead")
 	if l := v.Line; l != nil {

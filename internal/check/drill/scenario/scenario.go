@@ -166,8 +166,10 @@ type Viewers struct {
 	HLS Share `yaml:"hls,omitempty"`
 	// Player is what they all have. Empty gives half of them each.
 	Player string `yaml:"player,omitempty"`
-	// Tuned gives their players the manual's settings for a relay that goes silent.
+	// Tuned gives their players the presets for a relay that goes silent.
 	Tuned bool `yaml:"tuned,omitempty"`
+	// Parts has them ask for the playlists with low delay.
+	Parts bool `yaml:"parts,omitempty"`
 	// QUIC, WebSocket and WebTransport are the shares of the others on those transports; the rest use TLS.
 	QUIC         Share `yaml:"quic,omitempty"`
 	WebSocket    Share `yaml:"websocket,omitempty"`

@@ -1,0 +1,153 @@
+package hls
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// The parts of the newest segment are listed one by one, each as long after the group was due as it is into the group.
+// A player can then stay three parts from the end, and a group that is late by less than two catches up unseen.
+// See journal/hls-parts.md.
+
+// delay is the kind of a playlist, in delayParam. An older relay or cache ignores that, and lists whole segments.
+type delay string
+
+const (
+	delayParam       = "delay"
+	low, whole delay = "low", "whole"
+)
+
+const (
+	partHoldBack = 3 * partTarget
+	// cachedHoldBack adds the time that a cache takes to give up on a silent relay, and to wake the requests that it has collapsed.
+	cachedHoldBack = 6 * partTarget
+
+	// partedTargets is how far back parts are listed, in target durations, as the specification asks.
+	partedTargets = 3
+
+	// longestBlock ends a blocked reload, answered or not, before the 1.6 s after which hls.js leaves the relay.
+	longestBlock = 1200 * time.Millisecond
+	// shortBy is taken off each segment's duration. With the true one, hls.js that changes relay between two segments freezes for 4 s.
+	shortBy = time.Millisecond
+)
+
+// awaited is what a blocking reload waits for.
+type awaited struct {
+	blocks bool
+	number media.Seq
+	part   int // counted from 1, or 0 for all
+}
+
+func parseAwaited(query url.Values) (a awaited, err error) {
+	if !query.Has("_HLS_msn") && !query.Has("_HLS_part") {
+		return a, nil
+	}
+	number, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 63)
+	if a = (awaited{blocks: true, number: media.Seq(number)}); err == nil && query.Has("_HLS_part") {
+		number, err = strconv.ParseUint(query.Get("_HLS_part"), 10, 16)
+		a.part = int(number) + 1
+	}
+	if err != nil {
+		return a, refusal{http.StatusBadRequest, "_HLS_msn and _HLS_part must be numbers, and the second needs the first"}
+	}
+	return a, nil
+}
+
+// due returns how many parts of the newest segment are listed by now, and when the next will be, unless that was the last.
+func (w *window) due(now time.Time) (listed int, next time.Time) {
+	s := w.newest()
+	parts, begins := s.parts(), s.finished()
+	if s.gap() || len(w.listed()) == 1 { // a playlist needs one whole segment
+		return len(parts), next
+	}
+	if s.came.Before(begins) {
+		begins = s.came
+	}
+	for listed = 1; listed < len(parts); listed++ {
+		if at := begins.Add(parts[listed].from.Round(partStep)); at.After(now) {
+			return listed, at
+		}
+	}
+	return listed, next
+}
+
+// lists reports whether a window has what a reload waits for. If not, it returns when to look again.
+func (w *window) lists(a awaited, now time.Time) (ok bool, again time.Time) {
+	const lookEvery = 250 * time.Millisecond // for a gap or a stand-in, which nothing announces
+	if w.empty() || a.number < w.newest().number {
+		return true, now
+	}
+	if listed, next := w.due(now); a.number == w.newest().number && (a.part > 0 && a.part <= listed || a.part == 0 && next.IsZero()) {
+		return true, now
+	} else if !next.IsZero() {
+		return false, next
+	}
+	return false, now.Add(max(lookEvery, w.newest().finished().Add(w.period).Sub(now)+lookEvery))
+}
+
+// block holds a reload until its playlist has what it waits for, and reports whether that came.
+func (t *track) block(ctx context.Context, v variant, a awaited) (came bool) {
+	limit := time.Now().Add(longestBlock)
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(limit) { // a cache is trying
+		limit = deadline.Add(-promptly / 10)
+	}
+	for until := time.Now(); ctx.Err() == nil; {
+		var again time.Time
+		short, cancel := context.WithDeadline(ctx, until)
+		t.channel.read(short, func() bool {
+			t.keepPace(time.Now())
+			w, _ := t.windowFor(v)
+			came, again = w.lists(a, time.Now())
+			return came || t.channel.over() || again.Before(until)
+		}, func() { came = came || t.channel.over() })
+		if cancel(); came || !time.Now().Before(limit) {
+			break
+		}
+		if until = again; limit.Before(until) {
+			until = limit
+		}
+	}
+	return came
+}
+
+func (l links) appendControl(b []byte) []byte {
+	holdBack := partHoldBack
+	if l.cached {
+		holdBack = cachedHoldBack
+	}
+	return fmt.Appendf(b, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.3f\n#EXT-X-PART-INF:PART-TARGET=%.3f\n", holdBack.Seconds(), partTarget.Seconds())
+}
+
+// appendParts lists the first few parts of a segment.
+func appendParts(b []byte, s *segment, few int, link func(s *segment, ordinal int) string) []byte {
+	parts := s.parts()
+	for i, p := range parts[:few] {
+		b = fmt.Appendf(b, "#EXT-X-PART:DURATION=%.5f,URI=\"%s\"", (s.endOf(parts, i) - p.from).Seconds(), link(s, i+1))
+		switch {
+		case s.gap():
+			b = append(b, ",GAP=YES"...)
+		case p.independent:
+			b = append(b, ",INDEPENDENT=YES"...)
+		}
+		b = append(b, '\n')
+	}
+	return b
+}
+
+// appendReports says how far the channel's other playlists have come, for a player that changes to one.
+func (t *track) appendReports(b []byte, l links) []byte {
+	l.subtitles = ""
+	for _, other := range t.channel.tracks {
+		if other != t && !other.empty() {
+			listed, _ := other.due(time.Now())
+			b = fmt.Appendf(b, "#EXT-X-RENDITION-REPORT:URI=\"%s\",LAST-MSN=%d,LAST-PART=%d\n", l.playlist(other.name), other.newest().number, listed-1)
+		}
+	}
+	return b
+}

@@ -1,0 +1,52 @@
+// Settings with which hls.js 1.7 and Shaka 5.3 leave a silent relay before their buffer runs out. See docs/hls.md.
+
+/** The kind of playlists that the player will get: `low` for parts, or `whole` for whole segments. */
+export type Delay = "whole" | "low";
+
+/** A relay answers within 1.2 s, even a reload that it holds. */
+const silenceMs = 1500;
+/** How far from the end a player of parts stays, in seconds: that silence, a part, and the time to start at another relay. */
+const partHoldBack = 2.8;
+
+/** Retries as hls.js states them. */
+export interface Retries {
+  maxNumRetry: number;
+  retryDelayMs: number;
+  maxRetryDelayMs: number;
+}
+
+/** A `LoadPolicy` of hls.js. */
+export interface LoadPolicy {
+  default: { maxTimeToFirstByteMs: number; maxLoadTimeMs: number; timeoutRetry: Retries | null; errorRetry: Retries };
+}
+
+/** Part of an `HlsConfig`. */
+export interface HlsJsPreset {
+  playlistLoadPolicy: LoadPolicy;
+  fragLoadPolicy: LoadPolicy;
+  liveSyncDuration?: number;
+}
+
+/** For `new Hls(...)`. */
+export function hlsJsPreset(delay: Delay): HlsJsPreset {
+  const policy = (maxLoadTimeMs: number, timeoutRetry: Retries | null): LoadPolicy => ({
+    default: { maxTimeToFirstByteMs: silenceMs, maxLoadTimeMs, timeoutRetry, errorRetry: { maxNumRetry: 2, retryDelayMs: 500, maxRetryDelayMs: 2000 } },
+  });
+  const playlistLoadPolicy = policy(silenceMs, null);
+  if (delay === "whole") return { playlistLoadPolicy, fragLoadPolicy: policy(20_000, null) };
+  // A part times out together with a playlist. With no retries, that second failure would be fatal.
+  return { playlistLoadPolicy, fragLoadPolicy: policy(20_000, { maxNumRetry: 2, retryDelayMs: 0, maxRetryDelayMs: 0 }), liveSyncDuration: partHoldBack };
+}
+
+/** Part of a `shaka.extern.PlayerConfiguration`. */
+export interface ShakaPreset {
+  manifest: { retryParameters: { connectionTimeout: number }; hls: { liveSegmentsDelay: number }; defaultPresentationDelay?: number };
+  streaming: { retryParameters: { connectionTimeout: number } };
+}
+
+/** For `player.configure(...)`. */
+export function shakaPreset(delay: Delay): ShakaPreset {
+  const retryParameters = { connectionTimeout: silenceMs };
+  const further = delay === "low" ? { defaultPresentationDelay: partHoldBack } : {};
+  return { manifest: { retryParameters, hls: { liveSegmentsDelay: 4 }, ...further }, streaming: { retryParameters } };
+}
