@@ -15,7 +15,7 @@ const faults = {
   silence: [14, (rig: Rig) => rig.relays.own.process.kill("SIGSTOP")],
 } as const;
 
-for (const name of process.env.CASES?.split(",") ?? ["source+crash", "source-pause+drain", "ingress+silence"]) {
+for (const name of process.env.CASES?.split(",") ?? ["source+crash", "source-pause+drain", "silence", "ingress"]) {
   void describe(name, { concurrency: 4 }, () => {
     for (const phase of [0.1, 0.35, 0.6, 0.85]) {
       void test(`at ${phase} of a group`, async (t) => {

@@ -11,7 +11,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// The parts of the newest segment are listed one by one, each as long after the group was due as it is into the group.
+// The parts of the newest segment are listed one by one, each as long after the group was due from the later source as it is into it.
 // A player can then stay three parts from the end, and a group that is late by less than two catches up unseen.
 // See journal/hls-parts.md.
 
@@ -62,15 +62,15 @@ func parseAwaited(query url.Values) (a awaited, err error) {
 // due returns how many parts of the newest segment are listed by now, and when the next will be, unless that was the last.
 func (w *window) due(now time.Time) (listed int, next time.Time) {
 	s := w.newest()
-	parts, begins := s.parts(), s.finished()
+	parts, begins := s.parts(), s.finished().Add(s.lag)
 	if s.gap() || len(w.listed()) == 1 { // a playlist needs one whole segment
 		return len(parts), next
 	}
 	if s.came.Before(begins) {
 		begins = s.came
 	}
-	for listed = 1; listed < len(parts); listed++ {
-		if at := begins.Add(parts[listed].from.Round(partStep)); at.After(now) {
+	for ; listed < len(parts); listed++ {
+		if at := begins.Add(s.standbyLag + parts[listed].from.Round(partStep)); at.After(now) {
 			return listed, at
 		}
 	}
@@ -145,8 +145,12 @@ func (t *track) appendReports(b []byte, l links) []byte {
 	l.subtitles = ""
 	for _, other := range t.channel.tracks {
 		if other != t && !other.empty() {
+			number := other.newest().number
 			listed, _ := other.due(time.Now())
-			b = fmt.Appendf(b, "#EXT-X-RENDITION-REPORT:URI=\"%s\",LAST-MSN=%d,LAST-PART=%d\n", l.playlist(other.name), other.newest().number, listed-1)
+			if listed == 0 {
+				number, listed = number-1, len(other.segments[len(other.segments)-2].parts())
+			}
+			b = fmt.Appendf(b, "#EXT-X-RENDITION-REPORT:URI=\"%s\",LAST-MSN=%d,LAST-PART=%d\n", l.playlist(other.name), number, listed-1)
 		}
 	}
 	return b

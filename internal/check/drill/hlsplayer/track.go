@@ -142,10 +142,14 @@ func (l *load) take(t *track, m *list) {
 }
 
 func (p Profile) holdBackIn(m *list) time.Duration {
-	if m.paced() {
-		return cmp.Or(p.partHoldBack, *m.ServerControl.PartHoldBack)
+	if !m.paced() {
+		return time.Duration(p.holdBack) * m.target()
 	}
-	return time.Duration(p.holdBack) * m.target()
+	back := cmp.Or(p.partHoldBack, *m.ServerControl.PartHoldBack)
+	if p.shaka && m.PreloadHint != nil { // it counts from the end of that
+		back -= m.PartInf.PartTarget
+	}
+	return back
 }
 
 var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
