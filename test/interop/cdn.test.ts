@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import http, { createServer } from "node:http";
 import https from "node:https";
 import { tmpdir } from "node:os";
@@ -12,22 +12,12 @@ import { test, type TestContext } from "node:test";
 import { startBrowser } from "./harness/browser.ts";
 import { decode } from "./harness/decode.ts";
 import { freeAddress } from "./harness/mesh.ts";
+import { startNginx } from "./harness/nginx.ts";
 import { followVideo } from "./harness/playback.ts";
 import { artifact, hitless, start, until } from "./harness/process.ts";
 import { channel, startEncoder } from "./harness/studio.ts";
 
 const skip = spawnSync("nginx", ["-v"]).error ? "nginx is not on PATH" : false;
-
-function startNginx(t: TestContext, dir: string, cdn: string, [first, backup]: [string, string], edit = (recipe: string) => recipe): void {
-  const recipe = edit(readFileSync(join(import.meta.dirname, "../../packaging/nginx-hls.conf"), "utf8"))
-    .replaceAll("lon1.example.com:4443", first).replaceAll("lon2.example.com:4443", backup)
-    .replace(/listen 443 ssl;\s*ssl_certificate .*\s*ssl_certificate_key .*/, `listen ${cdn};`)
-    .replaceAll(/\/(var\/cache|var\/log|etc)\/nginx/g, dir);
-  const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${dir};`).join("\n");
-  writeFileSync(join(dir, "nginx.conf"), `daemon off; master_process off; pid ${dir}/pid; events {} http { access_log off; ${temporary}\n${recipe} }`);
-  start(t, "nginx", "nginx", ["-e", "stderr", "-c", join(dir, "nginx.conf")]);
-  t.after(() => rmSync(dir, { recursive: true, force: true, maxRetries: 3 }));
-}
 
 /** Starts a secured relay with a channel, and nginx in front of it. */
 async function startCache(t: TestContext, ...relayFlags: string[]) {
@@ -70,6 +60,16 @@ test("nginx answers each kind of request as the relay does, whatever it has just
     assert.equal(withoutRates(await cached(jwt, file, headers)), withoutRates(await direct(jwt, file, headers)), `${file} ${JSON.stringify(headers)}`);
     assert.equal(withoutRates(await cached(viewer, "index.m3u8")), withoutRates(await direct(viewer, "index.m3u8")));
   }
+  // Each blocking reload gets the part that it waits for, and not the answer to another.
+  const low = "video.list.m3u8?delay=low";
+  let paced = await cached(viewer, low);
+  for (let reloads = 0; reloads < 6; reloads++) {
+    const [hint = "", number, ordinal] = /(?<=PRELOAD-HINT:TYPE=PART,URI=")video\.(\d+)-(\d)[^"]*/.exec(paced) ?? [];
+    assert.match(await cached(viewer, hint), /^(200|307)/, paced);
+    await until(`${hint} to be listed`, async () => (paced = await cached(viewer, `${low}&_HLS_msn=${number}&_HLS_part=${Number(ordinal) - 1}`)).includes(`URI="${hint}"`) && !paced.includes(`HINT:TYPE=PART,URI="${hint}"`));
+  }
+  assert.doesNotMatch(await cached(viewer, "video.list.m3u8"), /PART/);
+  assert.equal(await cached("none", `${low}&_HLS_msn=1`), "401\n*\nfalse");
   assert.equal(await cached("none", "index.m3u8"), "401\n*\nfalse");
 });
 

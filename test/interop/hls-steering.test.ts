@@ -1,11 +1,12 @@
-// hls.js and Shaka talk straight to a relay of a secured mesh, and outlive it.
+// hls.js and Shaka talk straight to a relay of a secured mesh, and outlive it, on whole segments and on parts.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import type { Page } from "playwright-core";
-import { recordVideo, sourceOnScreen, startBrowser } from "./harness/browser.ts";
+import { isPlaying, recordVideo, sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { untilRoutes } from "./harness/mesh.ts";
 import { until, within } from "./harness/process.ts";
 import { startSecuredMesh } from "./harness/secured.ts";
+import { describeCourse, follow } from "./harness/steered.ts";
 import { startSources } from "./harness/sources.ts";
 import { channel, frameRate } from "./harness/studio.ts";
 
@@ -50,6 +51,13 @@ void describe("HLS players move to a neighbour when their own relay is", { concu
         return { name, read: await recordVideo(page), readMargin: await recordMargin(page) };
       }));
 
+      const paced = await Promise.all(players.map(async (name) => {
+        const page = await open(`${name} on parts`, `test/interop/pages/${name}.html?url=${index.replace("index", "low")}${settings}`);
+        await until(`${name} to play parts`, () => isPlaying(page));
+        return { name, page, read: await follow(page) };
+      }));
+
+      const from = Date.now();
       own.process.kill(signal);
       await Promise.all(playing.map(async ({ name, read, readMargin }) => {
         // A drain lasts 15 s, and this is more than the player can have buffered after it.
@@ -62,6 +70,15 @@ void describe("HLS players move to a neighbour when their own relay is", { concu
         if (interruptions.length > 0 && starved > 0.1) t.skip(`the host kept ${name} waiting for ${starved.toFixed(1)} s`);
         else assert.deepEqual(interruptions, [], `${name} never froze`);
       }));
+      // Parts leave about a second in hand, which a busy host can take. A player that handles the move badly loses 4 s or more.
+      for (const { name, page, read } of paced) {
+        const [course, { ranges }] = [await read(from, Date.now()), await (await recordVideo(page))()];
+        const outcome = `${name} on parts: ${describeCourse(course)}`;
+        t.diagnostic(outcome);
+        assert.equal(ranges, 1, outcome);
+        assert.ok(course.frozen < 3 + course.starved && course.skipped === 0 || course.starved > 0.5, outcome);
+        if (course.frozen >= 3 || course.skipped > 0) t.skip(`the host kept ${name} waiting for ${course.starved.toFixed(1)} s`);
+      }
     });
   }
 });

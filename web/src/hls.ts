@@ -6,7 +6,7 @@ export type Delay = "whole" | "low";
 /** A relay answers within 1.2 s, even a reload that it holds. */
 const silenceMs = 1500;
 /** How far from the end a player of parts stays, in seconds: that silence, a part, and the time to start at another relay. */
-const partHoldBack = 2.8;
+const partHoldBack = 3;
 
 /** Retries as hls.js states them. */
 export interface Retries {
@@ -35,7 +35,7 @@ export function hlsJsPreset(delay: Delay): HlsJsPreset {
   const playlistLoadPolicy = policy(silenceMs, null);
   if (delay === "whole") return { playlistLoadPolicy, fragLoadPolicy: policy(20_000, null) };
   // A part times out together with a playlist. With no retries, that second failure would be fatal.
-  return { playlistLoadPolicy, fragLoadPolicy: policy(20_000, { maxNumRetry: 2, retryDelayMs: 0, maxRetryDelayMs: 0 }), liveSyncDuration: partHoldBack };
+  return { playlistLoadPolicy, fragLoadPolicy: policy(4000, { maxNumRetry: 2, retryDelayMs: 0, maxRetryDelayMs: 0 }), liveSyncDuration: partHoldBack };
 }
 
 /** Part of a `shaka.extern.PlayerConfiguration`. */
@@ -47,6 +47,6 @@ export interface ShakaPreset {
 /** For `player.configure(...)`. */
 export function shakaPreset(delay: Delay): ShakaPreset {
   const retryParameters = { connectionTimeout: silenceMs };
-  const further = delay === "low" ? { defaultPresentationDelay: partHoldBack } : {};
+  const further = delay === "low" ? { defaultPresentationDelay: partHoldBack + 0.5 } : {}; // it counts the part that is only hinted at
   return { manifest: { retryParameters, hls: { liveSegmentsDelay: 4 }, ...further }, streaming: { retryParameters } };
 }

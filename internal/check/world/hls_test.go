@@ -56,13 +56,12 @@ func variantOf(t *testing.T, name, old, replacement string) string {
 
 func TestDrillsWithPacedParts(t *testing.T) {
 	t.Parallel()
-	for name, mostDelay := range map[string]float64{"sources": 4000, "edge-crash": 4000, "edge-drain": 4000, "edge-silence": 5200} {
+	for name, mostDelay := range map[string]float64{"sources": 4000, "edge-crash": 4000, "edge-drain": 4000, "edge-silence": 5500} {
 		file := variantOf(t, "hls/"+name+".yaml", " hls: ", " parts: true, hls: ")
 		sweep(t, name, world.Run{Scenario: file}, 1, "", func(t *testing.T, r *judge.Report) {
 			if delay := r.HLS.Delay.P50; delay == 0 || delay > mostDelay {
 				t.Errorf("the median delay is %.0f ms, want at most %.0f", delay, mostDelay)
 			}
-			t.Log(r)
 			harmOf(r).expectNone(t, r, harm{})
 		})
 	}

@@ -32,7 +32,7 @@ export async function startSteered(t: TestContext, group = 2) {
     await until("the next segment", async () => (await get("video.list.m3u8")) !== before);
     await sleep(1000 * phase);
   };
-  return { open, relays, ca, main, url, midGroup };
+  return { open, relays, ca, jwt, main, url, midGroup };
 }
 
 /** What a playhead did over some time, in seconds. */
@@ -45,6 +45,8 @@ export interface Course {
 /** What a page's did. `starved` is the longest that its host kept it waiting, and `delay` is at the end. */
 export interface PageCourse extends Course {
   starved: number;
+  /** The time of the first sample with anything buffered. */
+  started: number;
   delay: number;
   interruptions: string[];
 }
@@ -70,6 +72,7 @@ export async function follow(page: Page): Promise<(from: number, to: number) => 
       frozen: Math.max(0, sum(({ wall, media }) => wall - media) + skipped),
       skipped,
       starved: Math.max(...steps.map(({ wall }) => wall)),
+      started: seen[0]?.at ?? NaN,
       delay: seen.at(-1)?.delay ?? NaN,
       interruptions: seen.flatMap(({ events }) => events),
     };

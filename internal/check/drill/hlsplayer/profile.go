@@ -32,7 +32,7 @@ func ProfileOf(name string, tuned, parts bool) Profile {
 		p.firstByte, p.lists, p.segments = 1500*time.Millisecond, retries{0, 2}, retries{0, 2}
 	}
 	if tuned && parts {
-		p.partHoldBack, p.segments = 2800*time.Millisecond, retries{2, 2}
+		p.partHoldBack, p.segments = 3*time.Second, retries{2, 2}
 	}
 	if p.shaka && parts { // it takes these for itself when it sees parts
 		p.tick, p.retry = 100*time.Millisecond, 100*time.Millisecond

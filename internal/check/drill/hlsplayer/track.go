@@ -145,11 +145,11 @@ func (p Profile) holdBackIn(m *list) time.Duration {
 	if !m.paced() {
 		return time.Duration(p.holdBack) * m.target()
 	}
-	back := cmp.Or(p.partHoldBack, *m.ServerControl.PartHoldBack)
+	back := *m.ServerControl.PartHoldBack
 	if p.shaka && m.PreloadHint != nil { // it counts from the end of that
 		back -= m.PartInf.PartTarget
 	}
-	return back
+	return cmp.Or(p.partHoldBack, back)
 }
 
 var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
