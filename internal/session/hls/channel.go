@@ -140,6 +140,10 @@ func (c *channel) update(change func()) {
 	change()
 	c.version++
 	c.account()
+	c.wake()
+}
+
+func (c *channel) wake() {
 	close(c.changed)
 	c.changed = make(chan struct{})
 }

@@ -49,6 +49,7 @@ func (t *track) keepPace(now time.Time) {
 			return
 		}
 		t.list(s)
+		t.channel.wake()
 		if s.standIn && s.finished().Sub(t.came) >= minPeriod { // with odd timestamps, one peer can stand in for every number
 			t.reached, t.came = s.number, s.finished()
 		}

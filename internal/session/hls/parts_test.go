@@ -123,7 +123,9 @@ func TestNoPartIsWithdrawnThroughAnOutageAndTheEnd(t *testing.T) {
 					if was, ok := seen[place]; ok {
 						equal(t, *p, was)
 					} else if seen[place] = *p; p.Gap {
+						w := r.get(p.URI)
 						gaps++
+						equal(t, w.Code == http.StatusOK && w.Body.Len() == 0, j == 0) // for a hint
 					} else {
 						expect(t, r.get(p.URI), http.StatusOK)
 					}

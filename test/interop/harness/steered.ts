@@ -17,7 +17,7 @@ export async function startSteered(t: TestContext, group = 2) {
   // Shaka gives up all the pathways of one host name together.
   const { relays, ca, token } = await startSecuredMesh(t, { own: "127.0.0.1", neighbour: "localhost", ingress: "localhost", second: "localhost" });
   const encoding = (input: number) => ["-map", String(input), "-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", String(group * frameRate), "-sc_threshold", "0", "-c:a", "aac"];
-  const source: Source = { name: "a", relay: relays.ingress, frameRate, rate: 48_000, offset: 1000, encoding, scheme: "tls", publishing: ["--ca", ca, "--token", token("--publish", channel)] };
+  const source: Source = { name: "a", relay: relays.ingress, frameRate, rate: 48_000, offset: 1000, encoding, scheme: "tls", publishing: ["--group", `${group}s`, "--ca", ca, "--token", token("--publish", channel)] };
   const main = startSources(t, source, { ...source, name: "b", relay: relays.second });
   await untilRoutes(relays.own, channel, 2);
   const jwt = token("--watch", channel);
