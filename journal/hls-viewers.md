@@ -56,3 +56,9 @@ In virtual time, with `scenarios/hls`, over five seeds for those that fail and t
 On real processes, one run each of all but the last two gave the same verdicts. In `rush` 7 viewers skipped and 2 froze, one of them on HLS.
 
 `faults/edge.yaml` with tuned HLS viewers is worse than any one of its faults: each bars a pathway for longer than the 22 s between them, and 78 of 80 froze.
+
+## The comparison failed on a busy host
+
+The fault came 0.3 s before the players' next reload. A stall of that length put a page or its model on the other side of the fault, with a segment more or less. A slow start also stays in a player's delay, and only stalls after the fault were counted. This is read from the timing of four runs that passed; the failure itself was not seen again.
+
+The fault now comes 0.45 s from either edge of the time in which no player asks. The test measures where it fell for each, and how long each took to start. A difference that those explain voids the run, and the limits are the same.

@@ -33,8 +33,17 @@ const (
 
 	// longestBlock ends a blocked reload, answered or not, before the 1.6 s after which hls.js leaves the relay.
 	longestBlock = 1200 * time.Millisecond
-	// shortBy is taken off each segment's duration. With the true one, hls.js that changes relay between two segments freezes for 4 s.
-	shortBy = time.Millisecond
+)
+
+// trimming is when a steered playlist with parts states each segment's duration trimmedBy short, in trimParam. With true durations,
+// hls.js freezes for 2 s if it changes pathway between two segments. But Shaka skips a segment unless its first playlist has them.
+type trimming string
+
+const (
+	trimParam = "trim"
+	// atReloads is for the pathway that players start on, and allAlong for the others.
+	atReloads, allAlong trimming = "reloads", "always"
+	trimmedBy                    = 3 * time.Millisecond
 )
 
 // awaited is what a blocking reload waits for.

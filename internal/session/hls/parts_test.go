@@ -71,6 +71,17 @@ func TestPartsAreListedAtTheirOwnPace(t *testing.T) {
 	})
 }
 
+func TestOnlyASteeredPlayersLaterPlaylistsAreTrimmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := pacing("main")
+		ways := links{low: true, folders: "a/ b/"}.pathways()
+		first, second := "&trim="+string(ways[0].trim), "&trim="+string(ways[1].trim)
+		for list, short := range map[string]time.Duration{lowList: 0, blocked(9, 0): 0, lowList + first: 0, blocked(9, 0) + first: trimmedBy, lowList + second: trimmedBy} {
+			equal(t, r.parsed(t, list).Segments[0].Duration.Round(time.Millisecond), period-short)
+		}
+	})
+}
+
 func TestALateGroupCatchesUpAndAnEarlySourceWaitsForItsStandby(t *testing.T) {
 	for edge, change := range map[string]func(*media.Group){
 		"10.3": func(g *media.Group) { g.Born = g.Born.Add(-1100 * time.Millisecond) },

@@ -65,7 +65,11 @@ func (l links) pathways() (all []pathway) {
 	}
 	add := func(waits waiting, folders ...string) {
 		for _, l.folder = range folders {
-			l.waits = waits
+			if l.waits = waits; l.low && len(all) == 0 {
+				l.trim = atReloads
+			} else if l.low {
+				l.trim = allAlong
+			}
 			all = append(all, pathway{strconv.Itoa(len(all)), l})
 		}
 	}

@@ -1,0 +1,11 @@
+# A player of parts that changes relay can join two copies of a group
+
+This is open. **Found by** a model of two edges that played different sources.
+
+**How it shows.** Shaka has the first parts of a group from one relay, which then dies. It takes the rest from a neighbour that has the group from the other source, as in 6 of 8 such runs. The picture is likely to be damaged until the next keyframe. hls.js begins the group again, but both players mix copies behind a balancer that takes turns between such relays.
+
+**Cause.** Each edge splices for itself, and a request does not say which parts its player has. A part's URL names its copy, but the player takes the next URL from the new relay's playlist.
+
+**What avoids it.** Relays agree except around a failover or a cut. Groups of 0.5 s have one part, and whole segments have none.
+
+**Test.** `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` in `internal/session/hls` is expected to fail.

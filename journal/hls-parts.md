@@ -1,0 +1,59 @@
+# HLS in paced parts
+
+## The problem
+
+HLS players were 7 to 9 s behind. Low-latency HLS lists a segment in parts while it is still being made, but here a group can be replaced by the standby's until it is whole, and a playlist can take nothing back.
+
+A model of two edges, played by hls.js 1.7.5 and Shaka 5.3.8 through three deaths of a source, gave:
+
+| Design | hls.js delay, s | Shaka delay, s | Runs that froze: hls.js, Shaka |
+|---|---|---|---|
+| Whole segments | 6.6 | 6.6 | 0 of 1, 0 of 1 |
+| **A whole group, listed as parts at their own pace** | 3.6-4.1 | 3.1-3.4 | 0 of 5, 0 of 6 |
+| One part of 2 s | 4.6-5.7 | 2.5-3.6 | 0 of 3, 2 of 3 |
+| Four parts at once, and a hold-back of 3 s | 3.5 | 2.9 | 1 of 1, 0 of 1 |
+| Parts of an open group, then gap parts | 2.1-2.2 | 1.5-1.6 | 3 of 3, 2 of 3 |
+
+## What was built
+
+Parts are a view of the same segments, so editions, stand-ins, silence and subtitles have them with no code of their own. A part is half a second whatever the period, and shares the group's bytes. A group of 0.5 s is a segment of one part.
+
+| Question | Chosen | What lost |
+|---|---|---|
+| How a playlist's URL asks for parts | `?delay=low`. An older relay or cache drops it, and serves whole segments. | A path, which a neighbour in a rolling upgrade would answer with 404 |
+| When a part is due | By the later source of the pair | By the earlier. With a skew of 500 ms the drill's Shaka had 74 ms left with no fault, against 566. The median delay rose from 3.15 to 3.4 s. |
+| A first part's name | As a segment's: the first source's, or a redirect. A hint is then always right. | A guess at the source, which needs a second kind of redirect |
+| A later part's name | It has the hash of its whole copy, and any other copy is refused with 404. | A redirect, which would mix two copies behind a balancer |
+| A hinted part whose group has come | Sent at once | Holding it until it is listed, which only takes from Shaka's buffer |
+| A hinted part that became a gap | An empty 200 | 404. After an outage of 10 s, Shaka asked again five times a second, and froze for 23.5 s in two of six runs. Now 11.6 to 13.0 s in four. |
+| A reload that waits in vain | Answered after 1.2 s, or 0.9 s for a cache | The specification's three target durations: hls.js leaves the relay after 1.6 s |
+| The hold-back behind a cache | 3.2 s, for 1.6 | nginx wakes collapsed requests every 0.5 s, and needs a timeout to leave a silent relay. With that at 2 s Shaka froze in one of four runs, and at 1.3 s it kept 0.6 s. |
+
+## Some durations are stated 3 ms short
+
+Chromium reports a buffer that ends at 18 s as 17.999999. At a new relay hls.js then takes the segment that it has just played for the one it needs, and waits until that one's parts have left the playlist. It froze for 2.1 s in two of four runs.
+
+| Durations | hls.js at a crash between two groups | Shaka on groups of 0.5 s |
+|---|---|---|
+| True | Froze in 2 of 4 runs | No skip in 4 |
+| 1 ms short | No freeze | Skipped a segment in 6 of 8 |
+| 3 ms short | No freeze in 8 | Skipped in 12 of 12 |
+| **True in a player's first playlist, and 3 ms short after it if the player is steered** | RESULT1 | RESULT2 |
+
+I guessed that Shaka wavered at 1 ms, which is its threshold for going by a segment's date, and tried 3 ms. A dump of its index showed the cause. It places its first playlist by the durations and the next by the dates, so one segment is entered twice. When that entry goes, its position is one too far.
+
+The price is that a duration changes by 3 ms on the first pathway, which hls.js returns to after 5 minutes. Playlists that are not steered are true.
+
+## Two copies of one group
+
+A player that changes relay within a group goes on with the new relay's playlist. That relay can't know which copy the player began with, since the request says nothing of it. Fetching the other source's copy would therefore mend only a request that was already in flight, and was not built. [The limit stands](bugs/parts-of-two-copies.md), and parts are off by default.
+
+## The drill's viewers
+
+A model takes parts as its player does, and reports a group once it has them all, with the time at which the whole group would have had to come to play the same. The judge therefore counts freezes as before. It is told what the player had of an unfinished group at the end of its stay, which would otherwise count as a freeze.
+
+The first model of Shaka was too kind by a part: Shaka counts its hold-back from the end of the hinted part.
+
+## Presets
+
+The manual's recipe gave hls.js no retry after a segment's timeout. With parts one is nearly always in flight, so the playlist's timeout and the part's came together, and the second was fatal. The preset for parts allows two, and stays 3 s from the end. With 2.8 s, Shaka had 0.3 s left at worst.
