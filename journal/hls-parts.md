@@ -38,7 +38,7 @@ Chromium reports a buffer that ends at 18 s as 17.999999. At a new relay hls.js 
 | True | Froze in 2 of 4 runs | No skip in 4 |
 | 1 ms short | No freeze | Skipped a segment in 6 of 8 |
 | 3 ms short | No freeze in 8 | Skipped in 12 of 12 |
-| **True in a player's first playlist, and 3 ms short after it if the player is steered** | RESULT1 | RESULT2 |
+| **True in a player's first playlist, and 3 ms short after it if the player is steered** | No freeze in 8 | No skip in 8 |
 
 I guessed that Shaka wavered at 1 ms, which is its threshold for going by a segment's date, and tried 3 ms. A dump of its index showed the cause. It places its first playlist by the durations and the next by the dates, so one segment is entered twice. When that entry goes, its position is one too far.
 

@@ -40,6 +40,15 @@ func lineupOf(t *testing.T, text string, dev bool) *lineup.Lineup {
 	return s.Lineup()
 }
 
+func TestAnEntryChoosesTheDelayOfHLS(t *testing.T) {
+	for delay, low := range map[string]bool{"low": true, "whole": false} {
+		text := strings.Replace(listed, "timing: guess", "hls: {delay: "+delay+"}", 1)
+		if got := lineupOf(t, text, false).Find("old/one").LowDelay; got != low {
+			t.Errorf("with %s, LowDelay is %v", delay, got)
+		}
+	}
+}
+
 func TestALineupIsRead(t *testing.T) {
 	const period = 2 * time.Second
 	want := lineup.Entry{
@@ -94,6 +103,8 @@ func TestMistakesInALineupAreNamed(t *testing.T) {
 		"{match: /}":                                              `"**" matches every channel`,
 		"{match: a*b*}":                                           "match: a pattern may have one *",
 		"{match: x, fallback: manual}":                            "fallback: unknown key",
+		"{match: x, hls: {delay: short}}":                         "is not one of whole, low",
+		"{match: x, hls: {dealy: low}}":                           "delay",
 		"{match: x, encoders: locked}":                            "is not one of shared, separate",
 		"{match: x, blank: 4s}":                                   "is not off, or times such as",
 		"{match: x, blank: {picture: 4}}":                         "is not off, or a time from 1s to 1h",
