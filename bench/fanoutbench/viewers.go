@@ -132,7 +132,7 @@ func (a *audience) recordTrack(channel, track int, seq uint64, err error) {
 	default:
 		a.Others++
 	}
-	if err != nil && a.Problem == "" {
+	if err != nil && (a.Problem == "" || errors.Is(err, errWrong)) {
 		a.Problem = fmt.Sprintf("%.1f s into the measurement, after %d groups, in %s: %v", time.Since(began(a.first.Load()+1)).Seconds(), len(a.Late), tracks[track].name, err)
 	}
 	a.Wrong = a.Wrong || errors.Is(err, errWrong)
@@ -226,7 +226,12 @@ func (a *audience) readFrames(st io.Reader, r *lite.Reader, channel, track int, 
 		case err != nil:
 			return err
 		}
-		if err := expect(st, w.frame(channel, seq, i)); err != nil {
+		if track == captions {
+			err = w.expectEvent(st, channel, seq)
+		} else {
+			err = expect(st, w.frame(channel, seq, i))
+		}
+		if err != nil {
 			return err
 		}
 		if a.TimeFrames && track == 0 && a.measured(seq) {

@@ -40,6 +40,9 @@ var tracks = []struct {
 	frames, size int
 }{{name: "video"}, {"audio", 94, 340}, {"captions", 1, 60}}
 
+// captions is their place in tracks.
+const captions = 2
+
 // track returns the work of one of a channel's tracks. That of the picture is w.
 func (w *work) track(i int) *work {
 	if i == 0 {
@@ -122,4 +125,18 @@ func expect(r io.Reader, want []byte) error {
 		want = want[n:]
 	}
 	return nil
+}
+
+// expectEvent is expect for a caption. One that was overtaken comes under a later number, and counts as missing.
+func (w *work) expectEvent(r io.Reader, channel int, seq uint64) error {
+	got := make([]byte, w.FrameSize)
+	if _, err := io.ReadFull(r, got); err != nil || bytes.Equal(got, w.frame(channel, seq, 0)) {
+		return err
+	}
+	for own := seq - variants/2; own < seq; own++ {
+		if bytes.Equal(got, w.frame(channel, own, 0)) {
+			return fmt.Errorf("event %d came as %d", own, seq)
+		}
+	}
+	return errWrong
 }
