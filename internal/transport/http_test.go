@@ -24,7 +24,7 @@ func (l *looped) Write(p []byte) (int, error) { return l.frames.Write(p) }
 func TestHTTP2PingsCountUntilTheyAreAnswered(t *testing.T) {
 	for _, answered := range []bool{true, false} {
 		l, wire := ledger.New(8*500<<10, runtime.GOMAXPROCS(0)), new(looped)
-		c := &countedHTTP2{Conn: wire, httpConn: &httpConn{account: l.Open(1, func() {})}}
+		c := &countedHTTP2{Conn: wire, out: wire, httpConn: &httpConn{account: l.Open(1, func() {})}}
 		for range 9000 {
 			_ = http2.NewFramer(wire, nil).WritePing(false, [8]byte{})
 			if _, _ = io.Copy(io.Discard, c); answered {

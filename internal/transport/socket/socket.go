@@ -283,19 +283,31 @@ func (c *Conn) UnsentAtMost(enough int) int {
 // for a Conn that is not corked and has one writer. The records share a system call,
 // and one that need not wait keeps its thread's core.
 func (c *Conn) Send(secure io.Writer, p []byte) error {
-	for part := range slices.Chunk(p, MaxWrite) {
-		if err := c.Batch(func() error { _, err := secure.Write(part); return err }); err != nil {
+	for {
+		part := p[:min(len(p), MaxWrite)]
+		if err := c.Batch(func() error { _, err := secure.Write(part); return err }); err != nil || len(part) == len(p) {
 			return err
 		}
+		p = p[len(part):]
 	}
-	return nil
+}
+
+// Stage is Send, but leaves the records for the next Send, even of nothing. Together they may be MaxWrite at most.
+func (c *Conn) Stage(secure io.Writer, p []byte) error {
+	c.hold()
+	_, err := secure.Write(p)
+	return err
+}
+
+func (c *Conn) hold() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = true
 }
 
 // Batch is Send for whatever write writes to c, which is MaxWrite at most.
 func (c *Conn) Batch(write func() error) error {
-	c.mu.Lock()
-	c.corked = true
-	c.mu.Unlock()
+	c.hold()
 	if err := write(); err != nil {
 		return err
 	}
