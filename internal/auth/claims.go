@@ -31,6 +31,8 @@ type Claims struct {
 	Scope
 	// Seats, unless 0, is how many subscriptions its holders may have at one relay.
 	Seats int `json:"seats,omitempty"`
+	// HLSSession, unless 0, is for how many seconds an HLS player that starts with the token may go on, even past its expiry.
+	HLSSession int `json:"hls_session,omitempty"`
 	jwt.RegisteredClaims
 }
 
@@ -38,6 +40,7 @@ type Claims struct {
 type rights struct {
 	publish, watch, operate patterns
 	seats                   int
+	session                 time.Duration
 }
 
 func (s Scope) rights() rights {
@@ -50,7 +53,7 @@ func (r rights) contain(other rights) bool {
 
 var (
 	scopeFields      = []string{"root", "put", "get", "publish", "subscribe", "operate"}
-	registeredFields = []string{"exp", "nbf", "iat", "aud", "iss", "sub", "jti", "seats"}
+	registeredFields = []string{"exp", "nbf", "iat", "aud", "iss", "sub", "jti", "seats", "hls_session"}
 )
 
 // ReadsClaim reports whether relays act on a claim, which can therefore not be ignored. Go's JSON reader takes a name in any case.
@@ -82,6 +85,7 @@ func parseRights(data []byte, alsoKnown []string, prefixes bool) (rights, error)
 		PublishPatterns patterns         `json:"publish"`
 		WatchPatterns   patterns         `json:"subscribe"`
 		Seats           *int             `json:"seats"`
+		Session         float64          `json:"hls_session"`
 	}
 	if err := json.Unmarshal(data, &wire); err != nil {
 		return rights{}, err
@@ -95,6 +99,10 @@ func parseRights(data []byte, alsoKnown []string, prefixes bool) (rights, error)
 			return rights{}, errors.New(`the claim "seats" must be 1 or more`)
 		}
 	}
+	if wire.Session < 0 || wire.Session > MaxSession.Seconds() {
+		return rights{}, fmt.Errorf(`the claim "hls_session" must be from 0 to %.0f seconds`, MaxSession.Seconds())
+	}
+	r.session = time.Duration(wire.Session) * time.Second
 	r.publish = append(r.publish, wire.PublishPatterns.under(wire.Root, prefixes)...)
 	r.watch = append(r.watch, wire.WatchPatterns.under(wire.Root, prefixes)...)
 	return r, nil

@@ -104,9 +104,9 @@ func (s *Store) Authorize(path, token string) (Grant, error) {
 }
 
 // AuthorizeRequest is Authorize for clients that show their token with every
-// request, as HLS players do. It remembers good signatures until the next Reload.
+// request, as HLS players do. It takes a Session too, and remembers good signatures until the next Reload.
 func (s *Store) AuthorizeRequest(path, token string) (Grant, error) {
-	return s.authorize(path, token, (*credentials).verifyOnce)
+	return s.authorize(path, token, s.verifyOnce)
 }
 
 func (s *Store) authorize(path, token string, verify func(*credentials, string) (*verified, error)) (Grant, error) {

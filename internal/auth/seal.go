@@ -19,7 +19,9 @@ type sealed struct {
 }
 
 // Seal returns text that a client can keep for the mesh. Any relay can Unseal it, and nobody else can make or change it.
-func (s *Store) Seal(content any) (string, error) {
+func (s *Store) Seal(content any) (string, error) { return s.seal(content, jwt.RegisteredClaims{}) }
+
+func (s *Store) seal(content any, claims jwt.RegisteredClaims) (string, error) {
 	mesh := s.current.Load().mesh
 	data, err := json.Marshal(content)
 	if err != nil {
@@ -32,11 +34,16 @@ func (s *Store) Seal(content any) (string, error) {
 	case ed25519.PublicKey:
 		method = "EdDSA"
 	}
-	return jwt.NewWithClaims(jwt.GetSigningMethod(method), sealed{Content: data, Certificate: mesh.Leaf.Raw}).SignedString(mesh.PrivateKey)
+	return jwt.NewWithClaims(jwt.GetSigningMethod(method), sealed{Content: data, Certificate: mesh.Leaf.Raw, RegisteredClaims: claims}).SignedString(mesh.PrivateKey)
 }
 
 // Unseal reads what a relay has sealed, if that relay could link to this one.
 func (s *Store) Unseal(text string, content any) error {
+	_, err := s.unseal(text, content)
+	return err
+}
+
+func (s *Store) unseal(text string, content any) (jwt.RegisteredClaims, error) {
 	var claims sealed
 	_, err := jwt.ParseWithClaims(text, &claims, func(*jwt.Token) (any, error) {
 		cert, err := x509.ParseCertificate(claims.Certificate)
@@ -46,9 +53,9 @@ func (s *Store) Unseal(text string, content any) error {
 		return cert.PublicKey, s.trustRelay(cert)
 	}, jwt.WithValidMethods([]string{"ES256", "ES384", "ES512", "PS256", "EdDSA"}))
 	if err != nil {
-		return err
+		return jwt.RegisteredClaims{}, err
 	}
-	return json.Unmarshal(claims.Content, content)
+	return claims.RegisteredClaims, json.Unmarshal(claims.Content, content)
 }
 
 // trustRelay returns an error unless a certificate is that of a relay of this mesh.

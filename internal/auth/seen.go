@@ -2,6 +2,7 @@ package auth
 
 import (
 	"crypto/sha256"
+	"strings"
 	"sync"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -17,7 +18,7 @@ type seenTokens struct {
 }
 
 // verifyOnce checks a token's signature only the first time, and its times always.
-func (c *credentials) verifyOnce(token string) (*verified, error) {
+func (s *Store) verifyOnce(c *credentials, token string) (*verified, error) {
 	if len(token) > MaxToken {
 		return nil, errTooLong
 	}
@@ -25,7 +26,11 @@ func (c *credentials) verifyOnce(token string) (*verified, error) {
 	if claims := c.seen.get(id); claims != nil && jwt.NewValidator().Validate(claims.claims) == nil {
 		return claims, nil
 	}
-	claims, err := c.verify(token)
+	verify := (*credentials).verify
+	if strings.HasPrefix(token, sessionPrefix) {
+		verify = s.verifySession
+	}
+	claims, err := verify(c, token)
 	if err == nil {
 		c.seen.add(id, claims)
 	}

@@ -32,6 +32,7 @@ prefix / covers everything. A relay closes a connection when its token expires,
 or when its id is listed under revoked-tokens in the mesh file.`,
 		Example: `  hitless token --publish news/one --expires 8760h
   hitless token --watch news --watch sport
+  hitless token --watch sport/one --expires 1m --hls-session 4h
   hitless token --operate / --subject alice`,
 		Args: cobra.NoArgs,
 	}
@@ -47,6 +48,9 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 	// when each viewer has their own. It has no gain to measure. See journal/bugs/session-that-reads-nothing-takes-every-seat.md.
 	flags.IntVar(&claims.Seats, "seats", 0, "allow all its holders `N` subscriptions at each relay, catalogs aside (default: any number)")
 	lifetime := flags.Duration("expires", 0, "the token's lifetime, such as 720h for 30 days, or 0 for no end (default 24h, or 8760h with --publish)")
+	// --hls-session lets a token be short, and so of no use once it has leaked. It is off because it lets viewers watch past
+	// the token's expiry. Set it when a site issues a token each time that somebody presses play. See journal/hls-sessions.md.
+	session := flags.Duration("hls-session", 0, "let an HLS player that starts before the token expires go on for this long, such as 4h")
 	key := flags.String("key", "", "the signing key's `FILE` (default "+auth.SigningKeyFile+" beside the mesh file)")
 	keys := flags.String("stream-key", "", "print a short key in place of the token, and add both to this `FILE`, for 'hitless ingest --keys'")
 	source := flags.String("source", "", "with --stream-key: the `NAME` of the source that the key stands for")
@@ -66,6 +70,8 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 		switch {
 		case claims.Seats < 0:
 			return usagef("--seats %d is negative", claims.Seats)
+		case *session != 0 && (*session < time.Second || *session > auth.MaxSession):
+			return usagef("--hls-session must be from 1s to %.0fh, not %v", auth.MaxSession.Hours(), *session)
 		case *keys != "" && (len(claims.Publish) != 1 || claims.Publish[0] == ""):
 			return usagef("--stream-key needs one --publish, with the channel's whole path")
 		case *keys == "" && *source != "":
@@ -79,6 +85,7 @@ or when its id is listed under revoked-tokens in the mesh file.`,
 			}
 		}
 		now := time.Now()
+		claims.HLSSession = int(session.Seconds())
 		claims.ID, claims.IssuedAt = rand.Text()[:16], jwt.NewNumericDate(now)
 		if *lifetime < 0 {
 			return usagef("--expires %v is negative", *lifetime)

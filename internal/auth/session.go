@@ -1,0 +1,62 @@
+package auth
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"github.com/hitless/hitless/internal/format/pattern"
+)
+
+// MaxSession is the longest that a token may let a player go on for.
+const MaxSession = 7 * 24 * time.Hour
+
+const sessionPrefix = "session."
+
+var errBadSession = errors.New("the session is not from a relay of this mesh")
+
+// session is what a relay seals for a player. Its fields have names that nothing else which is sealed has.
+type session struct {
+	Channel string `json:"watches"`
+	Signer  string `json:"signer"` // the fingerprint of the token's key
+}
+
+// Session returns what a player of a channel shows to any relay from now on, in place of a token that would expire sooner.
+// It returns "" unless the token allows that. A session has its token's id and key, and so is revoked with either.
+func (g Grant) Session(channel string) (string, error) {
+	if g.token == nil || g.token.session == 0 || g.Expires.IsZero() || !g.token.watch.match(channel) {
+		return "", nil
+	}
+	until := time.Now().Add(g.token.session)
+	if !until.After(g.Expires) {
+		return "", nil
+	}
+	text, err := g.store.seal(session{channel, g.token.signer},
+		jwt.RegisteredClaims{ID: g.token.id, Audience: g.token.claims.Audience, ExpiresAt: jwt.NewNumericDate(until)})
+	if err != nil {
+		return "", err
+	}
+	if text = sessionPrefix + text; len(text) > MaxToken {
+		return "", errTooLong
+	}
+	return text, nil
+}
+
+func (s *Store) verifySession(c *credentials, text string) (*verified, error) {
+	var content session
+	claims, err := s.unseal(strings.TrimPrefix(text, sessionPrefix), &content)
+	switch {
+	case errors.Is(err, jwt.ErrTokenExpired):
+		return nil, errors.New("the session has expired")
+	case err != nil || content.Channel == "":
+		return nil, errBadSession
+	}
+	v := &verified{rights: rights{watch: patterns{pattern.Pattern{}.Under(content.Channel)}}, claims: claims, id: claims.ID, signer: content.Signer}
+	if i := slices.IndexFunc(c.keys, func(k tokenKey) bool { return k.fingerprint == v.signer && k.allows(v.rights) }); i >= 0 {
+		v.key = c.keys[i].material
+	}
+	return v, c.honours(v)
+}
