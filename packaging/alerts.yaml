@@ -63,6 +63,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Viewers of {{ $labels.instance }} have missed groups"
+      # Some viewers always freeze on their own lines, so this takes five, and one in twenty.
+      - alert: HitlessPlayersFreeze
+        expr: sum by (channel) (increase(hitless_player_freezes_total[2m])) >= clamp_min(sum by (channel) (max_over_time(hitless_channel_viewers[2m])) / 20, 5)
+        labels: {severity: warning}
+        annotations:
+          summary: "Players of {{ $labels.channel }} report freezes"
       - alert: HitlessSwitchesSlow
         expr: increase(hitless_switch_hit_seconds_count[10m]) - ignoring (le) increase(hitless_switch_hit_seconds_bucket{le="0.9"}[10m]) > 0
         labels: {severity: warning}

@@ -65,6 +65,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, channel: news}
             exp_annotations: {summary: "news has sources that differ in their tracks or formats (relays that see it: 2)"}
+  - name: freezes alert when they are many for the audience
+    interval: 1m
+    input_series:
+      - {series: 'hitless_player_freezes_total{instance="a",channel="news"}', values: 0+10x5}
+      - {series: 'hitless_channel_viewers{instance="a",channel="news",protocol="hls"}', values: 100x5}
+      - {series: 'hitless_player_freezes_total{instance="a",channel="sport"}', values: 0+10x5}
+      - {series: 'hitless_channel_viewers{instance="a",channel="sport",protocol="hls"}', values: 10000x5}
+    alert_rule_test:
+      - alertname: HitlessPlayersFreeze
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, channel: news}
+            exp_annotations: {summary: "Players of news report freezes"}
   - name: little room warns before viewers are refused
     interval: 1m
     input_series:

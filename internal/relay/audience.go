@@ -15,6 +15,11 @@ func (r *Relay) Audiences() map[string]status.Audience {
 	for channel, players := range r.hls.Viewers() {
 		all[channel] = status.Audience{MoQ: all[channel].MoQ, HLS: players}
 	}
+	for channel, freezes := range r.hls.Stalls() {
+		a := all[channel]
+		a.Freezes = freezes
+		all[channel] = a
+	}
 	return all
 }
 

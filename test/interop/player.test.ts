@@ -83,6 +83,8 @@ test("the player tells of a change of source, an outage and the end, and plays a
   await tells("unavailable", /is unavailable/);
   const changes = (await seen()).events.filter(({ type }) => type === "sourcechange").map(({ detail }) => detail);
   assert.deepEqual(changes, [{ source: "a", previous: undefined }, { source: "b", previous: "a" }]);
+  publish("b");
+  await until("the player to report its freeze", async () => /player_freezes_total\{.*\} [1-9]/.test(await (await fetch(`http://${relay.admin}/metrics`)).text()));
 });
 
 test("at low latency the bridge shows the standby while the source is stalled", async (t) => {

@@ -73,6 +73,8 @@ type Track struct {
 type Audience struct {
 	MoQ int `json:"moq"` // sessions
 	HLS int `json:"hls"` // players
+	// Freezes is how many its players have reported since the relay started.
+	Freezes uint64 `json:"freezes,omitempty"`
 }
 
 // Switch is one change of the route that supplies a track.

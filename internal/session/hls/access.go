@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -17,6 +18,20 @@ type permit struct {
 	links        // has the token, if that was in the URL
 	bearer  bool // the token was in a header
 	expires time.Time
+	session string // to show from now on, if the token gives one
+}
+
+// sessionHeader has it in the answer for access.
+const sessionHeader = "Hitless-Session"
+
+// exchange takes up a token's session when a player starts. A cache may share an index that was asked for with a header, so that keeps its plain links.
+func (p permit) exchange(grant auth.Grant, n name) (_ permit, err error) {
+	if p.source != "" || n.kind != accessFile && (n.kind != indexFile || p.bearer) {
+		return p, nil
+	}
+	p.session, err = grant.Session(n.channel)
+	p.token = cmp.Or(p.session, p.token)
+	return p, err
 }
 
 func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, error) {
@@ -30,7 +45,7 @@ func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, err
 		// But a player loads the index once, and needs its token in the links if the channel ceases to be public.
 		if n.kind == indexFile && p.token != "" {
 			if grant, err := h.authorize(channel, p.token); err == nil && grant.CanWatch(channel) {
-				return p, nil
+				return p.exchange(grant, n)
 			}
 		}
 		return permit{links: links{tokenDropped: p.token != ""}}, nil
@@ -53,7 +68,7 @@ func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, err
 		return p, refusal{http.StatusForbidden, "the token does not allow watching this channel"}
 	}
 	p.expires = grant.Expires
-	return p, nil
+	return p.exchange(grant, n)
 }
 
 // listedInPublic reports whether n asks for media that the channel already had a moment ago, when it was public

@@ -55,6 +55,7 @@ type Handler struct {
 	gate      Gate
 	newcomers sync.Map // the connections on which a player has lately been admitted
 	table     table
+	stalls    stalls
 	asked     atomic.Pointer[time.Time] // when a player last did
 }
 
@@ -147,7 +148,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	transport.Allow(r)
 	h.asked.Store(new(time.Now()))
+	h.stalls.note(n.channel, r, query)
 	if n.kind == accessFile {
+		if p.session != "" {
+			w.Header().Set(sessionHeader, p.session)
+		}
 		w.Header().Set("Cache-Control", p.cacheControl(file{lifetime: accessLifetime}))
 		w.WriteHeader(http.StatusNoContent)
 		return nil

@@ -3,6 +3,7 @@ import { Viewer, type ViewerOptions } from "../viewer.ts";
 import type { Pace } from "./core/playhead.ts";
 import type { Network } from "./core/programme.ts";
 import { PlayerElement, type PlayerEvents } from "./page/element.ts";
+import { reportFreeze } from "./page/report.ts";
 import { renewals } from "./page/tokens.ts";
 
 export type { Problem } from "./core/player.ts";
@@ -21,6 +22,19 @@ export class HitlessPlayer extends PlayerElement {
   #connect: ViewerOptions["connect"];
   /** The relays that playback began with, their tokens since, and its connections. */
   #links = { relays: [] as URL[], tokens: new Map<string, string>(), viewers: new Set<Viewer>() };
+
+  #froze = false;
+
+  constructor() {
+    super();
+    this.addEventListener("waiting", () => (this.#froze = true));
+    // The report waits for a relay that works, and for proof that the channel had not just ended.
+    this.addEventListener("group", ({ detail }) => {
+      if (this.#froze) reportFreeze(this.#links.relays, this.#links.tokens, detail.relay, this.channel);
+      this.#froze = false;
+    });
+    for (const type of ["ended", "loading"] as const) this.addEventListener(type, () => (this.#froze = false));
+  }
 
   /** URLs with spaces between them, each with its token in `?jwt=`. */
   get relays(): string {
