@@ -143,6 +143,11 @@ func (s *Store) authorize(path, token string, verify func(*credentials, string) 
 	if expiry := g.token.claims.ExpiresAt; expiry != nil {
 		g.Expires = expiry.Time
 	}
+	if c.noSources && g.Publishes() {
+		if g.publish = nil; !g.Watches() {
+			return Grant{}, fmt.Errorf("%w: this relay belongs to a pool, which takes no sources", ErrUnauthorized)
+		}
+	}
 	if !g.Publishes() && !g.Watches() {
 		return Grant{}, fmt.Errorf("%w: the token allows nothing under %q", ErrUnauthorized, "/"+g.Root)
 	}

@@ -67,7 +67,7 @@ func (s *Store) trustRelay(cert *x509.Certificate) error {
 	if err := verifyRelay(cert, c.roots); err != nil {
 		return err
 	}
-	if name := cert.Subject.CommonName; len(c.relays) > 0 && !slices.Contains(c.relays, name) {
+	if name := cert.Subject.CommonName; len(c.relays) > 0 && !slices.Contains(c.relays, name) && !c.pools.Have(name) {
 		return fmt.Errorf("relay %q is not in this relay's mesh file", name)
 	}
 	return nil

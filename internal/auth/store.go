@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/pool"
 	"github.com/hitless/hitless/internal/format/textfile"
 )
 
@@ -45,6 +46,10 @@ type Options struct {
 	// Relays, if not empty, are the only names accepted as peers. Dropping a
 	// name revokes its certificates.
 	Relays []string
+	// Pools have further peers.
+	Pools pool.Pools
+	// NoSources takes from every token its right to publish.
+	NoSources bool
 }
 
 // Files lists the files that Load reads.
@@ -81,6 +86,8 @@ type credentials struct {
 	otherClaims  []string        // that a token may have beside its scope
 	revoked      map[string]bool // by id
 	relays       []string
+	pools        pool.Pools
+	noSources    bool
 	seen         seenTokens
 }
 
@@ -125,6 +132,7 @@ func (s *Store) Reload(o Options) error {
 	}
 	c := &credentials{mesh: mesh, public: mesh, roots: roots, relays: o.Relays, otherClaims: slices.Concat(registeredFields, o.IgnoredClaims)}
 	c.open, c.audience, c.revoked = subtrees("", o.Public), o.Audience, RevokedIDs(o.Revoked)
+	c.pools, c.noSources = o.Pools, o.NoSources
 	if o.PublicCert != "" {
 		if c.public, err = loadPair(o.PublicCert, o.PublicKey); err != nil {
 			return err

@@ -29,6 +29,7 @@ which keep what you added to them.
 
 Copy the directories to the relays, which reload them without dropping anyone.`,
 		Example: `  hitless certs                  # after adding a relay to mesh.yaml
+  hitless certs edge-lon-7       # for a relay of the pool edge-lon-*
   hitless certs --all            # renew every certificate
   hitless certs --new-token-key  # sign with a new key; earlier tokens stay valid`,
 	}
@@ -43,8 +44,8 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 			return err
 		}
 		for _, name := range renew {
-			if mesh.Relay(name) == nil {
-				return usagef("%s has no relay %q; list it there first", *path, name)
+			if mesh.Entry(name) == nil || config.CheckName(name) != nil {
+				return usagef("%s has no relay %q, and no pool for it; list it there first", *path, name)
 			}
 		}
 		for _, host := range *hosts {
@@ -71,8 +72,10 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 			fmt.Fprintf(out, "New token key. Copy each relay's whole directory, with its %s, before you hand out a token.\n", auth.TokenKeysFile)
 		}
 		// One relay's trouble must not keep a retired key in the others' files.
-		failures := dir.NoteRetiredKeys(relayNames(mesh))
-		for _, r := range mesh.Relays {
+		names := relayNames(mesh, renew...)
+		failures := dir.NoteRetiredKeys(names)
+		for _, name := range names {
+			r := &config.Relay{Name: name, Address: mesh.Entry(name).Address}
 			failures = errors.Join(failures, updateRelay(out, mesh, r, *all || slices.Contains(renew, r.Name), *hosts))
 		}
 		return failures
@@ -81,15 +84,23 @@ Copy the directories to the relays, which reload them without dropping anyone.`,
 }
 
 func restoreTrust(mesh *config.Mesh, from string) error {
-	if mesh.Relay(from) == nil {
+	if !slices.Contains(relayNames(mesh), from) {
 		return usagef("--restore-from: the mesh file has no relay %q", from)
 	}
 	return mesh.Dir().Restore(from, relayNames(mesh))
 }
 
-func relayNames(mesh *config.Mesh) (names []string) {
-	for _, r := range mesh.Relays {
-		names = append(names, r.Name)
+// relayNames returns those that the file names, and those of its pools that have credentials or are about to.
+func relayNames(mesh *config.Mesh, further ...string) (names []string) {
+	issued, _ := os.ReadDir(mesh.Dir().RelayDir("")) // there may be none yet
+	candidates := mesh.Names()
+	for _, dir := range issued {
+		candidates = append(candidates, dir.Name())
+	}
+	for _, name := range append(candidates, further...) {
+		if mesh.Entry(name) != nil && config.CheckName(name) == nil && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
 	}
 	return names
 }

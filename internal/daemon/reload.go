@@ -71,16 +71,13 @@ func (d *daemon) reload(first, asked bool) {
 	}
 	d.relay.CloseRevoked()
 	d.relay.SaveTakes() // their file names the authorities
-	d.relay.Expel(func(peer string) bool {
-		_, listed := s.Sites[peer]
-		return s.Sites != nil && !s.Dev && !listed
-	})
+	d.relay.SetCharter(d.charter(s, mesh))
+	d.relay.Expel(d.relay.Unlisted)
 	d.relay.CloseUntrusted(d.auth)
 	if !s.Dev {
 		d.relay.ShowCertificate(d.auth)
 		d.relay.SetRestartSecret(d.auth.RestartSecret())
 	}
-	d.relay.SetCharter(d.charter(s, mesh))
 	d.relay.SetPeers(peers(s))
 	d.relay.SetLineup(s.Lineup())
 	d.relay.Expect(slices.Collect(maps.Keys(s.Sites)))
@@ -110,7 +107,7 @@ func (d *daemon) charter(s config.Settings, mesh *config.Mesh) relay.Charter {
 	if s.Dev || mesh == nil {
 		return relay.Charter{}
 	}
-	return relay.Charter{Relays: slices.Collect(maps.Keys(s.Sites)), Revoked: mesh.RevokedEverywhere(), Retired: d.auth.RetiredKeys()}
+	return relay.Charter{Relays: slices.Collect(maps.Keys(s.Sites)), Pools: s.Pools, Revoked: mesh.RevokedEverywhere(), Retired: d.auth.RetiredKeys()}
 }
 
 // keepUp takes what it safely can from files that keep changing. A mesh file that does not load is reported once it settles.
@@ -158,7 +155,7 @@ func (d *daemon) adopt(s config.Settings, mesh *config.Mesh) {
 	d.level.Set(s.LogLevel)
 	d.drainTimeout.Store(int64(s.DrainTimeout))
 	d.update(func(p *admin.Process) {
-		p.Lineup = s.Lineup()
+		p.Lineup, p.Pools, p.Pooled = s.Lineup(), s.Pools, s.Pooled
 		if p.Sites = s.Sites; mesh != nil {
 			p.Callers = mesh.Callers(s.Name)
 		}

@@ -8,23 +8,32 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/pool"
 	"github.com/hitless/hitless/internal/core/route"
 )
 
 // Charter is what a secured mesh's file says to all of its relays about whom to trust. The zero value says nothing.
 type Charter struct {
 	Relays  []string
+	Pools   pool.Pools
 	Revoked []string // tokens; see auth.Options
 	Retired string   // keys; see auth.Store.RetiredKeys
 }
 
 // SetCharter has the relay use nothing of any relay that c lacks, and has every relay in reach honour its revocations.
 func (r *Relay) SetCharter(c Charter) {
-	r.listed.Store(&c.Relays)
+	r.charter.Store(&c)
 	var stated route.Charter
 	if len(c.Relays) > 0 {
 		stated.Revoked = auth.PackRevoked(c.Revoked) + c.Retired
-		digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", slices.Sorted(slices.Values(c.Relays)), stated.Revoked))
+		listed := slices.Clone(c.Relays)
+		for _, p := range c.Pools.All {
+			listed = append(listed, p.Pattern)
+		}
+		for _, name := range c.Pools.Revoked {
+			listed = append(listed, "!"+name)
+		}
+		digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", slices.Sorted(slices.Values(listed)), stated.Revoked))
 		stated.Digest = string(digest[:])
 	}
 	r.engine.router.post(func(router *core.Router, now time.Time) {
@@ -33,9 +42,10 @@ func (r *Relay) SetCharter(c Charter) {
 	})
 }
 
-func (r *Relay) unlisted(relay string) bool {
-	listed := *r.listed.Load()
-	return len(listed) > 0 && !slices.Contains(listed, relay)
+// Unlisted reports whether the charter neither names a relay nor has it in a pool.
+func (r *Relay) Unlisted(relay string) bool {
+	c := r.charter.Load()
+	return len(c.Relays) > 0 && !slices.Contains(c.Relays, relay) && !c.Pools.Have(relay)
 }
 
 // Dissenters returns, sorted, the relays in reach whose mesh files list other relays, or revoke other tokens or keys.

@@ -100,7 +100,7 @@ func (t *Table) setReachable(n *node, reachable bool) {
 		}
 		if delete(t.failures, Part{A: n.name}); !n.draining {
 			t.failures.add(Part{A: n.name}, t.now)
-			if !t.Reachable(n.name) {
+			if !t.Reachable(n.name) && (len(t.expected) == 0 || t.expected[n.name]) {
 				t.unseen.add(n.name, t.now)
 			}
 		} else if t.expected[n.name] && !t.Reachable(n.name) {

@@ -136,12 +136,19 @@ func (o *observer) lookAtRelays(now time.Time, first bool, p Process) {
 		lives[r.Life] = true
 	}
 	o.lives = lives
+	states := map[string]string{}
 	for _, r := range relays(topology, o.relay.Links(), p) {
 		if was := o.relays[r.Name]; was != r.State && (!first || r.State != "up") {
 			tell(fmt.Sprintf("Relay %s is %s.", r.Name, r.State))
 		}
-		o.relays[r.Name] = r.State
+		states[r.Name] = r.State
 	}
+	for _, name := range slices.Sorted(maps.Keys(o.relays)) {
+		if states[name] == "" && p.Pools.Have(name) {
+			tell("Relay " + name + " has left its pool.")
+		}
+	}
+	o.relays = states
 }
 
 func (f facts) digest() (sum status.Digest) {

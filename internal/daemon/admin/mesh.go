@@ -20,7 +20,11 @@ func relays(topology route.Topology, links []link.Status, p Process) (list []rep
 			state = "draining"
 		}
 		reached[r.Name] = true
-		list = append(list, report.Relay{Name: r.Name, Site: p.Sites[r.Name], State: state, Sources: r.Sources})
+		site, named := p.Sites[r.Name]
+		if pool, _ := p.Pools.Of(r.Name); !named {
+			site = pool.Site
+		}
+		list = append(list, report.Relay{Name: r.Name, Site: site, State: state, Sources: r.Sources})
 	}
 	expected := slices.Clone(topology.Lost)
 	for _, l := range links {

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/pool"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/admin/player"
@@ -60,7 +61,9 @@ type Process struct {
 	Name, Version string
 	Started       time.Time
 	// Sites has every relay of the mesh file.
-	Sites map[string]string
+	Sites  map[string]string
+	Pools  pool.Pools
+	Pooled bool // this relay belongs to one
 	// Callers are the relays that the mesh file links to this one, and gives no address.
 	Callers []string
 	Lineup  *lineup.Lineup

@@ -65,6 +65,8 @@ func (s *server) serveTake(w http.ResponseWriter, r *http.Request) {
 	}
 	switch grant, allowed := s.operator(w, r, req.Channel, "a take"); {
 	case !allowed:
+	case s.process().Pooled:
+		http.Error(w, "this relay belongs to a pool, which makes no takes; ask one that the mesh file names", http.StatusConflict)
 	case s.state() == "starting":
 		http.Error(w, "this relay has not caught up with the mesh yet", http.StatusServiceUnavailable)
 	default:

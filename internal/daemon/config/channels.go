@@ -228,7 +228,11 @@ func (p *parser) source(f field) lineup.Source {
 	if f.Kind != yaml.ScalarNode || f.Tag == "!!null" {
 		relays = p.items(f)
 	}
-	s := lineup.Source{Name: f.name, Relays: names(p.relays(relays))}
+	ingresses := p.relays(relays)
+	if slices.ContainsFunc(ingresses, (*Relay).IsPool) {
+		p.fail(f, "a pool takes no sources")
+	}
+	s := lineup.Source{Name: f.name, Relays: names(ingresses)}
 	if len(s.Relays) == 0 && len(p.problems) == before {
 		p.fail(f, "list the relays at which this source may enter, such as [lon1, lon2]")
 	}

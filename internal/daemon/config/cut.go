@@ -49,7 +49,7 @@ func (m *Mesh) CheckWhole(inForce *Mesh, relay string) error {
 	if m.Whole() {
 		return nil
 	}
-	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostLaterRevocation, m.lostPrivacy, m.lostLineup} {
+	for _, loss := range []func(*Mesh, string) string{m.lostRelay, m.lostLink, m.lostRevocation, m.lostLaterRevocation, m.lostRevokedRelay, m.lostPrivacy, m.lostLineup} {
 		if what := loss(inForce, relay); what != "" {
 			return fmt.Errorf("%s may have been cut short, since it %s; if it is whole, end it with a line of three dots (...), or send SIGHUP", m.Path, what)
 		}
@@ -119,7 +119,7 @@ func (m *Mesh) lostLink(old *Mesh, relay string) string {
 			if l.key != lost.key {
 				lost = Link{}
 			}
-		case l.other(old.Relay(relay)) != nil && m.Relay(l.A.Name) != nil && m.Relay(l.B.Name) != nil:
+		case l.other(old.Entry(relay)) != nil && m.Relay(l.A.Name) != nil && m.Relay(l.B.Name) != nil:
 			lost = l
 		}
 	}
@@ -156,7 +156,7 @@ func (m *Mesh) lostRevocation(old *Mesh, relay string) string {
 		}
 		return false
 	}
-	if m.open("defaults", revokedKey) && lifts(old.defaults, m.defaults) || m.open("relays", relay, revokedKey) && lifts(old.Relay(relay).entries, m.Relay(relay).entries) {
+	if m.open("defaults", revokedKey) && lifts(old.defaults, m.defaults) || m.open("relays", m.Entry(relay).Name, revokedKey) && lifts(old.Entry(relay).entries, m.Entry(relay).entries) {
 		return lacksRevocation
 	}
 	return ""
@@ -179,7 +179,7 @@ func (m *Mesh) WithRevocations(values []string, later *Mesh) *Mesh {
 
 // lostLaterRevocation has no order to go by, since those came from several files.
 func (m *Mesh) lostLaterRevocation(old *Mesh, relay string) string {
-	if !m.open("defaults", revokedKey) && !m.open("relays", relay, revokedKey) {
+	if !m.open("defaults", revokedKey) && !m.open("relays", m.Entry(relay).Name, revokedKey) {
 		return ""
 	}
 	s, _ := m.Settings(relay)
@@ -197,14 +197,24 @@ func (m *Mesh) lostLaterRevocation(old *Mesh, relay string) string {
 	return ""
 }
 
+func (m *Mesh) lostRevokedRelay(old *Mesh, relay string) string {
+	was, _ := old.Settings(relay)
+	is, _ := m.Settings(relay)
+	open := m.open("defaults", revokedRelaysKey) || m.open("relays", m.Entry(relay).Name, revokedRelaysKey)
+	if i := slices.IndexFunc(was.Pools.Revoked, is.Pools.Have); open && i >= 0 {
+		return "no longer revokes " + was.Pools.Revoked[i]
+	}
+	return ""
+}
+
 // lostPrivacy looks for a prefix that is public because its end is missing, or because the relay's own list is.
 func (m *Mesh) lostPrivacy(old *Mesh, relay string) string {
 	const key = "public"
 	was, _ := old.Settings(relay)
 	is, _ := m.Settings(relay)
-	ownOpen := m.open("relays", relay, key)
+	ownOpen := m.open("relays", m.Entry(relay).Name, key)
 	inLastLine := !bytes.HasSuffix(m.text, []byte("\n")) && (ownOpen || m.open("defaults", key))
-	ownLost := ownOpen && valuesOf(old.Relay(relay).entries, key) != nil && valuesOf(m.Relay(relay).entries, key) == nil
+	ownLost := ownOpen && valuesOf(old.Entry(relay).entries, key) != nil && valuesOf(m.Entry(relay).entries, key) == nil
 	for _, prefix := range is.Public {
 		if !slices.Contains(was.Public, prefix) && (ownLost || inLastLine && bytes.HasSuffix(m.text, []byte(prefix))) {
 			return fmt.Sprintf("makes %q public", prefix)

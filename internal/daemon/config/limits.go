@@ -13,7 +13,7 @@ func (m *Mesh) excesses() Problems {
 		onRoute := map[*Relay]int{start: 1}
 		for queue := []*Relay{start}; len(queue) > 0; queue = queue[1:] {
 			for _, r := range g.next[queue[0]] {
-				if onRoute[r] > 0 {
+				if onRoute[r] > 0 || queue[0] != start && queue[0].IsPool() {
 					continue
 				}
 				if onRoute[r], queue = onRoute[queue[0]]+1, append(queue, r); onRoute[r] > wire.MaxHops {

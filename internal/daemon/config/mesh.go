@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/pool"
 )
 
 // Mesh is a mesh file without mistakes.
@@ -38,6 +40,9 @@ type Relay struct {
 	line    int
 	entries []entry
 }
+
+// IsPool reports whether the entry is for every relay whose name matches its own.
+func (r *Relay) IsPool() bool { return strings.Contains(r.Name, "*") }
 
 // Link joins two relays.
 type Link struct {
@@ -69,6 +74,21 @@ func (m *Mesh) Dir() auth.Mesh { return auth.Mesh(filepath.Dir(m.Path)) }
 // Relay returns the relay with a name, or nil.
 func (m *Mesh) Relay(name string) *Relay { return m.byName[name] }
 
+// Entry returns a relay's own entry, or else its pool's, or nil.
+func (m *Mesh) Entry(name string) *Relay {
+	p, _ := pool.Pools{All: m.pools()}.Of(name)
+	return cmp.Or(m.Relay(name), m.Relay(p.Pattern))
+}
+
+func (m *Mesh) pools() (all []pool.Pool) {
+	for _, r := range m.Relays {
+		if r.IsPool() {
+			all = append(all, pool.Pool{Pattern: r.Name, Site: r.Site})
+		}
+	}
+	return all
+}
+
 // Warnings returns the values that may be slips, the mesh's Weaknesses, and the limits that it passes.
 func (m *Mesh) Warnings() Problems { return slices.Concat(m.doubts, m.Weaknesses(), m.excesses()) }
 
@@ -78,7 +98,7 @@ func (m *Mesh) Names() []string { return names(m.Relays) }
 // Callers returns the names of the relays that are linked to one, and that it can't dial.
 func (m *Mesh) Callers(name string) (callers []string) {
 	for _, l := range m.Links {
-		if other := l.other(m.Relay(name)); other != nil && other.Address == "" {
+		if other := l.other(m.Relay(name)); other != nil && other.Address == "" && !other.IsPool() {
 			callers = append(callers, other.Name)
 		}
 	}

@@ -103,6 +103,8 @@ func parse(path string, data []byte) (*Mesh, error) {
 func (p *parser) checkWhole() {
 	if len(p.mesh.Relays) == 0 {
 		p.fail(field{key: "relays", line: 1}, "there are no relays")
+	} else if len(p.mesh.Relays) == len(p.mesh.pools()) {
+		p.fail(field{key: "relays", line: 1}, "there are only pools, so no source could enter")
 	}
 	owners := map[string]string{}
 	for _, r := range p.mesh.Relays {
@@ -117,13 +119,19 @@ func (p *parser) checkWhole() {
 }
 
 func (p *parser) relay(f field) {
-	p.check(f, CheckName(f.name))
 	r := &Relay{Name: f.name, line: f.line}
+	if !r.IsPool() {
+		p.check(f, CheckName(f.name))
+	} else if f.name[0] == '*' || CheckName(strings.ReplaceAll(f.name, "*", "x")) != nil {
+		p.fail(f, "a pool's name is a relay's with * in it, but not at its start, such as edge-lon-*")
+	}
 	p.mesh.Relays, p.mesh.byName[r.Name] = append(p.mesh.Relays, r), r
 	for _, f := range p.fields(f) {
 		switch f.name {
 		case "address":
-			if p.scalar(f) {
+			if r.IsPool() {
+				p.fail(f, "a pool's relays dial out, so it has no address; viewers find them by public-address")
+			} else if p.scalar(f) {
 				p.check(f, CheckAddress(f.Value))
 			}
 			r.Address = f.Value
@@ -196,7 +204,9 @@ func (p *parser) link(item field) {
 	for i, a := range ends {
 		for _, b := range ends[i+1:] {
 			pair := [2]string{min(a.Name, b.Name), max(a.Name, b.Name)}
-			if line, twice := p.linked[pair]; twice {
+			if a.IsPool() && b.IsPool() {
+				continue
+			} else if line, twice := p.linked[pair]; twice {
 				p.fail(item, "%s and %s are already linked on line %d", a.Name, b.Name, line)
 			} else if a.Address == "" && b.Address == "" {
 				p.fail(item, "neither %s nor %s has an address to dial", a.Name, b.Name)

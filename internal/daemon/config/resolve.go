@@ -156,6 +156,7 @@ func (s Settings) checkPublicPair() error {
 func (s Settings) Auth() auth.Options {
 	o := auth.Options{Name: s.Name, Dir: s.Credentials, PublicCert: s.PublicCert, PublicKey: s.PublicKey, Public: s.Public}
 	o.Audience, o.Revoked, o.IgnoredClaims = s.TokenAudience, s.RevokedTokens, s.IgnoredClaims
+	o.Pools, o.NoSources = s.Pools, s.Pooled
 	for name := range s.Sites {
 		o.Relays = append(o.Relays, name)
 	}
@@ -165,7 +166,7 @@ func (s Settings) Auth() auth.Options {
 // Settings returns what the file alone says for one relay.
 func (m *Mesh) Settings(name string) (Settings, error) {
 	s := defaultSettings()
-	r := m.Relay(name)
+	r := m.Entry(name)
 	if r == nil {
 		return s, fmt.Errorf("%s has no relay %q; --name must be one of: %s", m.Path, name, strings.Join(m.Names(), " "))
 	}
@@ -189,9 +190,11 @@ func (m *Mesh) Settings(name string) (Settings, error) {
 		}
 	}
 	s.Channels = m.Channels
-	s.Sites = map[string]string{}
+	s.Sites, s.Pools.All, s.Pooled = map[string]string{}, m.pools(), r.IsPool()
 	for _, other := range m.Relays {
-		s.Sites[other.Name] = other.Site
+		if !other.IsPool() {
+			s.Sites[other.Name] = other.Site
+		}
 	}
 	for _, l := range m.Links {
 		if other := l.other(r); other != nil && other.Address != "" {

@@ -18,6 +18,7 @@ import (
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/pool"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -28,7 +29,7 @@ const (
 	MaxCost      = 1_000_000
 )
 
-const revokedKey = "revoked-tokens"
+const revokedKey, revokedRelaysKey = "revoked-tokens", "revoked-relays"
 
 // Settings are everything that one relay is told.
 type Settings struct {
@@ -56,9 +57,11 @@ type Settings struct {
 	Channels []lineup.Rule
 
 	Peers []Peer
-	// Sites has every relay of the mesh file, with its site or "". It is nil
+	// Sites has every relay that the mesh file names, with its site or "". It is nil
 	// without a file.
-	Sites map[string]string
+	Sites  map[string]string
+	Pools  pool.Pools
+	Pooled bool // this relay belongs to one
 }
 
 // Peer is a relay to dial. Name is known only for a link from the mesh file.
@@ -130,6 +133,14 @@ var settings = []setting{
 		setList: func(s *Settings, v []string) error {
 			s.RevokedTokens = append(slices.Clip(s.RevokedTokens), v...)
 			return nil
+		}},
+	{key: revokedRelaysKey, usage: "refuse the relay of this `NAME`, though a pool matches it; repeatable",
+		setList: func(s *Settings, v []string) (err error) {
+			for _, name := range v {
+				err = cmp.Or(err, CheckName(name))
+			}
+			s.Pools.Revoked = append(slices.Clip(s.Pools.Revoked), v...)
+			return err
 		}},
 	{key: "state-tracks", usage: "`TRACK` whose latest group is always served; repeatable (default catalog.json)",
 		setList: func(s *Settings, v []string) error { s.StateTracks = v; return nil }},

@@ -62,14 +62,14 @@ func (g graph) cutOff(lost []*Relay, lostLink Link) []*Relay {
 	}
 	var largest, rest []*Relay
 	for _, start := range g.relays {
-		if seen[start] {
+		if seen[start] || start.IsPool() {
 			continue
 		}
 		seen[start] = true
 		part := []*Relay{start}
 		for i := 0; i < len(part); i++ {
 			for _, r := range g.next[part[i]] {
-				if !seen[r] && lostLink.other(part[i]) != r {
+				if !seen[r] && !r.IsPool() && lostLink.other(part[i]) != r {
 					seen[r], part = true, append(part, r)
 				}
 			}
@@ -78,6 +78,11 @@ func (g graph) cutOff(lost []*Relay, lostLink Link) []*Relay {
 			largest, part = part, largest
 		}
 		rest = append(rest, part...)
+	}
+	for _, r := range g.relays { // no path leads through a pool
+		if !seen[r] && !slices.ContainsFunc(g.next[r], func(to *Relay) bool { return slices.Contains(largest, to) && lostLink.other(r) != to }) {
+			rest = append(rest, r)
+		}
 	}
 	slices.SortFunc(rest, func(a, b *Relay) int { return a.line - b.line })
 	return rest
