@@ -75,3 +75,13 @@ func TestARelayThatStartsDuringASplitKnowsOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatTheMeshFileDoesNotNameIsNotMissed(t *testing.T) {
+	m := start(t, "a-b a-pooled b-pooled")
+	m.at("a").Expect(m.Now(), []string{"a", "b"})
+	m.Host("pooled").Crash()
+	m.Run(10 * time.Second)
+	if a := m.at("a"); a.CutOff() || !a.Whole() || !a.AwaySince().IsZero() {
+		t.Errorf("cut off is %v, whole is %v, and somebody is away since %v", a.CutOff(), a.Whole(), a.AwaySince())
+	}
+}
