@@ -28,7 +28,8 @@ The quantiser tells these apart, and each slice's header has it. mp4ff reads tho
 | A flat picture also gives way to a keyframe with detail, moving or not | None wrong, and none of those missed |
 | The second set, held out until then, had 2 wrong in 570: snow on black, at the very level at which one encoder drops it. So a still picture whose keyframes differ in size counts as 3 steps coarser, and one whose keyframes repeat as no coarser than 18. | None wrong in either. In the second, like encoders missed 7 of 18 freezes, and not 12. |
 
-Judging "still" by the median frame alone called a night scene and credits blank. Decoding keyframes was not built.
+Judging "still" by the median frame alone called a night scene and credits blank. Comparing a keyframe with the next, and not the last, made 18 more of the first set's 120 freezes timely but only 2 of the third's 87, and was left out.
+Decoding keyframes was not built.
 
 ## Judging sound
 
@@ -58,6 +59,8 @@ Sound had 2 in 260, which the last rule above removed. A fourth set of sound, wi
 
 So the target is met for black between like encoders in 19 of 21 pairs, and is missed for most frozen pictures. An encoder that is refining a still looks like one that has little
 to code. Every encoder here is ffmpeg's, and no hardware encoder was tried.
+
+`bench/ingest` with 10 feeds, alternately on a busy machine, took 3.0, 3.4 and 3.5% of a core a feed before, and 3.0, 2.8 and 4.0% after.
 
 With `bench/sim -blanks`, none of 1,400 seeds failed or skipped a group: 700 with `-lineup` from 1000, 250 with `-takes` too from 5000, 200 `-crowded` from 7000, and 250 of mixed sources from 9000.
 
