@@ -26,6 +26,17 @@ func (t *Track) Made(timestamp int64, by time.Time) {
 	}
 }
 
+// Holding says that the encoder has made the frame with this timestamp, and that the application holds it back while a group is open.
+// Called for each such frame, it keeps edges from taking the wait for a stall. It needs a Period.
+func (t *Track) Holding(timestamp int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if g := t.open; g != nil && len(g.frames) > 0 && t.cfg.Period > 0 {
+		g.held = media.TimeOf(timestamp, t.cfg.Timescale) - g.first
+		t.changed.signal()
+	}
+}
+
 // Delay says that the input has lost some frames, and now comes so much later than it did. Its groups count as live
 // at once, and not after 20 s, unless another source's come sooner. If it catches up, they are old again.
 func (t *Track) Delay(by time.Duration) {

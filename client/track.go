@@ -78,6 +78,7 @@ type outgoing struct {
 	size         int
 	timestamp    int64
 	first, reach time.Duration // the first frame's timestamp, and how far the highest lies beyond it
+	held         time.Duration // how far beyond it lies the latest that is held back
 	begun        time.Time
 	due          time.Time // when it began by the track's timetable, if that has a period
 	born         time.Time // when its first frame was written, or was due if it is an event

@@ -20,12 +20,13 @@ type transfer struct {
 
 	stream        transport.SendStream // nil until the first write
 	sent          int
-	frame, offset int // of the next byte
+	frame, offset int           // of the next byte
+	held          time.Duration // as the relay was last told
 }
 
 // sendGroup sends g from its first frame, as its frames come, and reports whether
 // it was finished. Every other way out resets the stream.
-func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscription uint64) bool {
+func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscription uint64, replies transport.Stream) bool {
 	x := &transfer{u: u, track: t, group: g, subscription: subscription}
 	if !t.cfg.State {
 		u.k.schedule(func(time.Time) { x.turn = u.conn.Transfer() })
@@ -48,6 +49,10 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 		case x.sent < view.size:
 			u.probe(grant.Probe)
 			changed, recheck = line, time.After(supply.Recheck)
+		case view.held > max(x.held, view.reach):
+			if x.held = view.held; x.tellHeld(replies) != nil {
+				return false
+			}
 		}
 		select {
 		case <-changed:
@@ -56,6 +61,17 @@ func (u *uplink) sendGroup(ctx context.Context, t *Track, g *outgoing, subscript
 			return false
 		}
 	}
+}
+
+// tellHeld says how far the frames that are held back have got. It follows all those that are not.
+func (x *transfer) tellHeld(replies transport.Stream) error {
+	x.u.mu.Lock()
+	takes := x.u.holds
+	x.u.mu.Unlock()
+	if !takes {
+		return nil
+	}
+	return send(replies, lite.Reply{Kind: lite.ReplyHeld, Group: media.Seq(x.group.seq), Reach: x.held}.Append(nil, lite.V05), false)
 }
 
 // schedule runs an event of a transfer under the lock. Those need no Step.

@@ -106,6 +106,10 @@ func (in *ingest) Frame(track string, seq media.Seq, f media.Frame) {
 	in.do(func(_ *core.Shard, now time.Time) { in.source.Frame(now, track, seq, f) })
 }
 
+func (in *ingest) Holding(track string, seq media.Seq, reach time.Duration) {
+	in.do(func(_ *core.Shard, now time.Time) { in.source.Holding(now, track, seq, reach) })
+}
+
 func (in *ingest) End(track string, seq media.Seq) {
 	in.do(func(_ *core.Shard, now time.Time) { in.source.End(now, track, seq) })
 }

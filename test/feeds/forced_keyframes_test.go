@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/catalog"
 )
 
@@ -207,7 +206,6 @@ func TestACuedBreakInAFeedWithSceneCutsCostsNothing(t *testing.T) {
 
 // The first two are held until their boundaries, at both sources.
 func TestSceneCutsChangeNoSource(t *testing.T) {
-	knownbug.Sometimes(t, "video came from backup")
 	each(t, []time.Duration{440 * ms, 720 * ms, 1400 * ms}, func(st *station, at time.Duration) {
 		st.drift(-100 * ms)
 		for range 4 {

@@ -45,6 +45,8 @@ func (r *recorder) Write(s fmp4.Sample) error {
 	return nil
 }
 
+func (*recorder) Holding(fmp4.Sample) {}
+
 func (r *recorder) Finish() error {
 	r.seqs, r.groups = append(r.seqs, r.seq), append(r.groups, r.open)
 	r.began, r.ended = append(r.began, r.beganIn), append(r.ended, *r.fragment)

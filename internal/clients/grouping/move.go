@@ -70,6 +70,12 @@ func (t *turn) Write(s fmp4.Sample) error {
 	return t.out.Write(s)
 }
 
+func (t *turn) Holding(s fmp4.Sample) {
+	if t.open {
+		t.out.Holding(s)
+	}
+}
+
 func (t *turn) Finish() error {
 	if !t.open {
 		return nil

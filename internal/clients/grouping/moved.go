@@ -149,6 +149,7 @@ func (c *Cutter) hold(t *track, s fmp4.Sample) error {
 	}
 	opens := (in.key - c.grid.boundary(t.seq+1)).Abs() <= rounding
 	if !opens && !s.Key && in.size <= media.MaxGroup && (!passed || c.awaitsLead(t, s)) {
+		t.out.Holding(s)
 		return nil
 	}
 	return c.release(t)

@@ -85,5 +85,6 @@ type counter struct {
 
 func (*counter) Begin(uint64) error          { return nil }
 func (c *counter) Write(s fmp4.Sample) error { c.last = s.PTS(); return nil }
+func (*counter) Holding(fmp4.Sample)         {}
 func (c *counter) Finish() error             { c.groups++; return nil }
 func (*counter) Abort()                      {}

@@ -70,6 +70,7 @@ type recorded struct {
 
 func (r *recorded) Begin(seq uint64) error    { r.seq, r.open = seq, nil; return nil }
 func (r *recorded) Write(s fmp4.Sample) error { r.open = append(r.open, s); return nil }
+func (*recorded) Holding(fmp4.Sample)         {}
 func (r *recorded) Finish() error             { r.groups[r.seq] = r.open; return nil }
 func (r *recorded) Abort()                    { r.open = nil }
 func (r *recorded) seqs() []uint64            { return slices.Sorted(maps.Keys(r.groups)) }

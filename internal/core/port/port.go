@@ -96,6 +96,12 @@ type Sorter interface {
 	HoldsEvents(track string) bool
 }
 
+// Waiter is an Ingest that takes word of frames which a source holds back.
+type Waiter interface {
+	// Holding says that the source has made frames up to reach after the first of an open group, and will send them later.
+	Holding(track string, seq media.Seq, reach time.Duration)
+}
+
 // Edge supplies spliced tracks.
 type Edge interface {
 	// Watch starts feeding sink, beginning with the groups that can still meet

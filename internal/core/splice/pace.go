@@ -7,6 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // jitter learns the gaps that recur on a route, such as those of a lossy link's
@@ -50,6 +51,17 @@ func (j *jitter) heard(now time.Time, gap time.Duration) {
 	j.longest[0] = max(j.longest[0], gap)
 }
 
+// noteHeld takes a new report. Word of a frame that the source holds back counts as that frame's arrival.
+func (c *candidate) noteHeld(now time.Time, old *wire.Report) {
+	r := &c.Report
+	if r.Held == 0 || r.Held == old.Held && r.Head == old.Head {
+		return
+	}
+	if c.made = r.Born.Add(r.Held); c.Want.Carry && c.answered {
+		c.heard = now
+	}
+}
+
 // paced reports whether the source's frames are known to come at regular times. One group
 // whose timestamps fill it shows that, before the groups are known to be regular.
 // So does another source that keeps time.
@@ -81,7 +93,7 @@ func (c *candidate) allowing(least time.Duration) time.Duration {
 func (c *candidate) learnDelay(now time.Time) {
 	r, frame, heldUp := &c.Report, c.splicer.frameTime(), c.splicer.pauses.heldUp(now)
 	if !r.Whole {
-		c.lateBy = max(now.Sub(r.Born)-r.Gap-frame-c.transit-heldUp, 0)
+		c.lateBy = max(now.Sub(latest(r.Born, c.made))-r.Gap-frame-c.transit-heldUp, 0)
 		return
 	}
 	// The last frame is sent a frame before the period is over. Until a group has been delivered, only the gap tells how long that is.
@@ -140,7 +152,7 @@ func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
 		if c.Report.Unstamped { // its first frames may have waited for a batch
 			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())
 		}
-		if at := c.Birth(g).Add(played + s.frameTime() + c.transit); at.Before(c.heard) {
+		if at := latest(c.Birth(g).Add(played), c.made).Add(s.frameTime() + c.transit); at.Before(c.heard) {
 			return at
 		}
 	}

@@ -18,6 +18,9 @@ const TakesTiming = "timing"
 // TakesCover is the Track of that notice if a birth may have a cover.
 const TakesCover = "cover"
 
+// TakesHolds is the Path of that notice if a publisher may send a ReplyHeld.
+const TakesHolds = NoticePath + "/holds"
+
 // Birth is when a group began: Age before the relay's clock read Now. The zero value says nothing.
 type Birth struct {
 	Now, Age time.Duration

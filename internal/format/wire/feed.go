@@ -138,6 +138,8 @@ type Report struct {
 	AsOf time.Time
 	// Process is that of a state track's source, in this Life; see media.Revision. Not in version 6.
 	Process uint64
+	// Held is how long after Head's first frame lies the latest that the source has made, and held back. Whole ms. Not in version 6.
+	Held time.Duration
 }
 
 // Length is how much a source sent of one group. The zero value is none.

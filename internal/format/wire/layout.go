@@ -285,7 +285,8 @@ func (m *Progress) code(c *coder) kind {
 	number64(c, &m.ID)
 	number(c, &m.State, Broken)
 	restarted, beats, process := m.Leeway != 0, m.Beat != Beat{} || !m.AsOf.IsZero(), m.Process != 0
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured, &process, &m.Feed.OwnClock)
+	held := m.Held != 0
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured, &process, &m.Feed.OwnClock, &held)
 	number64(c, &m.Life)
 	octet(c, &m.Priority)
 	number64(c, &m.Timescale)
@@ -299,6 +300,9 @@ func (m *Progress) code(c *coder) kind {
 	}
 	if process {
 		number64(c, &m.Process)
+	}
+	if held {
+		c.duration(&m.Held, time.Millisecond)
 	}
 	if beats {
 		m.Beat.code(c)

@@ -174,6 +174,12 @@ func (p *pull) subscribe() error {
 			return err
 		case reply.Kind == lite.ReplyEnd:
 			end = lite.At(reply.Group)
+		case reply.Kind == lite.ReplyHeld:
+			p.life.tell(func(ingest port.Ingest) {
+				if waiter, ok := ingest.(port.Waiter); ok {
+					waiter.Holding(p.track, reply.Group, reply.Reach)
+				}
+			})
 		}
 	}
 }

@@ -26,7 +26,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	out := notice.NewOutbox(v.Session, group)
 	out.Put(0, func(b []byte) []byte {
-		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: v.hub.Crowd(), Text: lite.TakesTiming, Track: lite.TakesCover}
+		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: v.hub.Crowd(), Text: lite.TakesTiming, Track: lite.TakesCover, Path: lite.TakesHolds}
 		clock.Seq, _ = m.Start.Seq()
 		if v.Spare {
 			clock.Code = lite.CodeSpare
