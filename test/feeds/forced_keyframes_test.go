@@ -291,3 +291,16 @@ func TestCuedBreaksThatKeepTheIntervalUndoNoTake(t *testing.T) {
 		st.viewer.wantOnly("backup", 28*s)
 	})
 }
+
+// A receiver that starts goes by that word, and would take a partner that seems 1.5 s away for another feed.
+func TestTheMeshKnowsAPartnersTimeAmongShortGroups(t *testing.T) {
+	each(t, []time.Duration{2400 * ms, 2520 * ms, 4320 * ms}, func(st *station, lasts time.Duration) {
+		for range 20 {
+			st.loop(lasts, 1)
+			word, _ := st.backup.source.Publisher.Timeline()
+			if out := word.Reached - st.encoder.next(); !word.Live || out.Abs() > 400*ms {
+				st.t.Fatalf("at %v, its word is out by %v", st.now(), out)
+			}
+		}
+	})
+}

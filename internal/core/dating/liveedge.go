@@ -94,7 +94,7 @@ func (e *Edge) projectBy(m Mark, seq media.Seq, period time.Duration) time.Time 
 // bornBy returns the latest time at which seq can have begun, going by k.
 func (e *Edge) bornBy(k *Clock, seq media.Seq) (time.Time, bool) {
 	born, ok := e.byCount(k, seq)
-	born = born.Add(k.lackedSince(seq))
+	born = born.Add(k.LackedSince(seq))
 	if seen, known := k.bornAt(seq); known && seen.Sub(born) > LagStep {
 		return seen, true // groups since have been shorter
 	}

@@ -41,8 +41,8 @@ func (k *Clock) numberedAhead(other *Clock) time.Duration {
 	return k.numberedAheadAt(other, max(k.Seq, other.Seq))
 }
 
-// lackedSince returns how much less time than their numbers say lies between a group and k's latest, as far as k knows.
-func (k *Clock) lackedSince(seq media.Seq) time.Duration {
+// LackedSince returns how much less time than their numbers say lies between a group and k's latest, as far as k knows.
+func (k *Clock) LackedSince(seq media.Seq) time.Duration {
 	if seq < k.Seq {
 		return max(-k.overran, 0)
 	}
@@ -54,7 +54,7 @@ func (k *Clock) numberedAheadAt(other *Clock, seq media.Seq) time.Duration {
 	if other == nil || other == k || !k.feed.Stated || !other.feed.Stated || k.Period == 0 {
 		return 0
 	}
-	ahead := k.Stride.Span(other.Seq, k.Seq, k.Period) - (k.feed.At - other.feed.At) - k.lackedSince(seq) + other.lackedSince(seq)
+	ahead := k.Stride.Span(other.Seq, k.Seq, k.Period) - (k.feed.At - other.feed.At) - k.LackedSince(seq) + other.LackedSince(seq)
 	if !k.sameFeed(other) {
 		if ahead = other.Born.Sub(k.Born) + k.Stride.Span(other.Seq, k.Seq, k.Period); ahead.Abs() > k.mostApart(other) {
 			return 0

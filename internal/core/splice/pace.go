@@ -51,13 +51,19 @@ func (j *jitter) heard(now time.Time, gap time.Duration) {
 	j.longest[0] = max(j.longest[0], gap)
 }
 
+// held is the latest frame that a source has said it holds back.
+type held struct {
+	seq        media.Seq // that was open
+	due, heard time.Time
+}
+
 // noteHeld takes a new report. Word of a frame that the source holds back counts as that frame's arrival.
 func (c *candidate) noteHeld(now time.Time, old *wire.Report) {
 	r := &c.Report
 	if r.Held == 0 || r.Held == old.Held && r.Head == old.Head {
 		return
 	}
-	if c.made = r.Born.Add(r.Held); c.Want.Carry && c.answered {
+	if c.held = (held{r.Head, r.Born.Add(r.Held), now}); c.Want.Carry && c.answered {
 		c.heard = now
 	}
 }
@@ -93,7 +99,7 @@ func (c *candidate) allowing(least time.Duration) time.Duration {
 func (c *candidate) learnDelay(now time.Time) {
 	r, frame, heldUp := &c.Report, c.splicer.frameTime(), c.splicer.pauses.heldUp(now)
 	if !r.Whole {
-		c.lateBy = max(now.Sub(latest(r.Born, c.made))-r.Gap-frame-c.transit-heldUp, 0)
+		c.lateBy = max(now.Sub(latest(r.Born, c.held.due))-r.Gap-frame-c.transit-heldUp, 0)
 		return
 	}
 	// The last frame is sent a frame before the period is over. Until a group has been delivered, only the gap tells how long that is.
@@ -126,7 +132,11 @@ func (s *Splicer) began(c *candidate, g *feed.Copy) (born time.Time, known bool)
 
 // reported returns when c's source begins a group, going by what has come over c itself.
 func (s *Splicer) reported(c *candidate, seq media.Seq) time.Time {
-	return s.edge.Project(dating.Mark{Seq: c.Report.Head, Born: c.Report.Born}, seq)
+	born := s.edge.Project(dating.Mark{Seq: c.Report.Head, Born: c.Report.Born}, seq)
+	if k := c.Clock; k != nil && k.Seq == c.Report.Head {
+		return born.Add(k.LackedSince(seq))
+	}
+	return born
 }
 
 // dueBy returns when a group is usually whole by way of c.
@@ -152,7 +162,7 @@ func (s *Splicer) reachedIn(c *candidate, g *feed.Copy) time.Time {
 		if c.Report.Unstamped { // its first frames may have waited for a batch
 			played = max(played, time.Duration(len(g.Frames)-1)*s.frameTime())
 		}
-		if at := latest(c.Birth(g).Add(played), c.made).Add(s.frameTime() + c.transit); at.Before(c.heard) {
+		if at := latest(c.Birth(g).Add(played), c.held.due).Add(s.frameTime() + c.transit); at.Before(c.heard) {
 			return at
 		}
 	}
