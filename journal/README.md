@@ -732,6 +732,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Half a mesh file is obeyed if it was saved as UTF-16](bugs/half-a-mesh-file-in-utf-16-is-obeyed.md)
 - [Half a mesh file lifts a recent revocation](bugs/half-a-file-lifts-a-recent-revocation.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
+- [A short group misstates a source's time](bugs/short-group-misstates-a-sources-time.md)
 - [Held pictures pass for a silent source](bugs/held-pictures-pass-for-a-silent-source.md)
 - [Hellos that name the mesh darken a relay's viewers](bugs/hellos-that-name-the-mesh-darken-a-relay.md)
 - [Hiccups of its links make an empty relay refuse every newcomer as "full"](bugs/link-hiccups-keep-newcomers-out.md)

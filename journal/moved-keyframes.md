@@ -23,7 +23,7 @@ The last had been [tried and undone](bugs/keyframe-forced-late-costs-a-group-of-
 
 - A keyframe up to 0.36 s into a group makes it run on. A later one ends it. I began with half a group, but HLS splits a segment of over 2.5 s, and a player's margin must also cover 0.5 s of skew.
 - Only the boundary shows whether a keyframe restarted the interval, so the pictures from it are held until then. The result depends on the feed alone, and a pair agrees.
-- A hold looks like a stall, so the cutter learns. After a restart and no scene cut it cuts at once. After two scene cuts and no restart it holds only in a group's last 0.2 s, or at a cue. A feed that has had both is always held.
+- A hold delays early frames, so the cutter learns. After a restart and no scene cut it cuts at once. After two scene cuts and no restart it holds only in a group's last 0.2 s, or at a cue. A feed that has had both is always held.
 - Sound keeps the old boundary, and takes up the next. It may be ahead of its picture or behind, so any other rule would part two encoders.
 - A keyframe that is put off is awaited for up to 0.75 of a group. That needs the next picture's kind, which the readers of MPEG-TS and RTMP know when they emit a picture. Waiting for it always would delay every group by a frame.
 
@@ -33,7 +33,7 @@ The last had been [tried and undone](bugs/keyframe-forced-late-costs-a-group-of-
 |---|---|
 | Short groups were dropped as stale | Publisher, ingress and edge all dated a group one period before the next. They now go by the timestamps. In 9 of 40 random stories it still happened, as a short group's end is overtaken by the next group and has no report. |
 | A long group cost a pair 0.44 s of its budget for good | It counted as a slip of the live edge. |
-| On real processes, 7 of 12 pairs changed source at their first break | Both sources were silent, and the nearer one came back first. An edge now gives its usual grace if the rival held back too. |
+| On real processes, 7 of 12 pairs changed source at their first break | Both sources were silent, and the nearer one came back first. A publisher now [says that it holds](bugs/held-pictures-pass-for-a-silent-source.md). |
 | A receiver that joined a loop of 3 s was dark for 15 s | Its short groups contradicted the declared period, and it had numbered the groups that it held by a grid from after a move. |
 | A loop of 2.4 s ended the publisher after 2 minutes | The check for input that comes too fast counted groups. |
 | Cutting at once lost sound in feeds with a keyframe a second | It took their regular keyframes for restarts. |
@@ -61,7 +61,6 @@ In virtual time, `TestRandomBreaks` and `TestRandomLoops` passed 100 seeds each.
 - Marks can be 4 s old. Where keyframes move more often than that, a receiver that joins may be one number low for some seconds.
 - A hold freezes viewers of early frames for up to 1.7 s, at a feed's first restart and its first two scene cuts.
 - A [standby with other keyframes](bugs/drift-leaves-a-standby-on-another-clock-late.md) has to follow the drift too.
-- A hold can still make an edge change path or source, with nothing lost. That was 2 of 12 pairs on real processes, and none of six runs of twelve breaks once an edge waited for a rival to have more frames.
 - After many long groups in a row, a pair's groups are dated about 0.2 s too old.
 - A publisher from before cuts such a feed differently. When one was stopped between breaks that came every few seconds, its sound's dates were a second early, and library viewers lost 6 s of sound while those still counted.
 - After ffmpeg's MP4 has hidden a step back, early frames wait up to 0.9 s, where they waited 0.1 s and pictures were lost.

@@ -70,7 +70,6 @@ func TestATakenSourceThatReturnsWithAnotherCountIsPlayed(t *testing.T) {
 			if !strings.HasSuffix(viewer.sources(), "main") {
 				t.Errorf("after its death, the viewer has seen %q", viewer.sources())
 			}
-			t.Log(viewer.signals, viewer.longestGap())
 		})
 	}
 }

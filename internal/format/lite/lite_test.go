@@ -61,6 +61,7 @@ var vectors = []struct {
 	{lite.V05, replyCodec, "000105", lite.Reply{Kind: lite.ReplyStart, Group: 5}},
 	{lite.V05, replyCodec, "010106", lite.Reply{Kind: lite.ReplyEnd, Group: 6}},
 	{lite.V05, replyCodec, "0203010202", lite.Reply{Kind: lite.ReplyDrop, Group: 1, Last: 2, Code: lite.CodeStale}},
+	{lite.V05, replyCodec, "03030543e8", lite.Reply{Kind: lite.ReplyHeld, Group: 5, Reach: time.Millisecond}},
 	{lite.V04, replyCodec, "00050100000000", lite.Reply{Kind: lite.ReplyOK, Terms: lite.Terms{Priority: 1}}},
 	{lite.V04, replyCodec, "0103010202", lite.Reply{Kind: lite.ReplyDrop, Group: 1, Last: 2, Code: lite.CodeStale}},
 	{lite.V05, frameCodec, "03026869", media.Frame(media.AppendFrame(nil, -2, []byte("hi")))},

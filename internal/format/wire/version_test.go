@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"testing"
+	"time"
 )
 
 func TestAPeerOfVersion6IsSentNoProcess(t *testing.T) {
@@ -20,5 +21,14 @@ func TestAPeerOfVersion6IsNotToldOfAnOwnClock(t *testing.T) {
 	stated.Feed.OwnClock = true
 	if !bytes.Equal(encode(ForVersion(stated, 6)), encode(plain)) || bytes.Equal(encode(ForVersion(stated, 7)), encode(plain)) {
 		t.Error("only version 7 is to have the flag")
+	}
+}
+
+func TestAPeerOfVersion6IsNotToldOfHeldFrames(t *testing.T) {
+	plain := Progress{ID: 3, Report: Report{State: Live, Head: 9}}
+	stated := plain
+	stated.Held = time.Second
+	if !bytes.Equal(encode(ForVersion(stated, 6)), encode(plain)) || bytes.Equal(encode(ForVersion(stated, 7)), encode(plain)) {
+		t.Error("only version 7 is to hear of them")
 	}
 }
