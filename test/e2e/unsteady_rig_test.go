@@ -11,6 +11,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // A playout sends ffmpeg's MPEG-TS to some receivers. It can splice the timestamps, and knows each picture that it has sent.
@@ -85,6 +86,13 @@ func (p *playout) send(datagram []byte) {
 
 // lastPicture returns the place in the programme of the picture that some MP4 ends with.
 func (p *playout) lastPicture(mp4 []byte) (n int) {
-	p.with(func() { n, _ = slices.BinarySearch(p.pictures, bytes.Index(p.video, mp4[len(mp4)-64:])) })
+	mp4 = bytes.TrimSuffix(mp4, fmp4.WithDoubt(nil)) // as after a restart that has cut a picture
+	p.with(func() {
+		at := bytes.Index(p.video, mp4[len(mp4)-64:])
+		if at < 0 {
+			p.o.t.Errorf("a picture came that was never sent, and ends in %q", mp4[len(mp4)-64:])
+		}
+		n, _ = slices.BinarySearch(p.pictures, at)
+	})
 	return n
 }
