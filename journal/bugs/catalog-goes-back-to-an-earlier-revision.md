@@ -21,4 +21,4 @@ A relay may go over to a standby whose catalog says the same as its stale one, a
 
 **Cost.** About ten bytes in each report of a state track, and twenty in its notice.
 
-**Still open.** The simulator's sources state no process, and its sweeps with mixed sources still find a state that goes back or lags between two sources, in about one seed of 2,000. Each that was compared fails on c47ae07b too. `open_state_test.go` in `check/sim` has two, marked as expected to fail. No fix was tried.
+**Still open.** The simulator's sources state no process, and its sweeps with mixed sources still find a state that goes back or lags between two sources, in about one seed of 2,000. Each that was compared fails on c47ae07b too. `state_between_sources_test.go` in `check/sim` has two, marked as expected to fail. No fix was tried.

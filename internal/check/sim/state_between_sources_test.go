@@ -1,13 +1,8 @@
 package sim
 
-import (
-	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
-)
+import "testing"
 
 func TestStateDoesNotGoBackWhenBothSourcesAreCutOffInTurn(t *testing.T) {
-	knownbug.Always(t, `state goes back`)
 	pass(t, `
 events: true
 mesh:
@@ -33,7 +28,6 @@ faults:
 }
 
 func TestStateIsAsNewAsThePicturesWhenOnlyALateSourceIsLeft(t *testing.T) {
-	knownbug.Always(t, `state stuck`)
 	pass(t, `
 events: true
 mesh:
