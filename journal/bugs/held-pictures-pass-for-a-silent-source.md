@@ -17,6 +17,8 @@ So a hold is no trouble and starts no race, and a source that stalls in one is n
 | Say once until when the hold lasts | Reasoned. A stall in a hold would go unseen for up to 1.7 s. |
 | **Say so for each picture** | That test failed none of 100 runs, with the first two options' rules deleted. |
 
+One part of the second option stays: a standby counts as flowing only while it carries. I deleted that too, and `TestTwoOverfullPathsDoNotTakeTurns` then failed on 11 seeds of 20, against none with it.
+
 A stricter test then counted the edge's requests to standbys, and found two more faults. Both took a short group for one of usual length:
 
 - The edge dated it a period before the next, so it seemed nearly stale at once. That cost a second copy.

@@ -1,0 +1,31 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+)
+
+// A viewer who moves between two edges would otherwise go back and forth between the sources.
+func TestAnEdgeThatHasOnlyChangedPathFailsBackWithItsNeighbour(t *testing.T) {
+	m := newMesh(t, "edge", "other", "in1", "in2")
+	for _, link := range [][2]string{{"edge", "in1"}, {"edge", "other"}, {"other", "in1"}, {"edge", "in2"}, {"other", "in2"}} {
+		m.link(link[0], link[1])
+	}
+	m.run(22 * time.Second)
+	main := m.encodeNews("in1", "main", 0)
+	m.encodeNews("in2", "backup", 100)
+	m.run(5 * time.Second)
+	here, there := m.watch("edge", "news", "video"), m.watch("other", "news", "video")
+	for range 3 {
+		m.run(60500 * time.Millisecond)
+		m.unlink("edge", "in1")
+		m.run(5500 * time.Millisecond)
+		m.link("edge", "in1")
+	}
+	here.mustSee(2*time.Minute, "main")
+	main.leave(false)
+	m.run(2 * time.Second)
+	m.encodeNews("in1", "main", 0)
+	there.mustSee(16*time.Second, "main backup main")
+	here.mustSee(0, "main backup main")
+}
