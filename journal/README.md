@@ -453,7 +453,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A short pause of the relay is blamed on the viewer's line](bugs/relays-pause-is-blamed-on-the-line.md)
 - [A short second group of a source without timestamps passes, though the standby has all of it](bugs/short-second-group-without-timestamps-passes.md)
 - [A sign of life follows a request's signal](bugs/sign-of-life-follows-a-signal.md)
-- [A site's edges fail back 16 s apart (not reproduced)](bugs/edges-fail-back-apart.md)
+- [A site's edges fail back 16 s apart](bugs/edges-fail-back-apart.md)
 - [A slow host gives stock viewers stale groups](bugs/slow-host-gives-stock-viewers-stale-groups.md)
 - [A slow relay is left late, and the leaving fills its port](bugs/slow-relay-is-left-late-and-loudly.md)
 - [A slow source is left late after a link was narrow](bugs/slow-source-is-left-late-after-a-link-was-narrow.md)
@@ -733,6 +733,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Half a mesh file lifts a recent revocation](bugs/half-a-file-lifts-a-recent-revocation.md)
 - [Half hellos keep everybody off QUIC](bugs/half-hellos-keep-everybody-off-quic.md)
 - [A short group misstates a source's time](bugs/short-group-misstates-a-sources-time.md)
+- [A receiver with late input passes for a restarted encoder](bugs/late-receiver-passes-for-a-restarted-encoder.md)
 - [Held pictures pass for a silent source](bugs/held-pictures-pass-for-a-silent-source.md)
 - [Hellos that name the mesh darken a relay's viewers](bugs/hellos-that-name-the-mesh-darken-a-relay.md)
 - [Hiccups of its links make an empty relay refuse every newcomer as "full"](bugs/link-hiccups-keep-newcomers-out.md)

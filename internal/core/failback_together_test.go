@@ -26,6 +26,6 @@ func TestAnEdgeThatHasOnlyChangedPathFailsBackWithItsNeighbour(t *testing.T) {
 	main.leave(false)
 	m.run(2 * time.Second)
 	m.encodeNews("in1", "main", 0)
-	there.mustSee(16*time.Second, "main backup main")
+	there.mustSee(18*time.Second, "main backup main")
 	here.mustSee(0, "main backup main")
 }

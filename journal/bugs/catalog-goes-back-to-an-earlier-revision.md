@@ -21,4 +21,9 @@ A relay may go over to a standby whose catalog says the same as its stale one, a
 
 **Cost.** About ten bytes in each report of a state track, and twenty in its notice.
 
-**Still open.** The simulator's sources state no process, and its sweeps with mixed sources still find a state that goes back or lags between two sources, in about one seed of 2,000. Each that was compared fails on c47ae07b too. `state_between_sources_test.go` in `check/sim` has two, marked as expected to fail. No fix was tried.
+**Between two sources** the simulator's sweeps found a state that went back, in about one seed of 2,000. Two were traced, and are now `state_between_sources_test.go` in `check/sim`. Both misread how far one source's media leads the other's.
+
+- A source had renumbered, and so seemed months ahead. When both were cut off, its older state counted as having stood for longer. Counts that are far apart now show no lead.
+- A source was 7.6 s late, and its ingress had called it live again. When its partner died, viewers got its score from 7 s before. Its state now waits until it has come to the time of the last change, or supplies pictures.
+
+400 seeds with events and mixed sources pass before and after. That is too few to show that no other cause is left.

@@ -1,8 +1,19 @@
-# A site's edges fail back 16 s apart (not reproduced)
+# A site's edges fail back 16 s apart
 
 **Found by** [the check of the promises from outside](../independent-check.md), once. Four viewers changed source four times in 12 s after an edge's crash. Nothing was skipped.
 
-**Likely cause.** Each edge fails back by itself, and its hold doubles with each failure that it has seen. One that restarts has seen none. A viewer who moves between edges meanwhile gets each one's source.
+Seed 92006 of [a later check](../broadcast-check.md) showed it again, in both runs. Two edges left a source together, and failed back 18 s apart. A viewer who was handed from the first to the second changed source three times.
 
-**Tried.** In `bench/world`, a site of four edges had its main sources stall for 3 s, and two edges then crashed and restarted during the hold. The others failed back within 2 s of each other, and every promise held.
-No fix was built. Edges would have to pass on their conclusions, which once let one edge's trouble move the whole mesh.
+**Cause.** Each edge fails back by itself, and its hold doubles with each failure that it has seen of that route. The second edge had also lost its path, which another path had mended with no change of source.
+
+**Fix.** Such a failure lengthens only the wait to return to that path from another to the same source. That seed was then clean, in one run.
+
+**Test.** `TestAnEdgeThatHasOnlyChangedPathFailsBackWithItsNeighbour` in `internal/core`.
+
+**Still open.** Two edges that have seen the source itself fail a different number of times, as when one has restarted, still fail back apart. In `bench/world`, two edges of four restarted during a hold, and every promise held.
+
+| Option, not built | Why not |
+|---|---|
+| Edges pass on that they have failed back | That is a conclusion, and such word once let one edge's trouble move the whole mesh. |
+| Only routing's count of a source's flaps sets the hold | It is the same everywhere, but misses stalls that only an edge sees. |
+| A library declines a planned move to an edge with another source | It learns the source only from that edge's first group, and a drain can't wait. |

@@ -37,7 +37,7 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 	onTheClock := (l.steps.reached() - partner.Reached).Abs() <= estimateError
 	restarted := l.afresh && l.countsFromStart() || l.openedOtherwise(partner, same)
 	if own := partner.Own; own != nil && (!l.released || own.Rank.OlderCount(l.rank)) {
-		restarted = restarted || !l.continues(*own) || (own.Shift-partner.Shift).Abs() > rounding
+		restarted = restarted || !l.continues(*own) && !l.trails(partner, *own) || (own.Shift-partner.Shift).Abs() > rounding
 	}
 	switch {
 	case ahead.Abs() <= estimateError && !l.beganApart(partner, same) && (same.wraps == 0 || !l.afresh || !l.countsFromStart()):
@@ -48,6 +48,12 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 		return l.fallIn(partner), true
 	}
 	return l.offset, false // a partner that states no rank would not hold its own against an estimate
+}
+
+// trails reports whether the input may be a partner's feed that comes late: it goes on from where this source stopped, with that one's keyframes.
+func (l *timeline) trails(partner, past client.Timeline) bool {
+	same, ahead := l.match(partner)
+	return ahead < 0 && past.Last != 0 && *l.first+same.total() > past.Last && !l.offBeat(partner, same)
 }
 
 // predatesStep reports whether a partner's word is for a picture from before a step that this source has had while it waited.
