@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // A stoppage stops a receiver, and returns what starts it again.
@@ -49,9 +47,6 @@ func TestAViewerWhoComesInAnOutageStartsOnTheTakenSource(t *testing.T) {
 			for _, c := range []struct{ dark, early time.Duration }{{5200 * ms, 1500 * ms}, {8 * s, 4 * s}, {8700 * ms, 100 * ms}, {9500 * ms, -200 * ms}, {9500 * ms, -700 * ms}, {7700 * ms, -2100 * ms}, {7700 * ms, -1900 * ms}} {
 				t.Run(fmt.Sprint(name, skew, c.dark, c.early), func(t *testing.T) {
 					t.Parallel()
-					if name == "kill" && skew == 400*ms && c.early == -2100*ms { // the other source's first word comes as a running one's would
-						knownbug.Always(t, "came from main")
-					}
 					onAir(t, pal, usualStart, func(st *station) {
 						st.main.skew, st.backup.skew = max(-skew, 0), max(skew, 0)
 						st.coldEdge()

@@ -106,7 +106,7 @@ func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
 	return taken.opened().Before(by) && !taken.queues() && !s.passed(now, by.Add(s.edge.LikelyPeriod()+lateAllowance))
 }
 
-// opens reports whether c's source has begun to send while viewers had nothing. A new track's first word of a source doesn't show that.
+// opens reports whether c's source has begun to send while viewers had nothing. A new track goes by its ingress's word.
 func (s *Splicer) opens(c *candidate) bool {
 	switch {
 	case c.Clock == nil:
@@ -114,7 +114,7 @@ func (s *Splicer) opens(c *candidate) bool {
 	case s.output.Started:
 		return !c.opened().Before(s.output.At)
 	}
-	return c.opened().After(c.Clock.Appeared) || c.Clock.Appeared.Sub(s.created) > answerWithin
+	return c.Report.Opening || c.opened().After(c.Clock.Appeared) || c.Clock.Appeared.Sub(s.created) > answerWithin
 }
 
 // opened returns when c's source last began to send, on a new connection or after a stall. It needs a Clock.

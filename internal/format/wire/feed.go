@@ -140,6 +140,8 @@ type Report struct {
 	Process uint64
 	// Held is how long after Head's first frame lies the latest that the source has made, and held back. Whole ms. Not in version 6.
 	Held time.Duration
+	// Opening says that Head is the first or second group of this Life. Not in version 6.
+	Opening bool
 }
 
 // Length is how much a source sent of one group. The zero value is none.

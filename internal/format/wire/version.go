@@ -15,8 +15,8 @@ func ForVersion(m Message, version uint64) Message {
 	if a, ok := m.(Advert); ok && version < 7 && len(a.Data) > 0 && a.Data[0] >= FirstItemOf7 {
 		return nil
 	}
-	if p, ok := m.(Progress); ok && version < 7 && (p.Process != 0 || p.Feed.OwnClock || p.Held != 0) {
-		p.Process, p.Feed.OwnClock, p.Held = 0, false, 0
+	if p, ok := m.(Progress); ok && version < 7 && (p.Process != 0 || p.Feed.OwnClock || p.Held != 0 || p.Opening) {
+		p.Process, p.Feed.OwnClock, p.Held, p.Opening = 0, false, 0, false
 		return p
 	}
 	return m
