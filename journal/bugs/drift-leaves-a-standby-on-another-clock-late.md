@@ -10,4 +10,6 @@
 
 **Test.** `TestAStandbyOnAnotherClockKeepsUpWithNumbersThatDrift` in `test/feeds`.
 
-**Still open.** Word of a move takes up to 4 s, so a failover to another feed just after one can take 5 s. Where the programme's groups run long, it is the one that leaves out a number.
+**Still open.** Word of a move takes up to 4 s, so a failover to another feed just after one can take 5 s.
+Word within 0.2 s was tried, by hurrying the record and telling publishers at every look. In 16 stories the first whole group of the bars ended 1.9 to 4.9 s after the death either way, and only one story gained, from 3.9 to 1.9 s.
+The standby can leave out a number only at its next keyframe, and with no move at all that time is 2.2 to 3 s. So it was not adopted. Where the programme's groups run long, it is the one that leaves out a number.

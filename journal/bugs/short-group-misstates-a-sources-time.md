@@ -9,4 +9,7 @@ So after a short group the count was of that group and the timestamp of the next
 
 **Fix.** Both are of the same group.
 
+**Why it came and went.** `test/feeds` runs in virtual time, but goroutines that are ready at one instant run in any order. Go also randomizes `select` and maps, with no seed that a test can set, so these stories can't be made to repeat.
+Here the order of two links' return decided which record the standby heard first. A story that fails now and then has shown a real race each time, so hunt with `-count`, and then test the fact itself.
+
 **Test.** `TestTheMeshKnowsAPartnersTimeAmongShortGroups` in `test/feeds` fails every time without it.

@@ -22,16 +22,20 @@ That still left out a track that had delivered nothing, and library viewers move
 The rule now holds at a start too, for a source that the track has seen begin. One that was running all along does not give way, so a joiner beside a stalled taken source starts at once.
 A paused publisher's backlog can come before its report, and that counts as beginning as well.
 
-A stock source that returned with other group numbers was `misaligned`, taken or not, and so never played. Once it has kept its own time for 6 s, its count is now the channel's, and viewers get `renumbered`. Our publishers agree on one count sooner than that.
-
-- Lower numbers may only be those of a source that resumes where it stopped, which is stale. So they must start from nothing, or lie 30 groups below the last that it supplied.
-- An edge that never heard it follows once another has called the partner's count astray. Without that, two edges would each keep a count.
-- My first version renumbered in the middle of a step. Every count was aligned for that moment, so the track began on the partner's cached group again, at every step.
-- The cost is that of any misaligned pair: if the taken source dies again, viewers wait 6 s and are renumbered back.
+A track that started within 0.35 s of a restarted source's first group could not tell it from one that was running. The ingress now says so (`wire.Report.Opening`), for a life's first two groups.
+A joiner in those seconds waits up to 0.65 s for a taken source that stays away.
 
 **Still open.**
 
-- A track that starts within 0.35 s of a restarted source's first group, or after it, can't tell it from one that was running. If the taken source has yet to send, the viewer gets about two groups of the other. Waiting in every such case would delay viewers who move because the taken source's relay has died.
 - Two encoders that each count from their own start, and restart within 0.5 s, pass for one feed. Their shifts can be 0.5 s apart, and the one that gives way holds back a group. If that is the taken one, viewers get about two groups of the other. It showed in two of four such restarts on real processes. The edge is right to fail over, so the cure lies with the publisher.
+- A stock source that returns with other group numbers than its partner's is `misaligned`, taken or not. See below.
+
+**Going over to the taken source's count** was built, as [a patch](../taken-count.patch), and is not adopted. Once that source has kept its own time for 6 s, viewers get `renumbered` and its groups. That worked for counts 50 and 900 groups behind, and 10 and 900 ahead, at three edges.
+
+- It ends the subscriptions of stock viewers who are playing a healthy source. The simulator's judge calls that a breach of P4, so `TestSeedsInWhichATakeWasUndone` fails. The take and that promise can't both be kept.
+- If the taken source dies again, viewers are dark for 6 s, and are renumbered back.
+- Lower numbers may only be those of a source that resumes where it stopped, which is stale. So they must start from nothing, or lie 30 groups below the last that it supplied.
+- An edge that never heard it must follow once another has called the partner's count astray, or each would keep its own.
+- To give its groups the partner's numbers would need no signal. But each edge would find the offset by its own arrivals, so two could differ by a group. That was not built.
 
 **Tests.** `TestATakenSourceIsServedAsSoonAsItWorksAfterEachOutage` and `cold_take_test.go` in `test/feeds`, and `take_wait_test.go` and `take_numbers_test.go` in `internal/core`.

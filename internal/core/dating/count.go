@@ -215,13 +215,5 @@ func (e *Edge) Restarted(c *Feed) bool {
 	return (k.recounted || timetable.Young(k.First.Seq, e.LikelyPeriod())) && k.Appeared.After(e.position.At.Add(-e.Period))
 }
 
-// OwnCount reports whether c's numbers are its own, and not those of a source that is merely late: they are ahead, or have
-// begun afresh, or lie far below the highest that its source had reached. An edge that saw none of that goes by one that did.
-func (e *Edge) OwnCount(c *Feed, reached media.Seq) bool {
-	k := c.Clock
-	afresh := k.leeway > 0 || timetable.Young(k.First.Seq, k.own.Period) || k.First.Seq+NearGroups*e.Stride.Step() < reached
-	return !k.hurried && k.slip < WorkingSlack && (afresh || e.active != nil && e.active.Stray() || e.position.Started && k.Seq > e.position.Last.Seq+NearGroups*e.Stride.Step() || k.outvoted)
-}
-
 // Reinstated reports whether k has lately been given back the live edge.
 func (k *Clock) Reinstated(now time.Time) bool { return now.Sub(k.reinstated) < CountLasts }

@@ -49,23 +49,9 @@ func (s *Splicer) awaitsRival(now time.Time, c *candidate) bool {
 		!s.passed(now, c.Clock.Appeared.Add(endedAfter))
 }
 
-// takenCount returns a route to the source that an operator has taken, if that has kept its own time for a while. Its numbers
-// are then the channel's, since the other source may show the wrong thing. Our publishers have settled on one count by then.
-func (s *Splicer) takenCount(now time.Time) *candidate {
-	if !s.take.byOperator || s.isState || s.edge.Events() {
-		return nil
-	}
-	for _, c := range s.candidates {
-		if c.taken() && c.Progressing(now) && c.Report.Steady && now.Sub(latest(c.Clock.Appeared, c.lateAt)) >= takeProved &&
-			c.ownDelay(now) < lateAllowance && (c.Clock == s.take.count || !c.Aligned() && s.edge.OwnCount(c.Feed, s.take.reached)) {
-			return c
-		}
-	}
-	return nil
-}
-
-// renumberMedia starts the track again with c's count.
-func (s *Splicer) renumberMedia(now time.Time, c *candidate) {
+// renumberMedia starts the track again with a new count.
+func (s *Splicer) renumberMedia(now time.Time) {
+	c := s.bestProgressing(now, s.candidates)
 	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.Last.Seq, c.Clock.Seq))
 	s.output, s.resumesAt = output{info: s.output.info}, nil
 	s.edge.Recount(now, c.Feed)

@@ -35,9 +35,6 @@ func (s *Splicer) awaitsOwnCount(now time.Time) bool {
 
 // firstCount returns the route whose numbers a track goes by until it has delivered a group.
 func (s *Splicer) firstCount(now time.Time) *candidate {
-	if c := s.takenCount(now); c != nil {
-		return c
-	}
 	trusted := s.leastAstray(now)
 	best := s.bestProgressing(now, trusted)
 	if best != nil && best.Stray() && s.awaitsOwnCount(now) {

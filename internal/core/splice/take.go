@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/route"
-	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -26,11 +24,9 @@ type take struct {
 	routed     bool   // it is in force, and the source is in the plan
 	byOperator bool
 	tries      int
-	obeyed     bool          // it has supplied a group, and not only from a cache
-	since      time.Time     // from when it has supplied every group; zero if it did not supply the last
-	outage     bool          // no source has supplied the track for a time, since this one last did
-	reached    media.Seq     // the last group that it supplied
-	count      *dating.Clock // its own, to which the track has gone over
+	obeyed     bool      // it has supplied a group, and not only from a cache
+	since      time.Time // from when it has supplied every group; zero if it did not supply the last
+	outage     bool      // no source has supplied the track for a time, since this one last did
 	// trail is what its source is allowed. onAir is that of the last group's source, which keeps it until a planned move.
 	trail, onAir trail
 }
@@ -154,7 +150,6 @@ func (s *Splicer) noteSupply(now time.Time, c *candidate) {
 		k.since, k.outage = time.Time{}, k.outage || s.output.Started && !s.flows(now)
 		return
 	}
-	k.reached = c.Done
 	k.obeyed, k.outage = k.obeyed || c.DoneAt.Sub(c.answeredAt) > gapAllowance, false
 	if k.since = cmp.Or(k.since, now); now.Sub(k.since)+s.edge.Period >= takeProved-lateAllowance {
 		k.tries = 0
