@@ -24,10 +24,10 @@ func TestAPeerOfVersion6IsNotToldOfAnOwnClock(t *testing.T) {
 	}
 }
 
-func TestAPeerOfVersion6IsNotToldOfHeldFrames(t *testing.T) {
+func TestAPeerOfVersion6IsNotToldOfHeldFramesOrAnOpening(t *testing.T) {
 	plain := Progress{ID: 3, Report: Report{State: Live, Head: 9}}
 	stated := plain
-	stated.Held = time.Second
+	stated.Held, stated.Opening = time.Second, true
 	if !bytes.Equal(encode(ForVersion(stated, 6)), encode(plain)) || bytes.Equal(encode(ForVersion(stated, 7)), encode(plain)) {
 		t.Error("only version 7 is to hear of them")
 	}
