@@ -6,7 +6,7 @@ Seed 92006 of [a later check](../broadcast-check.md) showed it again, in both ru
 
 **Cause.** Each edge fails back by itself, and its hold doubles with each failure that it has seen of that route. The second edge had also lost its path, which another path had mended with no change of source.
 
-**Fix.** Such a failure lengthens only the wait to return to that path from another to the same source. That seed was then clean, in one run.
+**Fix.** Such a failure lengthens only the wait to return to that path from another to the same source. That seed then had no such change, in two runs.
 
 **Test.** `TestAnEdgeThatHasOnlyChangedPathFailsBackWithItsNeighbour` in `internal/core`.
 
