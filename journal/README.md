@@ -11,6 +11,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [loop-freedom](loop-freedom.md) | A feed names its whole hop list |
 | [damping](damping.md) | What a flapping source may cost the mesh |
 | [health](health.md) | An ingress always receives its sources, and spreads a record of each |
+| [blank-sources](blank-sources.md) | The publisher judges content by sizes and quantisers, and relays compare the pair |
 | [link-transport](link-transport.md) | Links are TCP with BBR |
 | [link-governor](link-governor.md) | Only a burst that fills a path may say what its rate is |
 | [link-bytes](link-bytes.md), [link-packets](link-packets.md) | How a link spends its bytes and its packets |
