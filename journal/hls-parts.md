@@ -29,20 +29,23 @@ Parts are a view of the same segments, so editions, stand-ins, silence and subti
 | A reload that waits in vain | Answered after 1.2 s, or 0.9 s for a cache | The specification's three target durations: hls.js leaves the relay after 1.6 s |
 | The hold-back behind a cache | 3.2 s, for 1.6 | nginx wakes collapsed requests every 0.5 s, and needs a timeout to leave a silent relay. With that at 2 s Shaka froze in one of four runs, and at 1.3 s it kept 0.6 s. |
 
-## Some durations are stated 3 ms short
+## A player's first playlist states durations 20 µs short
 
 Chromium reports a buffer that ends at 18 s as 17.999999. At a new relay hls.js then takes the segment that it has just played for the one it needs, and waits until that one's parts have left the playlist. It froze for 2.1 s in two of four runs.
 
-| Durations | hls.js at a crash between two groups | Shaka on groups of 0.5 s |
-|---|---|---|
-| True | Froze in 2 of 4 runs | No skip in 4 |
-| 1 ms short | No freeze | Skipped a segment in 6 of 8 |
-| 3 ms short | No freeze in 8 | Skipped in 12 of 12 |
-| **True in a player's first playlist, and 3 ms short after it if the player is steered** | No freeze in 8 | No skip in 8 |
+| Durations | hls.js, at a crash between two groups | Shaka, on groups of 0.5 s | Shaka, on 2 s |
+|---|---|---|---|
+| True | Froze in 2 of 4 runs | No skip in 4 | No skip in 2 |
+| 1 ms short | No freeze | Skipped a segment in 6 of 8 | No skip seen |
+| 3 ms short | No freeze in 8 | Skipped in 12 of 12 | |
+| 3 ms short, but true in the first playlist | No freeze in 8 | No skip in 8 | Lost most pictures, in every run |
+| **20 µs short, only in answers to requests that don't block** | No freeze in 12 | No skip in 4 | No skip in 4 |
 
-I guessed that Shaka wavered at 1 ms, which is its threshold for going by a segment's date, and tried 3 ms. A dump of its index showed the cause. It places its first playlist by the durations and the next by the dates, so one segment is entered twice. When that entry goes, its position is one too far.
+I guessed that Shaka wavered at 1 ms, which is its threshold for going by a segment's date, and tried 3 ms. A dump of its index showed the cause. It places its first playlist by the durations and the next by the dates, so one segment is entered twice, and when that entry goes its position is one too far.
 
-The price is that a duration changes by 3 ms on the first pathway, which hls.js returns to after 5 minutes. Playlists that are not steered are true.
+The fourth row was committed before I had tried Shaka on it with groups of 2 s. Shaka places a hinted part by the durations and the next by the date, and Chromium drops the pictures after such a step until a keyframe. The drills' model reads no dates, and saw nothing.
+
+What works is an error that Shaka can't see and that never adds up. hls.js asks a new relay once without blocking, and keeps that answer's offset when the playlist slides.
 
 ## Two copies of one group
 

@@ -1,4 +1,4 @@
-// Command hls measures the CPU that a server spends on each HLS request. Its clients share out the URLs. See run.sh.
+// Command hls measures the CPU that a server spends on each HLS request, or on each player. Its clients share out the URLs. See run.sh.
 package main
 
 import (
@@ -33,7 +33,11 @@ func main() {
 	lasts := flag.Duration("for", 3*time.Second, "how long to ask")
 	major := flag.Int("http", 1, "the only version of HTTP to offer, 1 or 2")
 	same := flag.Bool("same", false, "every answer must have the bytes of the first, as a segment's do")
-	flag.Parse()
+	players := flag.Int("players", 0, "play the URLs, which are indexes, with so many players")
+	if flag.Parse(); *players > 0 {
+		play(*pid, *players, *lasts, flag.Args())
+		return
+	}
 	var protocols http.Protocols
 	protocols.SetHTTP1(*major == 1)
 	protocols.SetHTTP2(*major == 2)
@@ -43,7 +47,7 @@ func main() {
 		p := &player{url: flag.Arg(i % flag.NArg()), major: *major}
 		p.Transport = &http.Transport{
 			DisableCompression: true, Protocols: &protocols, HTTP2: &http.HTTP2Config{MaxReadFrameSize: 16 << 10},
-			TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, //nolint:gosec // the server is the script's own
+			TLSClientConfig: trusting(),
 		}
 		p.fetch(&first)
 		idle <- p
@@ -67,6 +71,10 @@ func main() {
 	}
 	running.Wait()
 	fmt.Printf("%.1f µs a request, of %d bytes\n", float64((spent(*pid)-before).Microseconds())/float64(requests.Load()), size.Load()/requests.Load())
+}
+
+func trusting() *tls.Config {
+	return &tls.Config{InsecureSkipVerify: true} //nolint:gosec // the server is the script's own
 }
 
 func (p *player) fetch(body *bytes.Buffer) {

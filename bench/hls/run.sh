@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
 # Compares relays with nginx, which serves a copy of the same files: the CPU for each request, on TLS and one core.
 # Each has $CLIENTS connections (500) that offer only HTTP/1.1, and then as many that offer only HTTP/2.
+# With $PLAYERS, so many play each kind of playlist instead, four in five on one channel with tokens, and nginx is the packaged cache.
 # Usage: bench/hls/run.sh HITLESS...   It needs ffmpeg, curl and nginx, and 2 ports for each program from $PORT.
 set -eum
 port=${PORT:-28100} clients=${CLIENTS:-500} dir=$(mktemp -d)
 go build -o "$dir/ask" ./bench/hls
-programs=$(realpath "$@")
+programs=$(realpath "$@") recipe=$PWD/packaging/nginx-hls.conf
 finish() {
   exec 2>/dev/null
   for job in $(jobs -p); do kill -9 -- "-$job" || true; done
@@ -35,6 +36,36 @@ newest() { get "$1" "open/$2.list.m3u8" | tail -n 1; }
 sleep 3
 for server in "${servers[@]}"; do get "${server##* }" open/index.m3u8 >/dev/null; done
 sleep 8
+
+if [ -n "${PLAYERS:-}" ]; then
+  relay=127.0.0.1:${servers[0]##* }
+  {
+    echo "daemon off; master_process off; pid nginx.pid; error_log stderr; events { worker_connections $((8 * PLAYERS)); } http { keepalive_requests 1000000;"
+    echo "ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256; proxy_temp_path $dir;"
+    sed -E "s/lon[12].example.com:4443/$relay/; s/listen 443/listen 127.0.0.1:$port/; s#/etc/nginx/fullchain.pem#$dir/relays/lon/relay.crt#
+      s#/etc/nginx/privkey.pem#$dir/relays/lon/relay.key#; s#/(var/cache|var/log|etc)/nginx#$dir#; s/access_log .*/access_log off;/" "$recipe"
+    echo "}"
+  } >nginx.conf
+  nginx -p "$dir" -c nginx.conf &
+  servers+=("nginx $! $port")
+  sleep 1
+  for _ in $(seq "${RUNS:-3}"); do
+    for kind in ${KINDS:-index low}; do
+      for server in "${servers[@]}"; do
+        read -r name pid at <<<"$server"
+        indexes=()
+        for each in $tokens; do
+          channel=$([ $((${#indexes[@]} % 5)) = 4 ] && echo open || echo tv)
+          indexes+=("https://127.0.0.1:$at/$([ "$name" = nginx ] && echo "$each/hls/$channel/$kind.m3u8" || echo "hls/$channel/$kind.m3u8?jwt=$each")")
+        done
+        printf '%s\t%s\t%s\n' "$kind" "${name##*/}" "$(./ask -pid "$pid" -for "${FOR:-10s}" -players "$PLAYERS" "${indexes[@]}" 2>&1)"
+        [ "$name" = nginx ] || sleep 12 # until the relay has given up their room
+      done
+    done
+  done
+  exit
+fi
+
 mkdir -p hls/open
 for track in video audio; do
   get "${servers[0]##* }" open/$track.list.m3u8 >hls/open/$track.list.m3u8

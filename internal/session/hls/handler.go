@@ -181,9 +181,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	var f file
 	if n.kind == listSuffix {
 		p.language, p.waits = query.Get(languageParam), parseWaiting(query.Get(waitParam))
-		if trim := trimming(query.Get(trimParam)); p.low && (trim == allAlong || trim == atReloads && n.awaited.blocks) {
-			p.trim = allAlong
-		}
+		p.trimmed = p.low && !n.awaited.blocks
 		p.cached = p.low && r.Header.Get(failoverHeader) != ""
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {

@@ -212,7 +212,7 @@ type links struct {
 	language     string // that a playlist was asked for in; see languageParam
 	tokenDropped bool   // the channel is public, so they leave out the one that the player has
 	waits        waiting
-	trim         trimming
+	trimmed      bool   // see trimmedBy
 	low, cached  bool   // playlists list parts, and this one is for a cache
 	lostSound    string // the sound that a picture's playlist stands for; see absentSound
 	variant
@@ -254,7 +254,7 @@ func (l links) list(r rendition) string {
 	if r.joined > 0 {
 		link = withQuery(link, joinedParam, strconv.FormatUint(uint64(r.joined), 10))
 	}
-	return withQuery(withQuery(link, waitParam, string(l.waits)), trimParam, string(l.trim))
+	return withQuery(link, waitParam, string(l.waits))
 }
 
 // init names an initialization segment in one word, which is what a cache set up from packaging/nginx-hls.conf lets through.

@@ -33,17 +33,9 @@ const (
 
 	// longestBlock ends a blocked reload, answered or not, before the 1.6 s after which hls.js leaves the relay.
 	longestBlock = 1200 * time.Millisecond
-)
-
-// trimming is when a steered playlist with parts states each segment's duration trimmedBy short, in trimParam. With true durations,
-// hls.js freezes for 2 s if it changes pathway between two segments. But Shaka skips a segment unless its first playlist has them.
-type trimming string
-
-const (
-	trimParam = "trim"
-	// atReloads is for the pathway that players start on, and allAlong for the others.
-	atReloads, allAlong trimming = "reloads", "always"
-	trimmedBy                    = 3 * time.Millisecond
+	// trimmedBy is taken off each duration in the playlist that a player starts a relay with. hls.js freezes for 2 s if its buffer
+	// ends even 1 µs before the segment that it has played. Shaka loses pictures once durations are 1 ms from the dates in all.
+	trimmedBy = 20 * time.Microsecond
 )
 
 // awaited is what a blocking reload waits for.
@@ -89,6 +81,9 @@ func (w *window) due(now time.Time) (listed int, next time.Time) {
 // lists reports whether a window has what a reload waits for. If not, it returns when to look again.
 func (w *window) lists(a awaited, now time.Time) (ok bool, again time.Time) {
 	const lookEvery = 250 * time.Millisecond // for a gap or a stand-in, which nothing announces
+	if !a.blocks && !w.empty() {             // hls.js keeps the trim only if the playlist slides with its next part
+		a.number, a.part = w.newest().number, 1
+	}
 	if w.empty() || a.number < w.newest().number {
 		return true, now
 	}

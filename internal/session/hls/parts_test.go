@@ -71,13 +71,11 @@ func TestPartsAreListedAtTheirOwnPace(t *testing.T) {
 	})
 }
 
-func TestOnlyASteeredPlayersLaterPlaylistsAreTrimmed(t *testing.T) {
+func TestOnlyAPlayersFirstPlaylistIsTrimmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := pacing("main")
-		ways := links{low: true, folders: "a/ b/"}.pathways()
-		first, second := "&trim="+string(ways[0].trim), "&trim="+string(ways[1].trim)
-		for list, short := range map[string]time.Duration{lowList: 0, blocked(9, 0): 0, lowList + first: 0, blocked(9, 0) + first: trimmedBy, lowList + second: trimmedBy} {
-			equal(t, r.parsed(t, list).Segments[0].Duration.Round(time.Millisecond), period-short)
+		for list, short := range map[string]time.Duration{lowList: trimmedBy, blocked(9, 0): 0} {
+			equal(t, r.parsed(t, list).Segments[0].Duration.Round(time.Microsecond), period-short)
 		}
 	})
 }
@@ -94,7 +92,7 @@ func TestALateGroupCatchesUpAndAnEarlySourceWaitsForItsStandby(t *testing.T) {
 			g, _ := testGroup(10, "main")
 			change(g)
 			r.deliver(g)
-			equal(t, edgeOf(r.parsed(t, lowList)), edge)
+			equal(t, edgeOf(r.parsed(t, blocked(9, 0))), edge)
 		})
 	}
 }

@@ -65,11 +65,7 @@ func (l links) pathways() (all []pathway) {
 	}
 	add := func(waits waiting, folders ...string) {
 		for _, l.folder = range folders {
-			if l.waits = waits; l.low && len(all) == 0 {
-				l.trim = atReloads
-			} else if l.low {
-				l.trim = allAlong
-			}
+			l.waits = waits
 			all = append(all, pathway{strconv.Itoa(len(all)), l})
 		}
 	}
