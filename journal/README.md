@@ -80,6 +80,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [hls-viewers](hls-viewers.md) | A model of hls.js and Shaka for drills, and what it found |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
 | [keeping-admission](keeping-admission.md) | Admission is tested again after it was given |
+| [hls-parts](hls-parts.md) | Whole groups are listed as parts, at their own pace |
 | [hls-periods](hls-periods.md) | A player's playlist after a change of period |
 
 ## Moves between relays
@@ -929,6 +930,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A cache that ignores the query leaks a private channel](bugs/cache-leaks-a-private-channel.md)
 - [An HLS player that joins just after the end gets no picture](bugs/hls-joiner-after-the-end-gets-no-picture.md)
 - [The HLS index understates the bitrate after a still picture](bugs/hls-index-understates-the-bitrate.md)
+- [A player of parts that changes relay can join two copies of a group](bugs/parts-of-two-copies.md)
 - [A publisher's backlog makes HLS dates go back, and Shaka stops](bugs/backlog-makes-hls-dates-go-back.md)
 - [Two relays answer one segment URL with different bytes](bugs/one-segment-url-has-two-sources-bytes.md)
 - [Two relays that saw a source restart number its segments differently](bugs/hls-relays-number-a-restart-differently.md)
