@@ -22,6 +22,7 @@
 14. With that brake, quicker repairs on QUIC, fewer signs of life and spares that follow a planned move: who still freezes in the region? This decides what goes into the run at full size.
 15. Does a site of three relays with full ports keep its promises at real bitrates, on lossy lines? On one machine, all lines share a forwarder that is too slow for that.
 16. Does the last build pass three times of three, and do twelve relays recover from overload? The same machines run the six sweeps.
+17. With [one fixed age](fixed-age.md) and a core for each 1,000 viewers, who still freezes? One machine holds a twelfth of that load. How many of a crashed relay's closes are resets, and how many are dropped?
 
 ## Runs
 
