@@ -43,10 +43,10 @@ So a process also counted as late in each second in which its host withheld a th
 **That alone was too eager.** On a host that withheld 35 to 49%, it voided small drills whose timers were all on time. So the process must now also have been held up for a third of that second, in waits of 50 ms or more.
 The rule is fixed before any further run. The limit of 2% of viewing time stands, a run in which harm was set aside is still inconclusive, and the report prints the skips and freezes with none set aside.
 
-**Not measured.** A signal is no stolen time, so the benchmark can't show this rule's gain. It has only a test with a made-up reading, until the region runs again.
+**Not measured.** A signal is no stolen time, so the benchmark can't show this rule's gain. It has a test with made-up readings. In the [region's](region.md) run AK, with a core for each 1,050 viewers, it and the timers set aside 1.7% of viewing time, mostly for late sources, and one freeze.
 
 Summing the timers' lateness over a second, with no stolen time, was the other way. It was not built: sound load machines run timers 50 to 130 ms late in each aligned burst, so it would also set aside load that the drill itself causes.
 
 ## Before a run
 
-`hitless drill machine` keeps every core busy for 10 s, and fails if the host withheld a sixth of them in any second. Whether that predicts a later stall is not known.
+`hitless drill machine` keeps every core busy for 10 s, and fails if the host withheld a sixth of them in any second. It predicts little: 41 of the 47 load machines that passed it before run AK later lost over a third of their cores for a second, and so did 11 of the 12 relays'.
