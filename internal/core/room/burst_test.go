@@ -11,17 +11,13 @@ func thin(whole time.Duration) room.Price {
 	return room.Price{Period: period, Whole: whole, Size: 40e3, AtEnd: 40e3, Weight: 1}
 }
 
-// seatMovers returns the last one's slot.
-func seatMovers(t *testing.T, r *room.Room, viewers int, p room.Price) (slot time.Duration) {
+func seatMovers(t *testing.T, r *room.Room, viewers int, p room.Price) {
 	t.Helper()
 	for range viewers {
-		seat, ok := r.Admit(new(room.Class), p, true, time.Now())
-		if !ok {
+		if _, ok := r.Admit(new(room.Class), p, true, time.Now()); !ok {
 			t.Fatal("a viewer was refused")
 		}
-		slot = seat.Slot
 	}
-	return slot
 }
 
 func TestThinGroupsAreCutWhenOtherChannelsProlongTheirBurst(t *testing.T) {

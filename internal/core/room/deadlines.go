@@ -1,10 +1,21 @@
 package room
 
 import (
-	"math"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
+)
+
+const (
+	// slotStep is the grain of the deadlines.
+	slotStep = 25 * time.Millisecond
+	// lastSlot is the latest start of a second copy that still meets the default budget.
+	lastSlot = 1600 * time.Millisecond
+	// slack is how much later than usual a second copy may be for the relay's own reasons.
+	slack = 250 * time.Millisecond
+	// ResumeWithin is how long after a fault the relay may end the next group: the 3 s that are
+	// promised, less the way from the source, the last mile, and what a busy relay's timers are late by.
+	ResumeWithin = 2750 * time.Millisecond
 )
 
 // The limits leave second copies lastSlot. A short budget leaves a viewer less, and so does a standby that
@@ -42,11 +53,6 @@ func (r *Room) meetsDeadlines(within time.Duration) bool {
 		}
 	}
 	return true
-}
-
-// makesWay reports whether the copies that one with a Price.Within must go before have the leeway for that.
-func (r *Room) makesWay(p Price) bool {
-	return p.Within == 0 || r.schedule.earliestWith(p.leeway(), demand{r.port().Trusted(), math.Inf(1)}) <= p.latestSlot(false)
 }
 
 // lagWeight is how many times a group's end counts towards a burst that its standby begins late, or 0 if the

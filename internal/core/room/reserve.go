@@ -60,3 +60,6 @@ func (r *Room) drawOnReserve(p Price) {
 		r.pastNeeds[i] += needs
 	}
 }
+
+// SetNeighbours takes the number of relays whose viewers may move here.
+func (r *Room) SetNeighbours(n int) { r.neighbours = n }

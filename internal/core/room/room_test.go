@@ -157,24 +157,6 @@ func TestAGatewayKeepsRoomForItsSiblingsFeeds(t *testing.T) {
 	}
 }
 
-func TestANewcomerTakesTheSlotOfOneWhoHasLeft(t *testing.T) {
-	now := time.Now()
-	r := room.New(hundredViewers, now)
-	seats := fill(r, now, 0)
-	for i, seat := range seats {
-		if start := time.Duration(i) * 20 * ms; seat.Slot > start || seat.Slot < start-26*ms {
-			t.Errorf("viewer %d has slot %v", i, seat.Slot)
-		}
-	}
-	left := seats[len(seats)-1]
-	for i := 10; i < len(seats); i++ {
-		r.Leave(&seats[i])
-	}
-	if next := fill(r, now, 0); next[0].Slot != seats[10].Slot || next[len(next)-1].Slot != left.Slot {
-		t.Errorf("the slots run from %v to %v", next[0].Slot, next[len(next)-1].Slot)
-	}
-}
-
 // A receiver may delay its answer to a lone packet, so that every probe of a thin group is late.
 func TestLateAnswersAloneAreNoFullPort(t *testing.T) {
 	now := time.Now()

@@ -20,6 +20,8 @@ const (
 	channels = 8
 	// noticing is how long a stalled source holds up its group.
 	noticing = 250 * ms
+	// held is how long after its end a library hands a group over.
+	held = room.ResumeWithin - period
 )
 
 // machine is the truth about a relay, which its Room has to find out.
@@ -137,8 +139,10 @@ func (w *world) wake(v *viewer) {
 func (v *viewer) deadline() time.Duration {
 	end := time.Duration(v.group+1) * period
 	switch {
+	case len(v.late) > 0 && v.whole:
+		return end + slices.Min(v.late)/2
 	case len(v.late) > 0:
-		return end + room.Turn(v.seat.Slot, 0, v.whole)
+		return end + held
 	case v.mover:
 		return 0
 	}
@@ -176,7 +180,7 @@ func (w *world) serve(v *viewer) {
 	if v.sent += n; v.sent == batches {
 		late := v.arrived - end
 		if !v.whole && len(v.late) > 0 {
-			late = max(late, room.Hold(v.seat.Slot, 0, period))
+			late = max(late, held)
 		}
 		if len(v.late) == 0 {
 			w.joiners--

@@ -43,9 +43,8 @@ func (c *Contract) OwedSignal() bool { return !c.Notices && !c.State }
 
 // Seat is what admission has decided.
 type Seat struct {
-	Slot      time.Duration // see room.Seat
-	SentAhead bool          // its groups go ahead, and are large enough for their ends to be worth a write of their own
-	Unbatched bool          // each group is one write
+	SentAhead bool // its groups go ahead, and are large enough for their ends to be worth a write of their own
+	Unbatched bool // each group is one write
 }
 
 // Cursor is how far a viewer has got in a track. Its exported fields may be set between calls.
@@ -74,8 +73,6 @@ type Cursor struct {
 	failures int           // groups given up since one was finished
 
 	shortestWait time.Duration // for a turn, from when a group is usually whole
-	pacedBy      string        // the source of the first group whose end was held,
-	paceLag      time.Duration // and its media.Group.Lag
 	narrowness   narrowness
 	preparedFor  time.Time // when the group is due for which the line has had so many preparations
 	preparations int8

@@ -8,7 +8,7 @@ import (
 )
 
 // A library that does not hold groups itself sets its player's clock by their ends. So the relay keeps each
-// end back for about the time that a second copy would need. See journal/fixed-age.md.
+// end back until about the age at which later ones hand it over. See journal/one-queue.md.
 
 const (
 	// leastHold is the shortest hold that is worth a write of its own.
@@ -35,17 +35,16 @@ func (t *Turn) endTime() time.Time {
 	return later(t.now, earlier(end, t.deadline(p.Born).Add(-endMargin)))
 }
 
-// hold is room.Hold, and more while a source is on the air that leads the one which set the player's pace. The failback would take that from its margin.
+// usualHold is as long as the promise to resume allows. One end is held at a time.
+func usualHold(period time.Duration) time.Duration {
+	return max(min(room.ResumeWithin-period, period*9/10), 0)
+}
+
+// hold is the same at any load, unless a mover is used to less. It is longer if the line alone takes longer: whole delivery would be no sooner.
 func (t *Turn) hold() time.Duration {
-	v, g := &t.View, t.Parcel.Group
-	hold := room.Hold(t.Slot, t.lineTime(v), v.Period)
-	if t.pacedBy == "" || t.pacedBy == g.Source {
-		if v.FailedAt.IsZero() {
-			t.pacedBy, t.paceLag = g.Source, min(g.Lag, media.MaxSkew)
-		}
-		return hold
-	}
-	return max(hold, min(hold+t.paceLag-g.Lag, room.ResumeWithin-v.Period, v.Period*9/10))
+	const slack = 250 * time.Millisecond // what a player's margin leaves for a quick line
+	v, line := &t.View, t.lineTime(&t.View)
+	return max(min(usualHold(v.Period), t.statedWait(v)), min(line, 2*(line-slack), v.Period*9/10))
 }
 
 // outlastsAge reports whether a second copy could come within the budget, and yet too late for the age at which a library hands groups over.

@@ -9,85 +9,93 @@ import (
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
+// Every write has one deadline, and the earliest goes first. See journal/one-queue.md.
+
+// The deadlines of writes that no group's timing decides, from when they are asked for.
 const (
-	// moverLead puts a mover's first group, if that is late already, before any other.
-	moverLead = 2 * time.Second
-	// JoinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
-	JoinPatience = time.Second
-	// batchGrain rounds the turns of batches that are in no hurry, so that many viewers in a row
-	// get the same one, from the core's cache. Fetching it anew was a twelfth of a send.
-	batchGrain = 400 * time.Millisecond
-	// liveLead puts the newest frames of a viewer with a stated buffer before any burst of whole groups, and before
-	// a dead neighbour's movers however long they have waited. Its seat pays for that.
+	// liveLead puts the newest frames of a viewer with a stated buffer before all else. Its seat pays for that.
 	liveLead = moverLead + media.DefaultBudget
+	// moverLead puts a mover's first group, if that is late already, before any other group.
+	moverLead = 2 * time.Second
 	// earlyPatience puts other early frames behind a burst of whole groups, but not behind two.
 	earlyPatience = 800 * time.Millisecond
+	// JoinPatience puts a newcomer, who has no picture to lose, behind whatever is due within it.
+	JoinPatience = time.Second
 	// catchUpPatience puts a backlog, which no seat pays for, behind every live group.
 	catchUpPatience = 4 * time.Second
-	// waitGrain rounds the shortest waits, so that viewers of one track are served together, from the core's cache.
+)
+
+const (
+	// lastTurn is that of the last in a burst which still meets the default budget.
+	lastTurn = 1600 * time.Millisecond
+	// waitGrain rounds the waits that players are used to, so that viewers of one track are served together, from the core's cache.
 	waitGrain = 25 * time.Millisecond
 )
 
-// Urgency returns the deadline of the next turn, in two parts: since when it is owed, and an offset that follows
-// from the viewer's slot and its shortest wait. So a viewer keeps its place as a burst grows, a channel that a failover
-// made late overtakes the rest, and bytes that go ahead take only the time that nobody else wants.
-func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from time.Time, offset time.Duration) {
-	latest, calm := v.Latest(), v.FailedAt.IsZero() && v.Open.CutAt.IsZero()
-	slot := room.Turn(c.Slot, c.lineTime(v), !c.SentAhead)
-	if !c.SentAhead { // a player runs a fixed margin behind the earliest that a group has come
-		if expected, stated := c.ExpectedWait(v); stated { // movers share a few slots, and would take each other's places
-			slot = room.Turn(min(expected, c.shortestWait), c.lineTime(v), true)
-		}
-		slot = min(slot, c.shortestWait)
-	}
-	if offset = slot; c.SentAhead && calm {
-		// A group that no fault has touched may not be skipped, so it goes before the late second copies.
-		offset = min(slot, max(room.ResumeWithin-v.Period, 0))
-	}
+// Urgency returns since when the next turn is owed, and its deadline.
+func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from, by time.Time) {
+	var patience time.Duration
 	switch rest := v.From(c.next); {
 	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
-		return now.Add(catchUpPatience), 0
+		return now.Add(catchUpPatience), now.Add(catchUpPatience)
 	case !c.joined && c.Mover && !c.SentAhead && (c.Holds || c.Terms.Priority != 0) && c.awaited(v):
-		return v.UsuallyWhole, slot
+		return v.UsuallyWhole, c.groupDue(v, v.Latest().Born, v.UsuallyWhole)
 	case !c.joined && c.Mover && !c.Dark:
-		return now, -moverLead
+		patience = -moverLead
 	case !c.joined && !c.State:
-		return now, JoinPatience
-	case c.Buffer > 0 && c.keepsUp(v, now):
-		if !v.Open.CutAt.IsZero() {
-			return now, -moverLead / 2 // a short second copy passes for keeping up, and must not delay a bridge
-		}
-		return now, -liveLead
-	case c.Buffer > 0: // its second copy goes after those of whole groups, since its frames overtake them once it has caught up
-		return now, catchUpPatience
-	case latest == nil, c.State:
-		return now, 0
+		patience = JoinPatience
+	case c.Buffer > 0 && !c.keepsUp(v, now): // its frames overtake whole groups once it has caught up
+		patience = catchUpPatience
+	case c.Buffer > 0 && !v.Open.CutAt.IsZero(): // a short second copy passes for keeping up, and must not delay a bridge
+		patience = -moverLead / 2
+	case c.Buffer > 0:
+		patience = -liveLead
+	case v.Latest() == nil, c.State:
 	case len(rest) > 0:
-		from = v.UsuallyWhole
-	case c.SentAhead && len(v.Open.Batches) > 0 && v.Due.Sub(now) > batchGrain && calm:
-		return v.Due, offset.Truncate(batchGrain)
+		return v.UsuallyWhole, c.groupDue(v, v.Latest().Born, v.UsuallyWhole)
 	case c.Delivery == fanout.Ahead && len(v.Open.Batches) > 0, c.hasOwnBatches(v):
-		from = v.Due
-	case c.Delivery == fanout.Early && !v.FailedAt.IsZero(): // the second copies have no time to spare for these frames
-		return later(now.Add(earlyPatience), v.UsuallyWhole.Add(min(v.Period, usualPeriod))), 0
+		return v.Due, c.groupDue(v, v.Open.Born, v.Due)
 	case c.Delivery == fanout.Early:
-		return now.Add(earlyPatience), 0
-	default:
-		return now, 0
+		if by = now.Add(earlyPatience); !v.FailedAt.IsZero() { // the second copies have no time to spare for these frames
+			by = later(by, v.UsuallyWhole.Add(min(v.Period, usualPeriod)))
+		}
+		return by, by
 	}
-	if v.ResumesWith == lite.At(c.next) {
-		return from, min(slot, v.FailedAt.Add(room.ResumeTurn(slot)).Sub(from))
-	}
-	return from, offset
+	return now, now.Add(patience)
 }
 
-// ExpectedWait is the wait that would bring the latest group as early as a mover says that any has come.
-func (c *Cursor) ExpectedWait(v *fanout.View) (wait time.Duration, stated bool) {
+// groupDue is the deadline for sending a group, or a batch of it, that is usually whole at some time.
+// It is when the player expects the group, or the last moment that keeps a promise, less the line's time.
+func (c *Cursor) groupDue(v *fanout.View, born, whole time.Time) time.Time {
+	const (
+		// secondCopy is how much of its player's margin a group may take that is sent again. An untouched one goes first.
+		secondCopy = 850 * time.Millisecond
+		// resumeTurn is after the last second copy, and before other channels' next groups, which may be a second later.
+		resumeTurn = (lastTurn + usualPeriod) / 2
+	)
+	place := min(c.statedWait(v), c.shortestWait, lastTurn)
+	due := whole.Add(place / 2) // with all of it, every other channel would overtake the end of a burst
+	if c.Holds || c.SentAhead {
+		due = whole.Add(min(usualHold(v.Period), c.statedWait(v)))
+	}
+	last := born.Add(min(c.Terms.MaxLatency, max(media.DefaultBudget, v.Period+lastTurn)) - endMargin)
+	switch failed := later(v.FailedAt, v.Open.CutAt); {
+	case v.ResumesWith == lite.At(c.next):
+		last = earlier(last, v.FailedAt.Add(resumeTurn))
+	case !failed.IsZero() && c.SentAhead:
+		due, last = due.Add(secondCopy), earlier(last, later(whole, failed.Add(room.ResumeWithin)))
+	}
+	// Viewers whose deadlines are alike keep their places, whichever of their channels is a moment earlier.
+	return earlier(due, last.Add(-c.lineTime(v))).Add(place / 16)
+}
+
+// statedWait is how long after it is whole a group comes as early as a mover says that any has. Only libraries that hold no groups say so.
+func (c *Cursor) statedWait(v *fanout.View) time.Duration {
 	age, stated := c.Terms.Pace()
 	if g := v.Latest(); stated && g != nil && c.Notices {
-		return max(g.Born.Add(age).Sub(v.UsuallyWhole), 0).Truncate(waitGrain), true
+		return max(g.Born.Add(age).Sub(v.UsuallyWhole), 0).Truncate(waitGrain)
 	}
-	return 0, false
+	return lastTurn
 }
 
 // awaited reports whether a viewer who has been sent nothing yet asked for the latest group before that had ended.

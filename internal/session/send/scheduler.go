@@ -18,9 +18,6 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// saturatedAfter is how long the runners must have had no rest for the cores to count as short.
 	saturatedAfter = 100 * time.Millisecond
-	// Once a burst has taken behindAfter, stock viewers of thin groups wait stockHaste times less. They can't
-	// leave, their ends wait to be confirmed, and they cost the rest little.
-	behindAfter, stockHaste = 500 * time.Millisecond, 8
 	// shortestBurst is the least time for which turns must have been waiting to count as a burst.
 	shortestBurst = 25 * time.Millisecond
 	// pausedAfter is how late a runner must be to show that the process wasn't running.
@@ -71,14 +68,10 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 	if s.waiting() == 0 {
 		s.expected, s.caughtUp, s.burst = now, now, 0
 	}
-	behind := time.Duration(s.longest.Load()) > behindAfter
 	for _, sub := range subs {
-		from, offset := sub.cursor.Urgency(v, now)
-		if c := &sub.cursor; behind && !c.Notices && !c.Joining() && sub.track.Size() <= fanout.SmallGroup {
-			offset /= stockHaste
-		}
-		if sub.seat.Overtakes = s.overtakes(sub.cursor.Joining() && offset == cursor.JoinPatience); sub.seat.Overtakes {
-			offset = cursor.JoinPatience / 4
+		from, by := sub.cursor.Urgency(v, now)
+		if sub.seat.Overtakes = s.overtakes(sub.cursor.Joining() && by.Sub(now) == cursor.JoinPatience); sub.seat.Overtakes {
+			by = now.Add(cursor.JoinPatience / 4)
 		}
 		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
 		sub.earlyCopy = sub.cursor.EarlyCopy(v)
@@ -86,7 +79,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		if sub.cursor.Line.Revocable {
 			q = &s.quic
 		}
-		*q = append(*q, waiter{from.Sub(s.started) + offset, sub.peer.rank, sub}) // heap.Push would allocate
+		*q = append(*q, waiter{by.Sub(s.started), sub.peer.rank, sub}) // heap.Push would allocate
 		heap.Fix(q, len(*q)-1)
 	}
 	s.addRunners(s.waiting())

@@ -82,17 +82,13 @@ func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
 	firstAsked := cmp.Or(s.firstAsked, time.Now())
 	if s.delivery != fanout.Early {
 		s.seat.PriceBudget(s.cursor.Terms.MaxLatency)
-		s.seat.Holds = s.cursor.Holds
-	}
-	if wait, stated := s.cursor.ExpectedWait(v); stated {
-		s.seat.Held = max(wait, 1)
 	}
 	patience, asked := s.seat.Ask(v, s.cursor.Terms.Start != 0, s.firstAsked.IsZero() && !s.cursor.HasAGroup(v, time.Now()), firstAsked)
 	if asked {
 		s.firstAsked = firstAsked
 	}
 	if s.seat.Taken() {
-		s.cursor.Seat = cursor.Seat{Slot: s.seat.Slot(), SentAhead: s.seat.SentAhead(), Unbatched: s.seat.Whole()}
+		s.cursor.Seat = cursor.Seat{SentAhead: s.seat.SentAhead(), Unbatched: s.seat.Whole()}
 		s.unbatched.Store(s.seat.Whole())
 	}
 	return patience
