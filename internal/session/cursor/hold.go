@@ -24,7 +24,7 @@ func (t *Turn) endTime() time.Time {
 	if t.Holds && !t.outlastsAge() {
 		return t.now
 	}
-	if t.SentAhead && t.joined && t.Notices && p.Group == v.Latest() {
+	if t.SentAhead && (t.joined || t.resumes()) && t.Notices && p.Group == v.Latest() {
 		end = v.UsuallyWhole.Add(t.hold())
 		if failed := later(v.FailedAt, t.failedAt); !failed.IsZero() {
 			end = earlier(end, failed.Add(room.ResumeWithin))

@@ -39,7 +39,7 @@ func TestAThinGroupsResetGoesWithItsSecondCopy(t *testing.T) {
 }
 
 func TestAMoverWhoseGroupWentAheadIsNotPutLast(t *testing.T) {
-	contract := cursor.Contract{Delivery: fanout.Ahead, Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1)}, Notices: true, Mover: true}
+	contract := cursor.Contract{Delivery: fanout.Ahead, Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period)}, Notices: true, Mover: true}
 	asked := start.Add(2*period - tick)
 	r := run{Cursor: cursor.New(contract, asked, asked), now: asked}
 	r.StartAt(1)
@@ -48,7 +48,7 @@ func TestAMoverWhoseGroupWentAheadIsNotPutLast(t *testing.T) {
 	r.turn(new(cursor.Turn))
 	r.now = asked.Add(tick)
 	r.play()
-	if _, offset := r.Urgency(&r.track, r.now); r.has == 0 || offset != 0 {
-		t.Errorf("after %d frames, the rest is owed %v after the group is whole", r.has, offset)
+	if _, by := r.Urgency(&r.track, r.now); r.has == 0 || by.After(r.now) {
+		t.Errorf("after %d frames, the rest is owed %v after the group is whole", r.has, by.Sub(r.now))
 	}
 }

@@ -76,14 +76,16 @@ func (c *Cursor) groupDue(v *fanout.View, born, whole time.Time) time.Time {
 	place := min(c.statedWait(v), c.shortestWait, lastTurn)
 	due := whole.Add(place / 2) // with all of it, every other channel would overtake the end of a burst
 	if c.Holds || c.SentAhead {
-		due = whole.Add(min(usualHold(v.Period), c.statedWait(v)))
+		due = due.Add(min(usualHold(v.Period), c.statedWait(v)))
 	}
 	last := born.Add(min(c.Terms.MaxLatency, max(media.DefaultBudget, v.Period+lastTurn)) - endMargin)
 	switch failed := later(v.FailedAt, v.Open.CutAt); {
 	case v.ResumesWith == lite.At(c.next):
 		last = earlier(last, v.FailedAt.Add(resumeTurn))
-	case !failed.IsZero() && c.SentAhead:
-		due, last = due.Add(secondCopy), earlier(last, later(whole, failed.Add(room.ResumeWithin)))
+	case !failed.IsZero():
+		if last = earlier(last, later(whole, failed.Add(room.ResumeWithin))); c.SentAhead {
+			due = due.Add(secondCopy)
+		}
 	}
 	// Viewers whose deadlines are alike keep their places, whichever of their channels is a moment earlier.
 	return earlier(due, last.Add(-c.lineTime(v))).Add(place / 16)

@@ -18,9 +18,13 @@ import (
 
 const ms = time.Millisecond
 
-func TestBytesGoAheadAndAnIdleRelayHoldsNoEnd(t *testing.T) {
+// holding is a library that hands groups over at an age of its own.
+var holding = viewer.Config{Ahead: true, Holds: true}
+
+func TestBytesGoAheadAndOnlyAnOlderLibrarysEndIsHeld(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, c, stock := r.Sink("video"), r.WatchAhead(0, lite.Terms{}), r.Connect(0, false)
+		sink, c, older, stock := r.Sink("video"), r.ConnectAs(0, holding), r.WatchAhead(0, lite.Terms{}), r.Connect(0, false)
+		c.WatchWithNotices(lite.Terms{})
 		stock.Watch("video", lite.Terms{})
 		hubtest.Play(sink, 0, 0)
 		g := hubtest.Open(sink, 1, 7)
@@ -35,6 +39,8 @@ func TestBytesGoAheadAndAnIdleRelayHoldsNoEnd(t *testing.T) {
 		if n := c.Notices(); n[len(n)-1].Kind != lite.NoticeGroup || n[len(n)-1].Period != hubtest.Period {
 			r.Errorf("the last notice is %+v", n[len(n)-1])
 		}
+		hubtest.Sleep(time.Second)
+		older.Expect("0:fin@2s 1:fin@4.8s")
 	})
 }
 
@@ -302,7 +308,7 @@ func TestNobodySkipsOnAFullPortWhereTheStandbyLags(t *testing.T) {
 // A relay that nobody was watching has to fetch a mover's group, so its first batches go ahead though it is overdue.
 func TestAMoversOverdueGroupWaitsForNoRoundTrip(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, c := r.SinkWith("video", hubtest.Period), r.ConnectAs(0, viewer.Config{Ahead: true})
+		sink, c := r.SinkWith("video", hubtest.Period), r.ConnectAs(0, holding)
 		hubtest.Play(sink, 0, 0)
 		g := &media.Group{Seq: 1, Born: time.Now(), Source: "main"}
 		hubtest.Sleep(hubtest.Period + 500*ms)
@@ -320,7 +326,7 @@ func TestAMoversOverdueGroupWaitsForNoRoundTrip(t *testing.T) {
 // The first bytes of a connection are slow. A line that was timed by them would have every end held for long.
 func TestAMoversLineIsNotTimedByItsFirstBatch(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, c := r.SinkWith("video", hubtest.Period), r.ConnectAs(0, viewer.Config{Ahead: true})
+		sink, c := r.SinkWith("video", hubtest.Period), r.ConnectAs(0, holding)
 		r.Connect(0, false).Watch("video", lite.Terms{})
 		hubtest.Play(sink, 0, 0)
 		g := hubtest.Open(sink, 1, hubtest.Frames*3/4)

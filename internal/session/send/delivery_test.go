@@ -153,7 +153,7 @@ func TestBoundedSubscriptionFinishes(t *testing.T) {
 	})
 }
 
-func TestEachViewerKeepsItsSlot(t *testing.T) {
+func TestEachViewerKeepsItsPlaceInTheBurst(t *testing.T) {
 	// The network carries one group in 100 ms.
 	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(20 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")

@@ -44,8 +44,8 @@ func TestOnlyANarrowLineIsSentModestGroupsInBatches(t *testing.T) {
 		narrow, far := r.WatchAhead(3*modest, lite.Terms{}), r.WatchAhead(20*modest, lite.Terms{})
 		far.RoundTrip = 200 * ms
 		playModest(sink, 0)
-		if late := narrow.Lateness(4); len(late) != 6 || slices.Max(late) > 700*ms {
-			r.Errorf("on a line that takes 667 ms for a group, they were late by %v", late)
+		if late := narrow.Lateness(4); len(late) != 6 || slices.Max(late) > 760*ms {
+			r.Errorf("on a line that takes 667 ms for a group, they were late by %v, and are held for 750 ms", late)
 		}
 		for _, g := range narrow.Records(1)[4:] {
 			if g.Writes < 3 || g.Writes > 5 {

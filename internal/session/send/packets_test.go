@@ -90,7 +90,7 @@ func TestARelayThatIsBehindServesStockViewersFirst(t *testing.T) {
 		}
 		play(0, rate)
 		for range viewers {
-			r.Connect(0, false).WatchWithNotices(lite.Terms{})
+			r.ConnectAs(0, holding).WatchWithNotices(lite.Terms{})
 		}
 		stock := r.Connect(0, false)
 		stock.Watch("video", lite.Terms{})

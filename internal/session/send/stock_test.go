@@ -103,7 +103,8 @@ func TestPingsFollowAStockViewersEndThatHasNoTimeToBeLost(t *testing.T) {
 
 func TestAGroupsEndOnTCPExpiresWithItsBudget(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, stock, library := r.Sink("video"), r.Connect(0, false), r.WatchAhead(0, lite.Terms{})
+		sink, stock, library := r.Sink("video"), r.Connect(0, false), r.ConnectAs(0, holding)
+		library.WatchWithNotices(lite.Terms{})
 		stock.Watch("video", lite.Terms{})
 		const stale = hubtest.Period + 4*time.Second
 		if hubtest.Play(sink, 0, 1); stock.Expiry != stale-25*time.Millisecond || library.Expiry != stale+150*time.Millisecond {
