@@ -27,6 +27,21 @@ func (r *Room) Send(w Write, offered bool) (egress.Probe, bool) {
 	return r.port().Send(w.Bits, offered, w.Began)
 }
 
+// SendToPlayer books and counts as many of an HLS player's bytes as should go in one turn, and returns that number.
+func (r *Room) SendToPlayer(size int, now time.Time) int {
+	const turn, least = 5 * time.Millisecond, 16 << 10 // a TLS record
+	p := r.port()
+	if pace := p.Pace(); pace > 0 {
+		size = min(size, max(int(pace*turn.Seconds()/8), least))
+	}
+	bits := 8 * float64(size)
+	r.Book(bits, now)
+	r.backlog.send(Write{bits, bits, now})
+	p.Send(bits, false, now)
+	p.Done(bits, now)
+	return size
+}
+
 // Done takes a write, given to Send before, that has returned.
 func (r *Room) Done(w Write, now time.Time) {
 	r.cores.sprint.add(w.Work, w.Began, now)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
@@ -67,23 +66,16 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from, by time.Time) {
 // groupDue is the deadline for sending a group, or a batch of it, that is usually whole at some time.
 // It is when the player expects the group, or the last moment that keeps a promise, less the line's time.
 func (c *Cursor) groupDue(v *fanout.View, born, whole time.Time) time.Time {
-	const (
-		// secondCopy is how much of its player's margin a group may take that is sent again. An untouched one goes first.
-		secondCopy = 850 * time.Millisecond
-		// resumeTurn is after the last second copy, and before other channels' next groups, which may be a second later.
-		resumeTurn = (lastTurn + usualPeriod) / 2
-	)
+	// secondCopy is how much of its player's margin a group may take that is sent again. An untouched one goes first.
+	const secondCopy = 850 * time.Millisecond
 	place := min(c.statedWait(v), c.shortestWait, lastTurn)
 	due := whole.Add(place / 2) // with all of it, every other channel would overtake the end of a burst
 	if c.Holds || c.SentAhead {
 		due = due.Add(min(usualHold(v.Period), c.statedWait(v)))
 	}
 	last := born.Add(min(c.Terms.MaxLatency, max(media.DefaultBudget, v.Period+lastTurn)) - endMargin)
-	switch failed := later(v.FailedAt, v.Open.CutAt); {
-	case v.ResumesWith == lite.At(c.next):
-		last = earlier(last, v.FailedAt.Add(resumeTurn))
-	case !failed.IsZero():
-		if last = earlier(last, later(whole, failed.Add(room.ResumeWithin))); c.SentAhead {
+	if failed := later(v.FailedAt, v.Open.CutAt); !failed.IsZero() {
+		if last = earlier(last, later(whole, failed.Add(room.ResumeWithin-endMargin))); c.SentAhead {
 			due = due.Add(secondCopy)
 		}
 	}

@@ -1,13 +1,15 @@
 package hls
 
 import (
+	"context"
 	"net/http"
 	"time"
 )
 
-// Gate has the relay's room; see admit.Gate.
+// Gate has the relay's room; see viewer.Hub.
 type Gate interface {
 	AdmitPlayer(rate float64) bool
+	PlayersTurn(ctx context.Context, asked time.Time, size int) (granted int)
 	SentToPlayer(bytes int)
 	AwaitedByPlayer(bytes int)
 }

@@ -216,7 +216,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		w.WriteHeader(http.StatusTemporaryRedirect)
 		return nil
 	}
-	if sent := send(w, r, f); sent > 0 {
+	if sent := h.send(w, r, f); sent > 0 {
 		if !f.surplus && n.kind != indexFile { // admit has booked a whole player for an index
 			h.gate.SentToPlayer(sent)
 		}
@@ -239,7 +239,7 @@ var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (M
 
 // send returns the size of the body if all of it went. It ignores Range: a download resumed at another relay could join the
 // halves of two sources' segments.
-func send(w http.ResponseWriter, r *http.Request, f file) (size int) {
+func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int) {
 	if f.etag != "" {
 		w.Header().Set("Accept-Ranges", "none") // not for playlists, for which a ninth field would take a larger map
 		w.Header().Set("ETag", f.etag)
@@ -265,7 +265,7 @@ func send(w http.ResponseWriter, r *http.Request, f file) (size int) {
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	if transport.WriteBody(w, r, f.body) != nil || r.Context().Err() != nil {
+	if h.writePaced(w, r, f, size) != nil || r.Context().Err() != nil {
 		return 0
 	}
 	return size

@@ -22,7 +22,7 @@ const (
 	shortestStint, longestStint = 250 * time.Microsecond, 10 * time.Millisecond
 )
 
-// A job is a subscription's turn, an alarm that is due, or a sign of life.
+// A job is a subscription's turn, a ticket, an alarm that is due, or a sign of life.
 type job interface{ run(scratch *cursor.Turn) }
 
 func (a *alarm) run(*cursor.Turn) { a.ring() }

@@ -1,7 +1,6 @@
 package send
 
 import (
-	"cmp"
 	"container/heap"
 	"math"
 	"sync"
@@ -44,8 +43,9 @@ type scheduler struct {
 	others, mu sync.Mutex
 	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
 	tcp, quic queue
-	runners   int // that wait for a core
-	unpassed  int // waiting turns that no overtaking newcomer has been charged to
+	players   queue // of tickets
+	runners   int   // that wait for a core
+	unpassed  int   // waiting turns that no overtaking newcomer has been charged to
 	resting   []chan struct{}
 	closed    bool
 	alarms    alarms
@@ -79,8 +79,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		if sub.cursor.Line.Revocable {
 			q = &s.quic
 		}
-		*q = append(*q, waiter{by.Sub(s.started), sub.peer.rank, sub}) // heap.Push would allocate
-		heap.Fix(q, len(*q)-1)
+		q.push(waiter{by.Sub(s.started), sub.peer.rank, sub})
 	}
 	s.addRunners(s.waiting())
 }
@@ -115,8 +114,8 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 		if len(q) == 0 {
 			continue
 		}
-		owed := now.Sub(later(q[0].sub.owedFrom, s.resumed))
-		if q[0].sub.cursor.Joining() {
+		owed := now.Sub(later(q[0].sub().owedFrom, s.resumed))
+		if q[0].sub().cursor.Joining() {
 			owed -= cursor.JoinPatience
 		}
 		lag = max(lag, owed)
@@ -134,7 +133,7 @@ func (s *scheduler) take(first bool, waited time.Duration) (j job) {
 	if first {
 		s.runners--
 	}
-	switch more := s.alarms.due(now) || j != nil && s.waiting()+len(s.signs.owed) > 0; {
+	switch more := s.alarms.due(now) || j != nil && s.waiting()+len(s.players)+len(s.signs.owed) > 0; {
 	case more && first:
 		s.addRunners(s.runners + 2)
 	case more:
@@ -156,19 +155,16 @@ func (s *scheduler) next(waited, now time.Duration) job {
 			return sign
 		}
 	}
-	switch sub, coresFree := s.takeTurn(waited); {
-	case sub != nil:
-		s.signs.earn(sub.track.Size())
-		return sub
-	case coresFree:
+	j, coresFree := s.takeTurn(waited)
+	if j == nil && coresFree {
 		return s.pacedSign(now)
 	}
-	return nil
+	return j
 }
 
-// takeTurn returns the next subscription to send, unless there is none or it has to wait.
-func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree bool) {
-	if s.waiting() == 0 {
+// takeTurn returns the next subscription or ticket, unless there is none or it has to wait.
+func (s *scheduler) takeTurn(waited time.Duration) (j job, coresFree bool) {
+	if s.waiting()+len(s.players) == 0 {
 		return nil, true
 	}
 	s.meter.ForSend(func(r *room.Room, now time.Time) {
@@ -176,31 +172,35 @@ func (s *scheduler) takeTurn(waited time.Duration) (sub *Subscription, coresFree
 			s.resumed, s.burst = now, 0
 		}
 		wait := r.Wait(now)
-		if wait == 0 {
-			sub, wait = s.pop(r, waited, now)
-		} else {
+		if wait > 0 {
 			s.caughtUp, coresFree = now, true
+		} else if j = s.popPlayer(r, now); j == nil && s.waiting() > 0 {
+			j, wait = s.pop(r, waited, now)
 		}
 		s.saturated.Store(s.waiting() > 0 && now.Sub(s.caughtUp) > saturatedAfter)
-		if s.expected = now.Add(wait); sub == nil {
+		if s.expected = now.Add(wait); j == nil {
 			s.wakeBy(s.expected.Sub(s.started), now.Sub(s.started))
-			return
-		}
-		// The successor starts before this send does, so the port's time is booked now.
-		sub.packed = sub.nextWrite()
-		sub.prepaid = max(sub.packed, sub.gathered())
-		r.Book(8*float64(sub.prepaid), now)
-		since := later(sub.owedFrom, s.resumed)
-		if sub.waited = max(now.Sub(since), 0); !sub.cursor.Joining() {
-			s.burst = max(s.burst, sub.waited)
-			r.Waited(sub.waited, since, now)
-			s.longest.Store(int64(r.Figures(now).Window))
 		}
 	})
+	return j, coresFree
+}
+
+// begin accounts for a subscription's turn.
+func (s *scheduler) begin(sub *Subscription, r *room.Room, now time.Time) {
+	// The successor starts before this send does, so the port's time is booked now.
+	sub.packed = sub.nextWrite()
+	sub.prepaid = max(sub.packed, sub.gathered())
+	r.Book(8*float64(sub.prepaid), now)
+	since := later(sub.owedFrom, s.resumed)
+	if sub.waited = max(now.Sub(since), 0); !sub.cursor.Joining() {
+		s.burst = max(s.burst, sub.waited)
+		r.Waited(sub.waited, since, now)
+		s.longest.Store(int64(r.Figures(now).Window))
+	}
+	s.signs.earn(sub.track.Size())
 	if s.waiting() == 0 && s.lull != nil && s.burst > max(shortestBurst, time.Duration(s.longest.Load())/2) {
 		s.lull()
 	}
-	return sub, coresFree
 }
 
 // refund gives back the time that was booked for sub's turn, which sent nothing. A runner may be
@@ -218,10 +218,10 @@ func (s *scheduler) refund(sub *Subscription) {
 }
 
 // pop returns the most urgent turn that the cores are ready for, or how long to wait for one.
-func (s *scheduler) pop(r *room.Room, waited time.Duration, now time.Time) (*Subscription, time.Duration) {
+func (s *scheduler) pop(r *room.Room, waited time.Duration, now time.Time) (job, time.Duration) {
 	q := &s.tcp
 	if len(s.quic) > 0 && (len(s.tcp) == 0 || s.quic[0].before(s.tcp[0])) {
-		wait := r.Pack(packing(s.quic[0].sub.nextWrite()), s.runnable, waited, now)
+		wait := r.Pack(packing(s.quic[0].sub().nextWrite()), s.runnable, waited, now)
 		if wait == 0 {
 			q = &s.quic
 		} else if len(s.tcp) == 0 {
@@ -229,6 +229,7 @@ func (s *scheduler) pop(r *room.Room, waited time.Duration, now time.Time) (*Sub
 		}
 	}
 	sub, _ := heap.Pop(q).(*Subscription)
+	s.begin(sub, r, now)
 	return sub, 0
 }
 
@@ -251,35 +252,4 @@ func (s *Subscription) gathered() int {
 		return 0
 	}
 	return min(int(s.track.Grown()-s.grown), s.track.Size())
-}
-
-// queue is a heap of turns. The keys are copied into it, since each subscription that a
-// comparison looked at would be a cache miss.
-type queue []waiter
-
-type waiter struct {
-	deadline time.Duration // since the scheduler started
-	rank     uint64
-	sub      *Subscription
-}
-
-func (w waiter) before(other waiter) bool {
-	return cmp.Or(cmp.Compare(w.deadline, other.deadline), cmp.Compare(w.rank, other.rank)) < 0
-}
-
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].before(q[j]) }
-func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-
-func (q *queue) Push(x any) {
-	w, _ := x.(waiter)
-	*q = append(*q, w)
-}
-
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	sub := (*q)[last].sub
-	(*q)[last] = waiter{}
-	*q = (*q)[:last]
-	return sub
 }
