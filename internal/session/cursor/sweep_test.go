@@ -168,6 +168,7 @@ func draw(seed uint64) (r *run, steady bool) {
 	contract.Notices = contract.Delivery == fanout.Ahead || random.IntN(2) == 0
 	now := start.Add(time.Duration(random.Int64N(int64(2 * period))))
 	r = &run{Cursor: cursor.New(contract, now, now), now: now, heard: now, failAt: 5*frames + random.IntN(3*frames)}
+	random.Int64N(int64(time.Second)) // so that the seeds below keep their cases
 	r.Seat = cursor.Seat{SentAhead: contract.Delivery == fanout.Ahead}
 	r.Line = cursor.Line{RTT: time.Duration(random.IntN(81)) * time.Millisecond, Revocable: random.IntN(2) == 0}
 	steady, usual := random.IntN(2) == 0, 2+8*random.Float64()

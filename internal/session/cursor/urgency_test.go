@@ -10,76 +10,85 @@ import (
 	"github.com/hitless/hitless/internal/session/fanout"
 )
 
-// deadlineAfter returns when the next group is owed, from when it is whole, to a viewer of whole groups who has waited so long for each earlier one.
-func deadlineAfter(t *testing.T, slot time.Duration, mover bool, waits []time.Duration) time.Duration {
+// A watcher is a viewer who has waited so long for each group so far.
+type watcher struct {
+	cursor.Contract
+	sentAhead bool
+	waits     []time.Duration
+	failed    time.Duration // if set, its source failed so long before the next group was whole
+}
+
+// deadline returns when its next group is owed, from when that is whole.
+func (w watcher) deadline(t *testing.T) time.Duration {
 	t.Helper()
-	contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget}, Notices: true, Mover: mover}
-	r := run{Cursor: cursor.New(contract, start, start), now: start}
-	r.Slot = slot
+	if w.Terms.MaxLatency == 0 {
+		w.Terms.MaxLatency = media.DefaultBudget
+	}
+	r := run{Cursor: cursor.New(w.Contract, start, start), now: start}
 	for i := range r.lines {
 		r.lines[i] = 1e6
 	}
-	for i, wait := range waits {
+	for i, wait := range w.waits {
 		r.now = start.Add(time.Duration(i+1)*period + wait)
 		r.play()
 		r.turn(new(cursor.Turn))
 	}
-	if len(r.got) != len(waits) {
-		t.Fatalf("the viewer got groups %v in %d turns", r.got, len(waits))
+	if len(r.got) != len(w.waits) {
+		t.Fatalf("the viewer got groups %v in %d turns", r.got, len(w.waits))
 	}
-	r.now = start.Add(time.Duration(len(waits)+1) * period)
-	r.play()
-	from, offset := r.Urgency(&r.track, r.now)
-	return from.Add(offset).Sub(r.now).Round(time.Millisecond)
+	r.now = start.Add(time.Duration(len(w.waits)+1) * period)
+	if r.play(); w.failed > 0 {
+		r.track.FailedAt = r.now.Add(-w.failed)
+	}
+	r.SentAhead = w.sentAhead
+	_, by := r.Urgency(&r.track, r.now)
+	return by.Sub(r.now)
 }
 
-func TestAGroupIsOwedWhenThePlayerExpectsIt(t *testing.T) {
+func TestGroupsGoInTheOrderInWhichPlayersNeedThem(t *testing.T) {
 	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		slot  time.Duration
-		mover bool
-		waits []time.Duration
-		want  time.Duration
-	}{
-		"a channel that is outside the burst": {slot: 1200 * ms, waits: []time.Duration{0, 0, 0}, want: 0},
-		"a burst that has grown":              {slot: 1200 * ms, waits: []time.Duration{900 * ms, 200 * ms, 900 * ms}, want: 200 * ms},
-		"a viewer who has always come last":   {slot: 1200 * ms, waits: []time.Duration{0, 900 * ms, 900 * ms}, want: 600 * ms},
-		"a newcomer":                          {slot: 1200 * ms, waits: []time.Duration{0}, want: 600 * ms},
-		"a mover":                             {slot: 500 * ms, mover: true, waits: []time.Duration{0, 900 * ms}, want: 250 * ms},
+	waited := func(waits ...time.Duration) []time.Duration { return waits }
+	stock := func(waits ...time.Duration) watcher { return watcher{waits: waits} }
+	holding := cursor.Contract{Notices: true, Holds: true}
+	library := watcher{Contract: holding, sentAhead: true, waits: waited(0, 0)}
+	secondCopy, earlyFault, hasty := library, library, library
+	secondCopy.failed, earlyFault.failed = 100*ms, 1900*ms
+	hasty.failed, hasty.Terms.MaxLatency = 100*ms, 3*time.Second
+	mover := func(pace time.Duration, waits ...time.Duration) watcher {
+		terms := lite.Terms{Start: lite.At(0), Priority: lite.PacePriority(period + pace)}
+		return watcher{Contract: cursor.Contract{Terms: terms, Notices: true, Mover: true}, waits: waits}
+	}
+	for name, pair := range map[string][2]watcher{
+		"a stock viewer outside the burst, and one in it":       {stock(0, 0, 0), stock(0, 100*ms, 100*ms)},
+		"one who has once been early, and one who never has":    {stock(900*ms, 200*ms, 900*ms), stock(0, 300*ms, 300*ms)},
+		"one from the tail of a burst, and a newcomer":          {stock(0, 900*ms), stock(0)},
+		"one from the tail of a burst, and a library":           {stock(0, 900*ms), library},
+		"a library from its head, and one from its tail":        {library, {Contract: holding, sentAhead: true, waits: waited(0, 200*ms)}},
+		"a group that no fault touched, and a second copy":      {{Contract: holding, sentAhead: true, waits: waited(0, 300*ms)}, secondCopy},
+		"a group that resumes playback, and one that is calm":   {earlyFault, library},
+		"a short budget's second copy, and a usual one":         {hasty, secondCopy},
+		"an older library that says it was early, and a viewer": {mover(100*ms, 900*ms), stock(0, 200*ms)},
+		"one whose first group came sooner than it says":        {mover(time.Second, 0), stock(0, 100*ms)},
 	} {
-		if got := deadlineAfter(t, c.slot, c.mover, c.waits); got != c.want {
-			t.Errorf("%s: the group is owed %v after it is whole, want %v", name, got, c.want)
+		if first, second := pair[0].deadline(t), pair[1].deadline(t); first >= second {
+			t.Errorf("%s: their groups are owed %v and %v after they are whole", name, first, second)
 		}
 	}
+	if by := secondCopy.deadline(t); by > 1700*ms {
+		t.Errorf("a second copy is owed only after %v", by)
+	}
 }
 
-func TestAMoverKeepsItsPlayersPace(t *testing.T) {
+func TestAMoverWhoseGroupIsLateGoesFirstAndOneWhoAskedInTimeKeepsItsPlace(t *testing.T) {
 	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		asked, pace, first, second time.Duration
-	}{
-		"from the head of a burst": {asked: 800 * ms, pace: 100 * ms, first: 50 * ms, second: 50 * ms},
-		"from its tail":            {asked: 100 * ms, pace: 800 * ms, first: 400 * ms, second: 400 * ms},
-		"whose group is late":      {asked: period + 100*ms, first: -1900 * ms},
-	} {
-		asked := start.Add(period + c.asked)
-		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period + c.pace)}, Notices: true, Mover: true}
-		r := run{Cursor: cursor.New(contract, asked, asked)}
+	for asked, want := range map[time.Duration]time.Duration{100 * ms: 450 * ms, period + 100*ms: -1900 * ms} {
+		at, whole := start.Add(period+asked), start.Add(2*period)
+		terms := lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period + 800*ms)}
+		r := run{Cursor: cursor.New(cursor.Contract{Terms: terms, Notices: true, Mover: true}, at, at), now: whole.Add(max(at.Sub(whole), 0))}
 		r.StartAt(1)
-		r.Slot = 500 * ms
-		for i := range r.lines {
-			r.lines[i] = 1e6
-		}
-		for i, want := range []time.Duration{c.first, c.second} {
-			whole := start.Add(time.Duration(i+2) * period)
-			r.now = whole.Add(max(asked.Sub(whole), 0))
-			r.play()
-			from, offset := r.Urgency(&r.track, r.now)
-			if got := from.Add(offset).Sub(whole).Round(ms); got != want {
-				t.Errorf("a mover %s: group %d is owed %v after it is whole, want %v", name, i+1, got, want)
-			}
-			r.now = r.now.Add(900 * ms)
-			r.turn(new(cursor.Turn))
+		r.play()
+		if _, by := r.Urgency(&r.track, r.now); by.Sub(whole).Round(ms) != want {
+			t.Errorf("a group that was asked for %v after it began is owed %v after it is whole, want %v", asked, by.Sub(whole), want)
 		}
 	}
 }
@@ -97,24 +106,9 @@ func TestLiveFramesGoBeforeMoversWhoHaveWaited(t *testing.T) {
 		r.play()
 	}
 	mover := cursor.New(cursor.Contract{Terms: terms, Notices: true, Mover: true}, start, start)
-	asked, lead := mover.Urgency(&r.track, r.now.Add(-period))
-	if from, offset := r.Urgency(&r.track, r.now); !from.Add(offset).Before(asked.Add(lead)) {
-		t.Errorf("a live frame is owed %v after the first group of a mover who came a period ago", from.Add(offset).Sub(asked.Add(lead)))
-	}
-}
-
-func TestAMoversFirstGroupSetsItsPaceToo(t *testing.T) {
-	terms := lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period + time.Second)}
-	asked := start.Add(2 * period)
-	r := run{Cursor: cursor.New(cursor.Contract{Terms: terms, Notices: true, Mover: true}, asked, asked), now: asked}
-	r.StartAt(1)
-	r.lines[2] = 1e6
-	r.play()
-	r.turn(new(cursor.Turn))
-	r.now = asked.Add(period)
-	r.play()
-	if _, offset := r.Urgency(&r.track, r.now); len(r.got) != 1 || offset != 0 {
-		t.Errorf("after groups %v with no wait, the next is owed after %v", r.got, offset)
+	_, moversBy := mover.Urgency(&r.track, r.now.Add(-period))
+	if _, by := r.Urgency(&r.track, r.now); !by.Before(moversBy) {
+		t.Errorf("a live frame is owed %v after the first group of a mover who came a period ago", by.Sub(moversBy))
 	}
 }
 
