@@ -14,7 +14,6 @@ import (
 
 // harmToHLS bounds what some drills with HLS viewers are known to do. docs/known-issues.md has the causes.
 var harmToHLS = map[string]harm{
-	"rush":                  {breaches{p2: 12}, 16, 45},
 	"outage":                {glitches: 8},
 	"edge-silence-defaults": {breaches{p2: 64, p4: 128}, 24, 110},
 	"edge-cut-off":          {breaches{p2: 550, p4: 64}, 32, 610},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
@@ -38,7 +39,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from, by time.Time) {
 	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
 		return now.Add(catchUpPatience), now.Add(catchUpPatience)
 	case !c.joined && c.Mover && !c.SentAhead && (c.Holds || c.Terms.Priority != 0) && c.awaited(v):
-		return v.UsuallyWhole, c.groupDue(v, v.Latest().Born, v.UsuallyWhole)
+		return v.UsuallyWhole, c.groupDue(v, v.Latest().Born, v.UsuallyWhole, v.FailedAt)
 	case !c.joined && c.Mover && !c.Dark:
 		patience = -moverLead
 	case !c.joined && !c.State:
@@ -51,21 +52,25 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from, by time.Time) {
 		patience = -liveLead
 	case v.Latest() == nil, c.State:
 	case len(rest) > 0:
-		return v.UsuallyWhole, c.groupDue(v, v.Latest().Born, v.UsuallyWhole)
+		return v.UsuallyWhole, c.groupDue(v, v.Latest().Born, v.UsuallyWhole, v.FailedAt)
 	case c.Delivery == fanout.Ahead && len(v.Open.Batches) > 0, c.hasOwnBatches(v):
-		return v.Due, c.groupDue(v, v.Open.Born, v.Due)
+		failed := v.Open.CutAt
+		if v.ResumesWith == lite.At(c.next) {
+			failed = v.FailedAt
+		}
+		return v.Due, c.groupDue(v, v.Open.Born, v.Due, failed)
 	case c.Delivery == fanout.Early:
 		if by = now.Add(earlyPatience); !v.FailedAt.IsZero() { // the second copies have no time to spare for these frames
-			by = later(by, v.UsuallyWhole.Add(min(v.Period, usualPeriod)))
+			by = later(now, v.UsuallyWhole.Add(min(v.Period, usualPeriod)))
 		}
 		return by, by
 	}
 	return now, now.Add(patience)
 }
 
-// groupDue is the deadline for sending a group, or a batch of it, that is usually whole at some time.
+// groupDue is the deadline for sending a group, or a batch of it, that is usually whole at some time. Its source may have failed.
 // It is when the player expects the group, or the last moment that keeps a promise, less the line's time.
-func (c *Cursor) groupDue(v *fanout.View, born, whole time.Time) time.Time {
+func (c *Cursor) groupDue(v *fanout.View, born, whole, failed time.Time) time.Time {
 	// secondCopy is how much of its player's margin a group may take that is sent again. An untouched one goes first.
 	const secondCopy = 850 * time.Millisecond
 	place := min(c.statedWait(v), c.shortestWait, lastTurn)
@@ -74,7 +79,7 @@ func (c *Cursor) groupDue(v *fanout.View, born, whole time.Time) time.Time {
 		due = due.Add(min(usualHold(v.Period), c.statedWait(v)))
 	}
 	last := born.Add(min(c.Terms.MaxLatency, max(media.DefaultBudget, v.Period+lastTurn)) - endMargin)
-	if failed := later(v.FailedAt, v.Open.CutAt); !failed.IsZero() {
+	if !failed.IsZero() {
 		if last = earlier(last, later(whole, failed.Add(room.ResumeWithin-endMargin))); c.SentAhead {
 			due = due.Add(secondCopy)
 		}
