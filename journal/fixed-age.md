@@ -51,6 +51,8 @@ The web player asks for no hold, so that its ladder sees real arrivals, and coun
 
 ## What was not deleted
 
+[One queue](one-queue.md) has since deleted the slots.
+
 c47ae07b's libraries need every slot, hold and pace that they have. Holding all their ends for 750 ms would free that code, but adds as much lateness at an idle relay, so it was not built. Only the libraries' pace is gone.
 When those libraries go, so do `cursor/hold.go` and `send/held.go` but for the slow line, `room/peak.go`, `Price.Held`, `Price.Untimed`, `ownShare` and `lite/pace.go`. Stock viewers still need an order.
 

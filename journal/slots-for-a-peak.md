@@ -1,5 +1,7 @@
 # Slots for a peak
 
+The slots are gone: see [one-queue](one-queue.md).
+
 **The problem.** An independent test of crowds had 70 viewers join at 0.2 Mbit/s, on a port of 100. The bitrate rose to 1 Mbit/s, which fits, and 17 froze at the next failover.
 Their ends were not held, since second copies took no time when they joined, and a player's timing can't be changed later.
 

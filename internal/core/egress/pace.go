@@ -18,7 +18,7 @@ const (
 )
 
 // pacer holds sends to the port's rate, so that they wait in the relay, in the order of their
-// slots. Each connection's own congestion control cannot do that: thousands of them that each
+// deadlines. Each connection's own congestion control cannot do that: thousands of them that each
 // send a little at once overflow the queue that they share, and delay the links and the signs
 // of life with it.
 type pacer struct {

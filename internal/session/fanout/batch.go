@@ -14,8 +14,7 @@ const (
 	// Whole sends nothing until the group is whole. Only that keeps a stock client from
 	// showing part of a group that is then cut.
 	Whole Delivery = iota
-	// Ahead sends the group in batches while it is being made, and holds its end back until
-	// the viewer's slot. It is for clients that keep a group to themselves until it ends.
+	// Ahead sends the group in batches while it is being made. It is for clients that keep a group to themselves until it ends.
 	Ahead
 	// Early sends frames as they come, and ends the group as soon as it can.
 	Early
