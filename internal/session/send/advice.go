@@ -37,8 +37,8 @@ func (s *Subscription) mayBeHidden() bool {
 // if the paths return. A gateway that is slow for a moment looks like a cut to its
 // whole region, so nobody is told before it matters.
 func (s *Subscription) advise(v *fanout.View) {
-	a, now := &s.advice, time.Now()
-	s.warn(v, now)
+	a := &s.advice
+	s.warn(v)
 	mayBeBack := v.Condition == port.Unavailable && !v.LapsedAt.IsZero() && !s.track.IsState && s.mayBeHidden()
 	if v.Condition != port.CutOff && !mayBeBack || !s.peer.Notices.Taken() {
 		if a.told && v.Condition == port.Flowing {
@@ -47,6 +47,7 @@ func (s *Subscription) advise(v *fanout.View) {
 		s.forgetAdvice()
 		return
 	}
+	now := time.Now()
 	if a.at.IsZero() {
 		if a.at = s.adviceTime(v, now); a.at.After(now) {
 			time.AfterFunc(a.at.Sub(now), s.wake)
@@ -62,8 +63,8 @@ func (s *Subscription) advise(v *fanout.View) {
 }
 
 // warn passes on, once, the word that a link is too slow for the track.
-func (s *Subscription) warn(v *fanout.View, now time.Time) {
-	if b := v.Behind; b.At.After(s.warnedAt) && now.Sub(b.At) < time.Second {
+func (s *Subscription) warn(v *fanout.View) {
+	if b := v.Behind; b.At.After(s.warnedAt) && time.Since(b.At) < time.Second {
 		s.warnedAt = b.At
 		s.peer.Notices.Tell(&lite.Notice{Kind: lite.NoticeBehind, Path: s.path, Track: s.track.Key.Name, Text: b.Link})
 	}
