@@ -80,12 +80,12 @@ func (c *Cursor) groupDue(v *fanout.View, born, whole, failed time.Time) time.Ti
 	}
 	last := born.Add(min(c.Terms.MaxLatency, max(media.DefaultBudget, v.Period+lastTurn)) - endMargin)
 	if !failed.IsZero() {
-		if last = earlier(last, later(whole, failed.Add(room.ResumeWithin-endMargin))); c.SentAhead {
+		if last = earlier(last, failed.Add(room.ResumeWithin-endMargin)); c.SentAhead {
 			due = due.Add(secondCopy)
 		}
 	}
-	// Viewers whose deadlines are alike keep their places, whichever of their channels is a moment earlier.
-	return earlier(due, last.Add(-c.lineTime(v))).Add(place / 16)
+	// One who can't be in time overtakes no earlier group. Those whose deadlines are alike keep their places, whichever channel is a moment earlier.
+	return later(whole, earlier(due, last.Add(-c.lineTime(v)))).Add(place / 16)
 }
 
 // statedWait is how long after it is whole a group comes as early as a mover says that any has. Only libraries that hold no groups say so.
