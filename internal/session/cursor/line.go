@@ -89,6 +89,13 @@ func (c *Cursor) lineTime(v *fanout.View) time.Duration {
 
 func (t *Turn) onSlowLine() bool { return t.lineTime(&t.View) >= slowLine }
 
+// forgetHopelessLine drops a timing by which the line can't carry the track, once that has left it idle. No write would renew it.
+func (t *Turn) forgetHopelessLine() {
+	if l, period := &t.Line, t.View.Period; t.lineTime(&t.View) > period && t.now.Sub(l.wroteAt) > 2*period {
+		l.best, l.minRTT, l.timings = 0, 0, 0
+	}
+}
+
 // groupSize returns the bytes that the next group is taken to have.
 func groupSize(v *fanout.View) int {
 	if g := v.Latest(); g != nil {
