@@ -15,6 +15,6 @@
 **Cost.** More trials in a full port's first 30 s, each of which can cost some viewers a packet.
 
 **What is left.** Of seeds 500 to 999, one fails: 934 fills a port that drops early to 86% with half of the lines poor, and three viewers freeze when a neighbour dies. Nobody skips.
-`TestAPortThatDropsEarlyAndHasManyPoorLinesIsNotFilledTooFar` shows it, and is marked as expected to fail.
+`TestAPortThatDropsEarlyAndHasManyPoorLinesIsNotFilledTooFar` showed it. Nobody freezes there now that every viewer has [one deadline](../one-queue.md).
 Cutting the rate to 90% or 87% of the first loss, in place of 93%, froze 15 and 13. Admitting 4% fewer at a port that is known to drop changed nothing. Neither was kept.
 `Pack` still books one batch for a library viewer's second copy on QUIC.

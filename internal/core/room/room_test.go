@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
 )
@@ -38,7 +37,6 @@ func TestARelayThatIsOfferedTooMuchFillsUpAndSurvivesEachFault(t *testing.T) {
 }
 
 func TestAPortThatDropsEarlyAndHasManyPoorLinesIsNotFilledTooFar(t *testing.T) {
-	knownbug.Always(t, `\d+ froze and 0 skipped when a neighbour died`)
 	fillsUpAndSurvivesEachFault(t, 934)
 }
 

@@ -1,0 +1,54 @@
+# One queue
+
+**Problem.** Each viewer had a slot in a schedule of second copies. The slot set its place in a burst and the hold of its ends, and needed gaps for movers, a second schedule for pictures that might begin to move, and a memory of which source had set the player's pace. [The fixed age](fixed-age.md) left all that in place for stock viewers and c47ae07b's libraries.
+
+**Choice.** A write's place follows from its deadline alone, which `Cursor.Urgency` computes from what the viewer has said and been sent. Admission hands out nothing but room.
+
+| Viewer | Its group is due, from when that is usually whole |
+|---|---|
+| Stock, or any whose player goes by arrivals | After half of the shortest wait that it has had. So it keeps its place as a burst grows. |
+| A library, and its batches | 750 ms after that, which is about its age. A second copy has 850 ms more, so untouched groups go first. |
+| c47ae07b's library | The same, or sooner if it is a mover that states an earlier pace. The relay holds its ends for those 750 ms. |
+| Any | No later than its budget allows, or the promise to resume, less its line's time. |
+
+Joins, late movers, early frames and backlogs have fixed deadlines from when they ask, as before.
+
+## Runs
+
+In virtual time, one seed of 95 cases: full edges under every fault of a source, full sites, moves and poor lines. The older library is today's without its hold, and with its statement of pace put back.
+
+| Viewers | Relay | Froze | Skipped | Breaches | Raw lateness: mean of p50, of p99 |
+|---|---|---|---|---|---|
+| Today's library, and stock | Slots | 2 | 145 | 66 | 227, 482 ms |
+| | One queue | 2 | 144 | 71 | 230, 482 ms |
+| c47ae07b's library | Slots | 97 | 162 | 88 | 393, 663 ms |
+| | One queue | 72 | 163 | 92 | 599, 714 ms |
+
+Nearly all the skips and breaches are in cases that are marked as open, and move by as much with the seed.
+
+**The price** is the older libraries' lateness: 750 ms at an idle relay too, where it was none, and one more write for each group. Their players then have the delay that newer ones have. Groups of 64 kbit/s or less, and of 2.75 s or more, are not held.
+
+| Rival for those libraries | Why not |
+|---|---|
+| No hold | A second copy at a full edge comes 1.7 s after the usual time, and a player has 1 s. |
+| A hold by the load when the viewer joins | Reasoned: it is a slot without the schedule. It fails as [slots did](slots-for-a-peak.md) when a still picture begins to move, and also when those who held the long ones have left. |
+| Ignoring a mover's stated pace | Reasoned: one who comes from an idle relay of c47ae07b, as in an upgrade, would have 250 ms of margin left. |
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| A group on which the promise to resume rests is due 1.8 s after the fault, as with slots | It overtook the last second copies beside a leading standby, with groups of 1.5 s: 3 viewers skipped. Its true deadline is later than theirs. |
+| Hurrying the group after every second copy | Its batches overtook streams and its own ends. 10 of 12 streaming viewers froze, and 27 resumed late in place of 15. |
+| Subtracting a line's time without limit | No harm was seen. But a line that seemed to need 8 s went before groups of two periods earlier, so the deadline stops at the group's usual end. |
+
+The new order made [an old bug](bugs/line-that-seemed-too-slow-is-never-tried-again.md) three times as common, which is how it was found.
+
+## HLS
+
+A request's own goroutine writes its media, in turns of 5 ms of the port, or 16 KB. They are due a second after the request, which is before batches that go ahead. If nothing waits and the port is free, a turn costs two locks.
+
+Deadlines alone would not do: clients that ask without end make a backlog that is overdue, and so goes before everything. So a group that is owed always goes first. The price is that players wait out a burst of second copies.
+`scenarios/hls/rush.yaml` was allowed 12 breaches, 16 viewers who skipped and 45 glitches. It now has none.
+
+The turns pace the port, and not the cores. On a relay whose cores are the limit, players wait only while groups do.
