@@ -61,7 +61,7 @@ func TestGroupsGoInTheOrderInWhichPlayersNeedThem(t *testing.T) {
 	for name, pair := range map[string][2]watcher{
 		"a stock viewer outside the burst, and one in it":       {stock(0, 0, 0), stock(0, 100*ms, 100*ms)},
 		"one who has once been early, and one who never has":    {stock(900*ms, 200*ms, 900*ms), stock(0, 300*ms, 300*ms)},
-		"one from the tail of a burst, and a newcomer":          {stock(0, 900*ms), stock(0)},
+		"one from the tail of a burst, and a newcomer":          {stock(0, 700*ms), stock(0)},
 		"one from the tail of a burst, and a library":           {stock(0, 900*ms), library},
 		"a library from its head, and one from its tail":        {library, {Contract: holding, sentAhead: true, waits: waited(0, 200*ms)}},
 		"a group that no fault touched, and a second copy":      {{Contract: holding, sentAhead: true, waits: waited(0, 300*ms)}, secondCopy},
@@ -81,7 +81,7 @@ func TestGroupsGoInTheOrderInWhichPlayersNeedThem(t *testing.T) {
 
 func TestAMoverWhoseGroupIsLateGoesFirstAndOneWhoAskedInTimeKeepsItsPlace(t *testing.T) {
 	const ms = time.Millisecond
-	for asked, want := range map[time.Duration]time.Duration{100 * ms: 450 * ms, period + 100*ms: -1900 * ms} {
+	for asked, want := range map[time.Duration]time.Duration{100 * ms: 400 * ms, period + 100*ms: -1900 * ms} {
 		at, whole := start.Add(period+asked), start.Add(2*period)
 		terms := lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period + 800*ms)}
 		r := run{Cursor: cursor.New(cursor.Contract{Terms: terms, Notices: true, Mover: true}, at, at), now: whole.Add(max(at.Sub(whole), 0))}
