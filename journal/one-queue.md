@@ -7,7 +7,8 @@
 | Viewer | Its group is due, from when that is usually whole |
 |---|---|
 | Stock, or any whose player goes by arrivals | After half of the shortest wait that it has had. So it keeps its place as a burst grows. |
-| A library, and its batches | 750 ms after that, which is about its age. A second copy has 850 ms more, so untouched groups go first. |
+| A library whose groups are one write each | 150 ms after that, so stock viewers drift to the head of a burst. |
+| A library whose groups go ahead, and its batches | 750 ms after that, which is about its age. A second copy has 850 ms more, so untouched groups go first. |
 | c47ae07b's library | The same, or sooner if it is a mover that states an earlier pace. The relay holds its ends for those 750 ms. |
 | Any | No later than its budget allows, or the promise to resume, less its line's time. |
 
@@ -26,6 +27,13 @@ In virtual time, one seed of 95 cases: full edges under every fault of a source,
 
 Nearly all the skips and breaches are in cases that are marked as open, and move by as much with the seed.
 
+On real processes c47ae07b's own drill ran [fixed-age/drill.yaml](fixed-age/drill.yaml) with `--egress 200Mbit`, against the two relays side by side on an overloaded machine. Nobody skipped, and the promises held.
+
+| Seeds 701, 702, 703 | Viewers who froze, of 118 | Raw lateness, p50 |
+|---|---|---|
+| Slots | 3, 3, 5 | 415, 405, 505 ms |
+| One queue | 1, 0, 1 | 690, 585, 655 ms |
+
 **The price** is the older libraries' lateness: 750 ms at an idle relay too, where it was none, and one more write for each group. Their players then have the delay that newer ones have. Groups of 64 kbit/s or less, and of 2.75 s or more, are not held.
 
 | Rival for those libraries | Why not |
@@ -40,6 +48,8 @@ Nearly all the skips and breaches are in cases that are marked as open, and move
 |---|---|
 | A group on which the promise to resume rests is due 1.8 s after the fault, as with slots | It overtook the last second copies beside a leading standby, with groups of 1.5 s: 3 viewers skipped. Its true deadline is later than theirs. |
 | Hurrying the group after every second copy | Its batches overtook streams and its own ends. 10 of 12 streaming viewers froze, and 27 resumed late in place of 15. |
+| A newcomer's place is the last that the budget allows | Every other channel overtook it, so the longest wait of a thin crowd grew from 810 to 970 ms, and admission took that for a full relay: 244 to 319 refusals in place of 9 to 52. At the end of a usual burst it is 780 ms, and 12 to 14. |
+| Blaming that on joiners, whom libraries' later deadlines let overtake | Giving those 150 ms in place of 750 left 204 to 227. It stays, since no group may wait much over 0.9 s if a fault has come at its start. |
 | Subtracting a line's time without limit | No harm was seen. But a line that seemed to need 8 s went before groups of two periods earlier, so the deadline stops at the group's usual end. |
 
 The new order made [an old bug](bugs/line-that-seemed-too-slow-is-never-tried-again.md) three times as common, which is how it was found.

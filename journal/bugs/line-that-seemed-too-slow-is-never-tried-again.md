@@ -8,4 +8,4 @@
 
 **Fix.** A timing by which the line can't carry the track is dropped once nothing has been written for two periods.
 
-**Tests.** `TestALineThatSeemedTooSlowForAnyBatchIsTriedAgain`. The QUIC case of `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain` failed on 3 of 16 seeds with slots, on 10 with one queue, and on OVN with the fix.
+**Tests.** `TestALineThatSeemedTooSlowForAnyBatchIsTriedAgain`. The QUIC case of `TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain` failed on 3 of 16 seeds with slots, on 10 with one queue, and on none with the fix.
