@@ -56,6 +56,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [recovery](recovery.md) | Why an overloaded site stayed dark, and what each remedy gained |
 | [send-order](send-order.md) | A viewer is owed its group by its shortest wait so far |
 | [fixed-age](fixed-age.md) | Libraries hand each group over at one age |
+| [one-queue](one-queue.md) | Every write to a viewer goes by its deadline, HLS included |
 | [errands](errands.md) | Handshakes, refusals and signs of life share a bounded part of a relay; what that gained on real machines, and what it did not |
 | [room](room.md) | One measure admits and paces. It replaced [send-slots](send-slots.md), [poor-lines](poor-lines.md) and much of [overload](overload.md). |
 | [slow-viewers](slow-viewers.md) | A group's end waits until the viewer has the rest |
@@ -304,6 +305,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [A late source whose groups get shorter looks younger than it is](bugs/late-source-whose-groups-get-shorter-looks-younger.md)
 - [A late source's dates crept younger](bugs/late-sources-dates-creep-younger.md)
 - [A late standby costs viewers every group that a scene cut shortens](bugs/late-standby-costs-groups-that-a-scene-cut-shortens.md)
+- [A line that once seemed too slow is never tried again](bugs/line-that-seemed-too-slow-is-never-tried-again.md)
 - [A late standby ends a viewer with a tight budget for good, as `too long`](bugs/late-standby-gives-a-false-too-long.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
 - [A legal duplicate packet costs a group](bugs/legal-duplicate-packet-costs-a-group.md)
