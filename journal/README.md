@@ -16,6 +16,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [link-governor](link-governor.md) | Only a burst that fills a path may say what its rate is |
 | [link-bytes](link-bytes.md), [link-packets](link-packets.md) | How a link spends its bytes and its packets |
 | [link-reads](link-reads.md) | An edge reads its busy links every 5 ms, and the roofline of a channel |
+| [transport-costs](transport-costs.md) | Frames of HTTP/2 share system calls, and where QUIC and a join spend their CPU |
 | [redial](redial.md) | Redials back off, and a healed link still counts within 3 s |
 | [cache-memory](cache-memory.md) | Caches fit the process's memory, and the oldest groups go first |
 | [engine](engine.md) | What was taken from under the engine's lock |

@@ -44,6 +44,20 @@ On another such machine, which was slower:
 | And the thin lane rests too | 1,077, 1,057, 1,118, 1,041, 1,106, 1,101 | No |
 | And rests last 10 ms | 1,222, 1,116, 1,182, 1,096, 1,204, 1,144 | No |
 
+On three cores of the Xeon the two kept changes took 744 and 763 to 879 and 907. A transit relay, which doesn't rest, used 0.41-0.46 of a core before and 0.42-0.44 after, in three pairs.
+
+What is left of a channel is mostly cache misses. A frame takes 2.7 µs to pass eight objects that point to each other, and a step 12 µs over 7 KB of state.
+
+| Option | Gain | Kept |
+|---|---|---|
+| A batch's feeds, splicers and tracks are fetched into the cache first, stage by stage ([patch](link-reads-fetch.patch)) | 1.4 points on the Xeon; 1%, 4% and 1% on a busy EPYC | No: it needs a hook in every layer |
+| So is a splicer's state before its step (the same patch) | 0%, 0% and 1% | No |
+| The fields that a frame touches lie together, in the feed, the splicer and the filler | 0.4 points in the profile, twice, and none in the total | No |
+| Only batches of 128 messages, and not 16, go to the shards' own goroutines | A sixth fewer futex calls on three cores, and no less CPU | No |
+
+Three more rounds of the first two were void, as the host withheld a third of the machine.
+Not built: keeping a track's frames from its sink until a batch is full, while nobody takes early frames. It could save 2 points, but the sink times a failure by its last frame.
+
 - **Sleeping between reads would not do.** Go's poller wakes a thread for every arrival, whoever waits. `SO_RCVLOWAT` stops that, and still ends a rest once 128 KB have come, so a failover's burst is not slowed.
 - **Spacing the sender's writes** was not built. It would delay every hop, and needs the older relay at the other end to change.
 - **A wrong guess:** that skipping the zeroing would save its 0.85. The copy then took the cache misses, and rose from 0.9 to 1.8.

@@ -16,7 +16,7 @@ const (
 )
 
 // frameBatcher lets the full frames of an answer share a system call. The library
-// writes each by itself, and TLS makes two records and two calls of it.
+// writes each by itself, and TLS makes two records and two calls of it. See journal/transport-costs.md.
 type frameBatcher struct {
 	secure io.Writer
 	sock   *socket.Conn
