@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -215,5 +216,20 @@ func TestAProgrammeThatIsNeverBlankChangesNoRecord(t *testing.T) {
 	}
 	if more := m.at("edge").Routes.Stats().Received.Health - before; more > 0 {
 		t.Errorf("%d records were sent", more)
+	}
+}
+
+func TestARecordSaysWhetherAStillPictureHadEverMoved(t *testing.T) {
+	for first, unmoved := range map[media.Content]bool{media.Still: true, media.Lively: false} {
+		m := pair(t)
+		m.listNews(lineup.Entry{Tracks: []lineup.Track{everyTwoSeconds}}, "in1", "in2")
+		lone := m.film("in1", "main", 0, 0)
+		lone.picture = first
+		m.run(10 * time.Second)
+		lone.picture = media.Still
+		m.run(20 * time.Second)
+		if record := m.at("edge").RoutesOf("news")[0].Record; !strings.Contains(record, `"blank"`) || strings.Contains(record, `"unmoved"`) != unmoved {
+			t.Errorf("a picture that began as %d has the record %s", first, record)
+		}
 	}
 }

@@ -35,7 +35,7 @@ async function startCache(t: TestContext, ...relayFlags: string[]) {
 
   // The first relay is dead, so the backup serves.
   startNginx(t, dir, cdn, [dead, relay]);
-  return { dir, relay, cdn, run, token, publish };
+  return { dir, relay, admin, cdn, run, token, publish };
 }
 
 test("nginx answers each kind of request as the relay does, whatever it has just cached", { skip }, async (t) => {
@@ -114,6 +114,28 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
   // The source is not the line-up's first, so each segment is behind a redirect, which the crowd shares too.
   const redirects = log.split("\n").filter((line) => line.includes(" 307 ") && line.endsWith(`/${segment.split("?")[0] ?? ""}`));
   assert.ok(redirects.filter((line) => line.includes(" HIT ")).length >= crowd.length / 2, redirects.join("\n"));
+});
+
+test("hls.js goes on past a short token, and each freeze that a player reports counts once", { skip }, async (t) => {
+  const { admin, cdn, run, token } = await startCache(t);
+  const url = (jwt: string, file = "index.m3u8"): string => `http://${cdn}/${jwt}/hls/${channel}/${file}`;
+  const status = (...request: Parameters<typeof fetch>): Promise<number> => fetch(...request).then(async (r) => (await r.arrayBuffer(), r.status), () => 0);
+  const freezes = async (): Promise<number> => Number(/player_freezes_total\{.*\} (\d+)/.exec(await (await fetch(`http://${admin}/metrics`)).text())?.[1]);
+  const viewer = token();
+  await until("the channel to play", async () => (await status(url(viewer, "video.list.m3u8?delay=low"))) === 200);
+  for (const file of ["index.m3u8", "video.list.m3u8", "video.list.m3u8?delay=low", "video.init.mp4"]) {
+    await status(url(viewer, file), { headers: { "CMCD-Status": "bs,rtp=100" } });
+    await status(url(viewer, `${file}${file.includes("?") ? "&" : "?"}CMCD=bl%3D0%2Cbs%2Cot%3Dv`));
+    await status(url(viewer, `${file}${file.includes("?") ? "&" : "?"}CMCD=bl%3D0`));
+  }
+  await until("the reports", async () => (await freezes()) >= 8);
+  assert.equal(await freezes(), 8);
+
+  const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
+  const short = run("token", "--watch", "news", "--expires", "8s", "--hls-session", "1h");
+  const playOn = await followVideo(t, "hls.js", await open("hls.js", `test/interop/pages/hls.html?cmcd&url=${url(short)}`));
+  await until("the token to expire", async () => (await status(url(short))) === 401);
+  await playOn(8);
 });
 
 test("a cache that ignores the query gives nothing of a private channel to a viewer without a token", { skip }, async (t) => {

@@ -32,6 +32,7 @@ type looks struct {
 
 	blank     health.Blank
 	shows     health.Shows
+	moved     bool      // it has been lively at some time
 	awaited   bool      // another source is blank, so each look may be an answer
 	lastBlank time.Time // when it was last found so while outshone
 	episode   media.Seq // the blank that was last outshone
@@ -84,6 +85,7 @@ func (k *track) noteLook() {
 	if k.look, k.lookedAt = fmp4.LookOf(payload), c.Seq; k.look.Content.Blank() != (k.blank.By > 0) || k.awaited {
 		k.source.hurry()
 	}
+	k.moved = k.moved || k.look.Content == media.Lively
 }
 
 // judge fills in what a record says of the track's content.
@@ -119,7 +121,7 @@ func (k *track) judge(now time.Time, t *health.Track, known status.Blanks) {
 		k.shows = k.shows.With(look, question)
 	}
 	k.awaited = question > 0 && k.blank.By == 0
-	t.Blank, t.Shows = k.blank, k.shows
+	t.Blank, t.Shows, t.Unmoved = k.blank, k.shows, k.blank.Still && !k.moved
 }
 
 func (l *looks) noteOutshone(now time.Time, stillBlank bool) {

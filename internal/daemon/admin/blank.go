@@ -19,7 +19,7 @@ import (
 const longestWord = 10 * time.Minute
 
 // blankness says which of a source's tracks are blank, or returns "". It leaves out what is usual in a programme: a still
-// picture beside a source that is not clearly moving, and the pauses of a sound track with a role, such as audio description.
+// picture beside a source that is not clearly moving, or of a lone one that never has, and the pauses of a sound track with a role, such as audio description.
 func (s source) blankness(all []source) string {
 	var says []string
 	for _, t := range s.tracks {
@@ -31,7 +31,7 @@ func (s source) blankness(all []source) string {
 			return other.name != s.name && has && !theirs.Shows.Refutes(t.Blank)
 		})
 		switch {
-		case t.Blank.Still && shared, t.Role != "" && !s.route.Outshone:
+		case t.Blank.Still && shared, t.Unmoved && len(all) == 1, t.Role != "" && !s.route.Outshone:
 		case t.Blank.Still:
 			says = append(says, t.Name+" is frozen")
 		case t.Video:

@@ -30,7 +30,8 @@ var (
 
 func TestWhatIsBlankIsARiskUnlessItIsUsualInAProgramme(t *testing.T) {
 	silence := health.Track{Name: "audio", Format: "AAC", Blank: health.Blank{By: 7}}
-	pause := silence
+	pause, logo := silence, stillVideo
+	logo.Unmoved = true
 	pause.Role = "description"
 	for want, routes := range map[string][]status.Route{
 		"[blank no_standby] blank main is blank: video is black or one colour": {showing("main", true, blackVideo), showing("backup", false, movingVideo)},
@@ -38,8 +39,9 @@ func TestWhatIsBlankIsARiskUnlessItIsUsualInAProgramme(t *testing.T) {
 		"[blank no_standby] working main is blank: video is frozen":            {showing("main", false, stillVideo)},
 		"[blank] working backup is blank: video is black or one colour":        {showing("main", false, blackVideo), showing("backup", false, blackVideo)},
 		"[blank] working backup is blank: audio is silent":                     {showing("main", false, silence), showing("backup", false, silence)},
-		"[] working ": {showing("main", false, stillVideo), showing("backup", false, stillVideo)},
-		"[] working":  {showing("main", false, pause), showing("backup", false, pause)},
+		"[no_standby] working": {showing("main", false, logo)},
+		"[] working ":          {showing("main", false, stillVideo), showing("backup", false, stillVideo)},
+		"[] working":           {showing("main", false, pause), showing("backup", false, pause)},
 	} {
 		c := getStatus(t, fakeRelay{routes: routes}, "").Channels[0]
 		got := fmt.Sprint(c.Risks, " ", c.Routes[0].Health, " ")
