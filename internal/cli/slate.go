@@ -6,6 +6,7 @@ import (
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/clients/slate"
 	"github.com/hitless/hitless/internal/clients/transmux"
+	"github.com/hitless/hitless/internal/cores"
 )
 
 // publishSlate is publish --slate.
@@ -20,6 +21,7 @@ func publishSlate(cmd *cobra.Command, mesh client.Mesh, feed transmux.Config, pa
 		return usagef("--slate %s: %w", path, err)
 	}
 	mesh.InOrder = true
+	cores.Frugal()
 	go warnOfExpiry(cmd.Context(), mesh.Token, feed.Log)
 	return advise(mesh, slate.Publish(cmd.Context(), slate.Config{Mesh: mesh, File: file, Channels: channels, Group: feed.Group}))
 }

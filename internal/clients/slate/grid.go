@@ -51,7 +51,10 @@ func (g grid) timestamp(now time.Time) time.Duration { return g.reached + now.Su
 
 func (g grid) start(seq uint64) time.Duration { return g.at + time.Duration(seq-g.seq)*g.period }
 
-// seqAt returns the group that has a timestamp, or the grid's own if that is later.
+// seqAt returns the group that has a timestamp, but none earlier than the one before the grid's own.
 func (g grid) seqAt(timestamp time.Duration) uint64 {
+	if timestamp < g.at && g.seq > 0 && g.at >= g.period {
+		return g.seq - 1 // its sound may have been unfinished when the last picture began
+	}
 	return g.seq + uint64(max(timestamp-g.at, 0)/g.period)
 }

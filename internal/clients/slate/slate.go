@@ -2,7 +2,7 @@
 //
 // For each channel it follows the catalog as a viewer does, and the timeline as a source does. It publishes that
 // catalog again, and for each of its tracks the file's picture or sound, in groups with the channel's numbers and times.
-// Relays ask for none of that until some viewers have nothing else. See journal/slate.md.
+// None of those is made until some viewers have nothing else. See journal/slate.md.
 package slate
 
 import (

@@ -18,6 +18,9 @@ import (
 // no viewer takes a real group for a repeat of the slate's, or the reverse.
 const ownShift = -10 * 365 * 24 * time.Hour
 
+// missedWithin is how long after a group's end an edge may find that it needs the slate's.
+const missedWithin = 1500 * time.Millisecond
+
 // material makes the groups of one of a channel's tracks.
 type material struct {
 	mp4    *fmp4.Track
@@ -109,11 +112,15 @@ type track struct {
 	buffer   []byte
 }
 
-// writeUntil writes the samples that are due by a timestamp. It begins with the group that is under way.
+// writeUntil writes the samples that are due by a timestamp, if a relay wants them.
 func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run) (err error) {
+	if !t.out.Wanted() {
+		t.seq, t.samples, t.written = 0, nil, 0
+		return nil
+	}
 	for t.fill != nil {
 		if t.written == len(t.samples) {
-			if t.seq = max(t.seq, g.seqAt(now-g.reorder)); g.start(t.seq) > now {
+			if t.seq = max(t.seq, g.seqAt(now-g.reorder-missedWithin)); g.start(t.seq) > now {
 				return nil
 			}
 			if t.samples, t.written = t.fill(t.samples[:0], g, t.seq), 0; len(t.samples) == 0 {
