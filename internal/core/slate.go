@@ -73,12 +73,14 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 	}
 	facts := slate.Facts{
 		Offered: ch.slateOnOffer() && !w.splicer.HasEvents() && (w.track == catalog.Track || !s.IsState(w.track) && w.track != catalog.CueTrack),
-		Taken:   ch.slateTaken, InFullView: ch.InFullView(), Hears: w.splicer.Hears(now),
+		Taken:   ch.slateTaken, InFullView: ch.InFullView(),
 		Sourceless: !ch.listing.Routed && !ch.CatchingUp() && s.settled.Load(),
 		Picture: slices.ContainsFunc(ch.watches, func(other *Watch) bool {
-			return other != w && other.splicer.HasPictures() && !other.showsSlate() && other.splicer.Hears(now)
+			_, inTime := other.splicer.Hears(now)
+			return inTime && other != w && other.splicer.HasPictures() && !other.showsSlate()
 		}) && !s.IsState(w.track),
 	}
+	facts.Frames, facts.InTime = w.splicer.Hears(now)
 	wanted, due := w.filler.Step(facts)
 	if i := w.splicer.Index; !due.IsZero() && due.Before(s.due[i]) {
 		s.due[i] = due

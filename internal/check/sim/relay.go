@@ -153,15 +153,15 @@ func (r *relay) send(peer string, m wire.Message) bool {
 			w.breach("loop", "%s asks %s for a feed by %v", r.Name, peer, m.Hops)
 		}
 	}
-	if r.countRequest(m); r.requests > 2*maxRequests*len(w.channels) {
+	if r.countRequest(m); r.requests > 2*w.maxRequests() {
 		return true // a spin over a link with no delay would never let time pass
 	}
 	w.logMessage(r, peer, m)
 	return r.Send(peer, m)
 }
 
-// maxRequests is far more than one channel's failover needs in a second.
-const maxRequests = 150
+// maxRequests is far more than the channels' failovers need in a second. Their slates are channels too.
+func (w *world) maxRequests() int { return 150 * len(w.channels) * (1 + min(len(w.slates), 1)) }
 
 // countRequest catches a choice of route that spins.
 func (r *relay) countRequest(m wire.Message) {
@@ -170,7 +170,7 @@ func (r *relay) countRequest(m wire.Message) {
 		if second := r.world.Elapsed().Truncate(time.Second); second != r.second {
 			r.second, r.requests = second, 0
 		}
-		if r.requests++; r.requests > maxRequests*len(r.world.channels) {
+		if r.requests++; r.requests > r.world.maxRequests() {
 			r.world.breach("spin", "%s sends %d requests in a second", r.Name, r.requests)
 		}
 	}

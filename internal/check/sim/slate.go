@@ -23,7 +23,7 @@ const (
 	// slateReadyAfter is how long a slate and the way to it must have worked for viewers to be owed it.
 	slateReadyAfter = 6 * time.Second
 	// toldAfter is when the judge is told of an outage, which is about as late as a relay with no slate would say so.
-	toldAfter = 9 * time.Second
+	toldAfter = 8 * time.Second
 	// slateWithin is how much longer than a period they may then be without a group. The slate waits up to a second, and then crosses the mesh.
 	slateWithin = 1400 * time.Millisecond
 )
@@ -172,6 +172,7 @@ func (*slate) Replaced() {}
 type slateView struct {
 	gotAt    time.Duration // its latest group from anywhere
 	unowedAt time.Duration // when it last was not owed the slate
+	realAt   time.Duration // its latest from a real source
 	onAir    bool          // the last was the slate's
 	told     bool          // the judge has been told of an outage that the slate covers
 }
@@ -200,7 +201,8 @@ func (w *world) surveySlates() {
 	}
 	if slices.ContainsFunc(w.relays, func(r *relay) bool { return !r.healthy() }) ||
 		slices.ContainsFunc(w.Links, func(l *simnet.Link) bool { return !l.Working() || l.Slow() || l.Loss > 0 }) ||
-		slices.ContainsFunc(w.slates, func(s *slate) bool { return s.conn == nil }) {
+		slices.ContainsFunc(w.slates, func(s *slate) bool { return s.conn == nil }) ||
+		slices.ContainsFunc(w.Shortest(w.Hosts[0], (*simnet.Link).Working)[:len(w.plan.Relays)], func(d simnet.Distance) bool { return d.Hops < 0 }) {
 		w.slatesFailedAt = w.Elapsed()
 	}
 	for _, c := range w.channels {
@@ -218,20 +220,28 @@ func (v *viewer) leavesSlateForLateSource() bool {
 // surveySlate tells the judge of an outage, and checks that viewers are not left without a slate that works.
 func (v *viewer) surveySlate() {
 	s, now := &v.slate, v.Elapsed()
-	lastReal := v.seen.From
-	if v.last != nil {
-		lastReal = v.last.At
-	}
-	if v.condition <= port.CutOff && s.onAir && !s.told && now-lastReal > toldAfter {
+	if v.condition <= port.CutOff && s.onAir && !s.told && now-s.realAt > toldAfter {
 		s.told = true
 		v.note(record.Event{Kind: record.Unavailable}, "")
 	}
 	if !v.owedSlate() {
 		s.unowedAt = now
 	}
-	if waited := now - max(s.gotAt, max(s.unowedAt, v.slatesFailedAt)+slateReadyAfter); waited > v.period+slateWithin {
+	if waited := now - max(s.gotAt, max(s.unowedAt, v.slatesFailedAt)+slateReadyAfter); waited > v.period+slateWithin && !v.awaitsLateSource() {
 		v.breach("no slate", "%v has had no group for %v", v, now-s.gotAt)
 	}
+}
+
+// awaitsLateSource reports whether a source has just finished a group that was late but still fresh. It is given a period for its next.
+func (v *viewer) awaitsLateSource() bool {
+	for _, s := range v.sources {
+		for id, at := range s.sent.Ends {
+			if id.Track == v.track && v.Elapsed()-at < v.period+slateWithin && at-s.Nominal(id.Group, 0) < media.DefaultBudget {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // owedSlate reports whether the channel has not finished or been renumbered, and no other track of the viewer's is live.

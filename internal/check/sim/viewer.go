@@ -62,7 +62,7 @@ func (r *relay) watch(c *channel) {
 				Viewer: s.first, Stay: plan.Stay{Channel: c.spec, From: w.Elapsed(), To: plan.Never}, Track: t, Notes: map[int]record.Note{},
 			}}
 			v.note(record.Event{Kind: record.Asked}, "")
-			v.slate.gotAt, v.slate.unowedAt = w.Elapsed(), w.Elapsed()
+			v.slate = slateView{gotAt: w.Elapsed(), unowedAt: w.Elapsed(), realAt: w.Elapsed()}
 			var sink port.Sink = v
 			if w.tamper != nil {
 				sink = w.tamper(v)
@@ -181,7 +181,7 @@ func (v *viewer) Deliver(g *media.Group) {
 		v.slate.told = false
 		v.note(record.Event{Kind: record.Resumed}, "")
 	}
-	v.next, v.slate.onAir = g.Seq+1, false
+	v.next, v.slate.onAir, v.slate.realAt = g.Seq+1, false, v.Elapsed()
 	first := stampOf(g.Frames[0])
 	source, group, flaw := v.world.sources[first.source], first.frame/v.frames, ""
 	note, finished := v.endings[stampOf(g.Frames[len(g.Frames)-1])]

@@ -21,7 +21,8 @@ type input struct {
 	isOpen bool
 	seq    media.Seq
 	born   time.Time
-	frames []media.Frame // only the slate's are kept
+	keeps  bool // its frames, since the other's group may be shown meanwhile
+	frames []media.Frame
 }
 
 // arrival is a whole group, and when it came.
@@ -38,22 +39,21 @@ func (in *input) name() string {
 }
 
 func (in *input) Append(frame media.Frame) {
-	if in.shown == in {
+	if in.keeps {
+		in.frames = append(in.frames, frame)
+	}
+	if in.shows(in, in.seq) {
 		in.sink.Append(frame)
 	}
 }
 
 func (in *input) Cut() {
-	if in.isOpen, in.frames = false, nil; in.shown == in {
-		in.hide()
-	}
+	in.isOpen, in.frames = false, nil
+	in.hideGroup(in, in.seq)
 }
 
 func (in *input) Deliver(g *media.Group) {
 	in.isOpen, in.frames, in.any = false, nil, true
-	if in.shown == in && !in.leads(in) {
-		in.hide()
-	}
 	in.take(in, g)
 }
 
@@ -63,17 +63,12 @@ type slateInput struct{ *input }
 func (in slateInput) Info(info media.Info) { in.described = info }
 
 func (in slateInput) Open(seq media.Seq, born time.Time) {
-	in.Cut()
-	in.isOpen, in.seq, in.born = true, seq, born
-}
-
-func (in slateInput) Append(frame media.Frame) {
-	in.frames = append(in.frames, frame)
-	in.input.Append(frame)
+	in.isOpen, in.keeps, in.seq, in.born = true, true, seq, born
 }
 
 func (in slateInput) Signal(c port.Condition, _ string) {
 	if in.condition = c; c == port.Renumbered {
+		in.hideGroup(in.input, in.shownSeq)
 		in.waiting = nil
 	}
 }
@@ -92,7 +87,9 @@ func (in realInput) Info(info media.Info) {
 func (in realInput) From(source string) { in.source = source }
 
 func (in realInput) Open(seq media.Seq, born time.Time) {
-	if in.isOpen, in.seq, in.born = true, seq, born; in.leads(in.input) && in.follows(in.input, seq, born) {
+	in.isOpen, in.keeps, in.seq, in.born = true, in.supplier == &in.slate, seq, born
+	// A source that returns between two of the slate's groups leaves it the one before.
+	if in.leads(in.input) && in.follows(in.input, seq, born) && (in.shown != &in.slate || in.shownSeq >= seq) {
 		in.show(in.input, seq, born, nil)
 	}
 }

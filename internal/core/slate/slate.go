@@ -37,8 +37,9 @@ type Facts struct {
 	// Sourceless: no real source is connected, and none can be beyond a cut or unheard of yet.
 	Sourceless bool
 	InFullView bool // no other relay can know of more sources
-	Hears      bool // a real source's frames of this track are coming in time
-	Picture    bool // so are those of another track, whose live picture viewers have
+	Frames     bool // a real source's are coming on this track,
+	InTime     bool // and keep up with the live edge
+	Picture    bool // so do those of another track, whose live picture viewers have
 }
 
 // Filler makes one track out of the real sources' and the slate's.
@@ -49,11 +50,12 @@ type Filler struct {
 	facts       Facts
 	real, slate input
 
-	shown      *input // whose group the sink has open
-	supplier   *input // of the last group, or nil
-	filled     bool   // the sink has had a group of the slate's
-	last       mark   // that the sink has had
-	count      mark   // that one, or a later group of a real source's
+	shown      *input    // whose group the sink has open,
+	shownSeq   media.Seq // and which
+	supplier   *input    // of the last group, or nil
+	filled     bool      // the sink has had a group of the slate's
+	last       mark      // that the sink has had
+	count      mark      // that one, or a later group of a real source's
 	info       media.Info
 	condition  port.Condition
 	detail     string
@@ -88,7 +90,7 @@ func (f *Filler) Slate() (sink port.Sink, from media.Seq, known bool) {
 
 // DropSlate says that the splicer of the slates has gone.
 func (f *Filler) DropSlate() {
-	f.slate.Cut()
+	f.hideGroup(&f.slate, f.shownSeq)
 	f.slate = input{Filler: f, heard: f.now}
 }
 
@@ -202,7 +204,7 @@ func (f *Filler) take(in *input, g *media.Group) {
 	}
 	for _, other := range []*input{&f.real, &f.slate} {
 		for ; len(other.waiting) > 0 && other.waiting[0].Seq < g.Seq && !f.isState; other.waiting = other.waiting[1:] {
-			if other == in || f.supplier == other { // or a group would be missing where one hands over to the other
+			if (other == in || f.supplier == other) && !f.old(other.waiting[0].Group) { // or a group would be missing where one hands over to the other
 				f.pass(other, other.waiting[0].Group)
 			}
 		}
@@ -210,12 +212,13 @@ func (f *Filler) take(in *input, g *media.Group) {
 	f.pass(in, g)
 }
 
-// advance passes on the groups that have waited long enough, and shows an open one of the slate's that need not wait.
+// advance passes on the groups that have waited long enough, and shows the open one of whoever is likely to supply the next.
 func (f *Filler) advance() {
 	for _, in := range []*input{&f.real, &f.slate} {
 		for ; len(in.waiting) > 0; in.waiting = in.waiting[1:] {
 			g := in.waiting[0]
 			if !f.follows(in, g.Seq, g.Born) || f.old(g.Group) {
+				f.hideGroup(in, g.Seq)
 				continue
 			}
 			if !f.leads(in) && !f.hasTurn(in, g) {
@@ -224,8 +227,12 @@ func (f *Filler) advance() {
 			f.pass(in, g.Group)
 		}
 	}
-	if s := &f.slate; s.isOpen && f.shown != s && len(s.waiting) == 0 && f.leads(s) && f.follows(s, s.seq, s.born) {
-		f.show(s, s.seq, s.born, s.frames)
+	for _, in := range []*input{&f.real, &f.slate} {
+		mayShow := f.leads(in) && (f.shown == nil || f.shown != in && f.shownSeq >= in.seq) || f.shown == nil && f.supplier == in && !f.facts.Picture && f.real.condition != port.Ended
+		if mayShow && in.isOpen && in.keeps && len(in.waiting) == 0 && f.follows(in, in.seq, in.born) {
+			f.show(in, in.seq, in.born, in.frames)
+			return
+		}
 	}
 }
 
@@ -237,12 +244,17 @@ func (f *Filler) hasTurn(in *input, g arrival) bool {
 		if f.facts.Picture || !f.facts.Offered && !f.OnAir() || f.real.condition == port.Ended {
 			return false
 		}
-		if f.facts.Hears {
+		if f.facts.InTime {
 			wait = longestGrace
 		}
 	}
-	// While it has the air its groups still wait, so that the first whole one of a source that returns is not passed over.
-	return f.now.Sub(first.heard) >= f.period()+wait && (f.supplier != in || f.now.Sub(g.at) >= wait)
+	overdue := f.now.Sub(first.heard) >= f.period()+wait
+	if f.supplier != in {
+		return overdue
+	}
+	// It has the air. Its groups still wait, so that the first whole one of a source that returns is not
+	// passed over. A source whose last came too late is given a period for the next, if it is sending that.
+	return f.now.Sub(g.at) >= wait && (overdue || in == &f.slate && !f.facts.Frames)
 }
 
 // show makes a group the sink's open one.
@@ -250,7 +262,7 @@ func (f *Filler) show(in *input, seq media.Seq, born time.Time, frames []media.F
 	if f.shown != nil {
 		f.sink.Cut()
 	}
-	if f.shown = in; in == &f.slate && f.condition > port.CutOff {
+	if f.shown, f.shownSeq = in, seq; in == &f.slate && f.condition > port.CutOff {
 		f.signal(f.masked(), "")
 	}
 	if in.described.Timescale != f.info.Timescale && in.described.Timescale != 0 {
@@ -276,12 +288,10 @@ func (f *Filler) number(seq media.Seq) media.Seq {
 // pass delivers a group, unless it is too late for that.
 func (f *Filler) pass(in *input, g *media.Group) {
 	if !f.follows(in, g.Seq, g.Born) {
-		if f.shown == in && in.seq == g.Seq {
-			f.hide()
-		}
+		f.hideGroup(in, g.Seq)
 		return
 	}
-	if f.shown != in || in.seq != g.Seq {
+	if !f.shows(in, g.Seq) {
 		f.show(in, g.Seq, g.Born, g.Frames)
 	}
 	if seq := f.number(g.Seq); seq != g.Seq || in == &f.slate {
@@ -294,6 +304,14 @@ func (f *Filler) pass(in *input, g *media.Group) {
 	f.shown, f.supplier, f.filled = nil, in, f.filled || in == &f.slate
 	if f.last = (mark{g.Seq, g.Born, f.now}); !f.count.at.Equal(f.now) {
 		f.count = f.last
+	}
+}
+
+func (f *Filler) shows(in *input, seq media.Seq) bool { return f.shown == in && f.shownSeq == seq }
+
+func (f *Filler) hideGroup(in *input, seq media.Seq) {
+	if f.shows(in, seq) {
+		f.hide()
 	}
 }
 
@@ -348,6 +366,7 @@ func (f *Filler) renumber(to media.Seq) {
 
 // forget drops the count, and gives the real sources their time to begin another.
 func (f *Filler) forget() {
+	f.hide()
 	f.last, f.count, f.supplier, f.filled = mark{}, mark{}, nil, false
 	f.real.heard, f.real.waiting, f.slate.waiting = f.now, nil, nil
 }

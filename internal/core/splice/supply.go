@@ -1,17 +1,19 @@
 package splice
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/dating"
 )
 
-// Hears reports whether a route that keeps up with the live edge is bringing frames.
-func (s *Splicer) Hears(now time.Time) bool {
-	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c.healthy() && c.Want.Carry && c.answered && !c.longSilent(now)
-	})
+// Hears reports whether any route is bringing frames, and whether one that keeps up with the live edge is.
+func (s *Splicer) Hears(now time.Time) (frames, inTime bool) {
+	for _, c := range s.candidates {
+		if c.Want.Carry && c.answered && !c.longSilent(now) {
+			frames, inTime = true, inTime || c.healthy()
+		}
+	}
+	return frames, inTime
 }
 
 // HasEvents reports whether the track is one of events.
