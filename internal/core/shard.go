@@ -132,7 +132,7 @@ func (s *Shard) step(now time.Time) {
 		}
 		before, renumbered, slated := w.condition(), w.renumbered(), w.showsSlate()
 		if w.filler != nil {
-			w.filler.SetTime(now)
+			w.filler.Begin(now, w.channel.slateTaken && w.slateOnOffer())
 		}
 		sp.Step(now)
 		s.due[sp.Index] = sp.Due()

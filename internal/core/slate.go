@@ -19,6 +19,11 @@ func (ch *channel) slateOnOffer() bool {
 	return ch.slate != nil && ch.slate.listing.Routed && ch.FinishedAt().IsZero()
 }
 
+// slateOnOffer is the channel's, for a track that a slate may have.
+func (w *Watch) slateOnOffer() bool {
+	return w.channel.slateOnOffer() && !w.splicer.HasEvents() && (w.track == catalog.Track || !w.shard.IsState(w.track) && w.track != catalog.CueTrack)
+}
+
 // linkSlate ties the channel of some slates to the one that they stand in for.
 func (s *Shard) linkSlate(now time.Time, slates *channel, taken bool) {
 	path, _ := media.CutSlate(slates.path)
@@ -72,8 +77,7 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 		return
 	}
 	facts := slate.Facts{
-		Offered: ch.slateOnOffer() && !w.splicer.HasEvents() && (w.track == catalog.Track || !s.IsState(w.track) && w.track != catalog.CueTrack),
-		Taken:   ch.slateTaken, InFullView: ch.InFullView(),
+		Offered: w.slateOnOffer(), Live: w.splicer.HasLiveRoute(), InFullView: ch.InFullView(),
 		Sourceless: !ch.listing.Routed && !ch.CatchingUp() && s.settled.Load(),
 		Picture: slices.ContainsFunc(ch.watches, func(other *Watch) bool {
 			_, inTime := other.splicer.Hears(now)

@@ -329,3 +329,41 @@ func TestAnOperatorCanTakeTheSlate(t *testing.T) {
 		sc.wantUnbroken()
 	})
 }
+
+func TestAReceiverThatWaitsForItsEncoderLeavesViewersTheSlateAndTheCatalog(t *testing.T) {
+	t.Parallel()
+	withSlate(t, pal, func(st *station, _ *screen, _ func()) {
+		early := st.newScreen(st.sites[2], catalog.Track)
+		defer early.close()
+		st.play(4 * s)
+		st.backup.kill()
+		st.main.kill()
+		st.main.deaf = true
+		st.main.start()
+		st.play(20 * s)
+		late := st.newScreen(st.sites[0], catalog.Track)
+		defer late.close()
+		st.play(10 * s)
+		early.want("main", catalog.Track)
+		early.want("main slate")
+		late.want("slate")
+		if got := late.got[catalog.Track]; len(got) != 1 || got[0].at > st.now()-7*s {
+			st.t.Errorf("a newcomer's catalogs were %+v", got)
+		}
+	})
+}
+
+func TestANewcomerSeesNothingOfAChannelWhoseSlateIsTaken(t *testing.T) {
+	t.Parallel()
+	withSlate(t, pal, func(st *station, _ *screen, _ func()) {
+		_, err := st.sites[0].relay.Take(st.t.Context(), status.Take{Channel: "tv", Source: client.Slate, Holder: "mcr", Version: 1})
+		st.must(err)
+		st.play(s)
+		st.backup.kill() // so that no report is waited for
+		st.play(6 * s)
+		sc := st.newScreen(st.sites[0])
+		defer sc.close()
+		st.play(10 * s)
+		sc.want("slate")
+	})
+}

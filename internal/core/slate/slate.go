@@ -33,11 +33,11 @@ const (
 // Facts are what the relay knows of a track's channel at one step. The zero value is for one with no slate.
 type Facts struct {
 	Offered bool // a slate is in reach, and the channel has not finished
-	Taken   bool // by an operator
 	// Sourceless: no real source is connected, and none can be beyond a cut or unheard of yet.
 	Sourceless bool
 	InFullView bool // no other relay can know of more sources
-	Frames     bool // a real source's are coming on this track,
+	Live       bool // a real source supplies this track,
+	Frames     bool // its frames are coming,
 	InTime     bool // and keep up with the live edge
 	Picture    bool // so do those of another track, whose live picture viewers have
 }
@@ -48,6 +48,7 @@ type Filler struct {
 	isState     bool
 	now         time.Time
 	facts       Facts
+	taken       bool
 	real, slate input
 
 	shown      *input    // whose group the sink has open,
@@ -94,26 +95,31 @@ func (f *Filler) DropSlate() {
 	f.slate = input{Filler: f, heard: f.now}
 }
 
-// SetTime precedes a step of either splicer.
-func (f *Filler) SetTime(now time.Time) { f.now = now }
+// Begin precedes a step of either splicer. taken says that an operator has taken a slate which is on offer.
+func (f *Filler) Begin(now time.Time, taken bool) {
+	if f.now = now; taken && !f.taken {
+		f.slate.heard = now
+	}
+	f.taken = taken && !f.isState
+}
 
 // Step follows a step of either splicer. It reports whether that of the slates should run, and when to step again at the latest.
 func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
-	if facts.Taken && !f.facts.Taken {
-		f.slate.heard = f.now
-	}
 	f.facts, f.cutOff = facts, f.cutOff && !facts.InFullView
+	if f.isState && facts.Live && f.supplier == &f.real {
+		f.real.heard = f.now // state may rest
+	}
 	f.advance()
 	f.tell()
 	fetchAt := f.real.heard.Add(f.period() + fetchAfter)
-	needed := facts.Sourceless || f.real.condition != port.Flowing || !f.isState && (facts.Taken || !f.now.Before(fetchAt))
+	needed := facts.Sourceless || f.real.condition != port.Flowing || f.taken || !f.now.Before(fetchAt)
 	if facts.Offered && needed && f.real.condition != port.Ended {
 		f.wantedAt = f.now
 	}
 	switch wanted = f.now.Sub(f.wantedAt) < keepFor; {
 	case len(f.slate.waiting)+len(f.real.waiting) > 0 && !f.isState:
 		due = f.now.Add(lookEvery)
-	case !wanted && facts.Offered && f.now.Before(fetchAt):
+	case !wanted && facts.Offered && !f.isState && f.now.Before(fetchAt):
 		due = fetchAt
 	}
 	return wanted, due
@@ -138,7 +144,7 @@ func (f *Filler) period() time.Duration {
 }
 
 func (f *Filler) ranks() (first, second *input) {
-	if f.facts.Taken && f.facts.Offered && !f.isState {
+	if f.taken {
 		return &f.slate, &f.real
 	}
 	return &f.real, &f.slate

@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/dating"
@@ -15,6 +16,9 @@ func (s *Splicer) Hears(now time.Time) (frames, inTime bool) {
 	}
 	return frames, inTime
 }
+
+// HasLiveRoute reports whether any source supplies the track.
+func (s *Splicer) HasLiveRoute() bool { return slices.ContainsFunc(s.candidates, (*candidate).Live) }
 
 // HasEvents reports whether the track is one of events.
 func (s *Splicer) HasEvents() bool { return s.edge.Events() }
