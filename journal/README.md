@@ -38,6 +38,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [mass-failover](mass-failover.md) | What hundreds of failovers at once put on the links |
 | [age](age.md) | How old a group is, without a wall clock |
 | [declared-time](declared-time.md) | Sources declare their timing, and guessing is fenced off |
+| [slate](slate.md) | A slate is a channel of its own, from which a stage after the splicer fills silences |
 | [one-clock](one-clock.md) | Each track has one clock, chosen by what is declared |
 | [counts](counts.md) | Whose numbers count when a source restarts them |
 | [events-by-content](events-by-content.md) | An event is known by its time and content, and its number may be raised |

@@ -25,10 +25,41 @@ It takes its numbers from the timeline that every publisher is told, which gaine
 
 Its groups state a shift of ten years. With the channel's own, libraries would drop a returning source's group as a repeat wherever the two overlap.
 
+## Cost
+
+One process served 400 channels at one relay, with a 720p file of 1.1 Mbit/s. These are single runs of 20 s on a machine that was overloaded by other work.
+
+| | Slate | Its memory | Relay |
+|---|---|---|---|
+| Idle, making every group | 0.37 cores | 585 MB | 0.31 cores |
+| Idle, making none until asked | 0.21 to 0.26 | 90 to 97 MB | 0.25 to 0.31 |
+| The same for 1,000 channels | 0.48 | 170 MB | 0.50 |
+| All 400 on the air, at 466 Mbit/s | 0.44 | 433 MB | 0.72 |
+
+What is left when idle is each connection's probes. On the air, viewers of all 800 tracks skipped no group.
+
+## Sweeps
+
+`-slate` adds an outage of every source. The judge sees none of the slate's groups, so one that the slate takes from a real source counts as skipped. Each row is 500 seeds from 5000.
+
+| `bench/sim -slate` | Failed |
+|---|---|
+| Plain; `-crowded -lineup`; `-sources mixed`; `-events -takes` | None |
+| `-lossy` | 4. Shrunk, none has a group of the slate's. |
+| `-narrow` | 15, against 5 with no slate and no outage |
+
+Four of the last were traced. In two a real group missed its grace and the slate took its place, as designed. One has no group of the slate's. In one a returning source's backlog left no room on the link for the slate, whose feed gives way. The same seeds had found faults in the slate and its checks before, so they are no fresh sample.
+
+## What is left
+
+An encoder that restarts has its keyframes at another phase. With three phases in Chromium, the one that came 0.5 s after the slate's boundary stopped all three players for that long, and the other two stopped none. The returning publisher could choose its shift so that its first keyframe is on the old boundary. That was not tried, since two receivers must choose alike.
+
 ## Wrong guesses
 
 - I gave the header of an unfragmented file to viewers with its table of samples. ffmpeg then read those, at offsets in another file.
 - A file with B-frames, on a channel without, was first shown 80 ms later than the channel's own pictures. hls.js stopped at that hole. Only the times of decoding now make room for the reordering.
-- Nobody asks for a slate until a group is overdue, and the library never offers a group that is already whole. Each stall lost the first group. A slate now offers it.
+- Nobody asks for a slate until a group is overdue, and the library never offers a group that is already whole. Each stall lost the first group. A slate now makes it when it is asked.
 - Only a real group within one number of the slate's counted as its source's return. In the sweeps, a source behind a link of 90% then never got its viewers back. Any group within the default budget now counts.
+- A catalog rests, so its slate was fetched only once it was `unavailable`. Viewers of a receiver that was waiting for its encoder were told so for a moment.
+- After a relay's pause, a slate's group that had been waiting went on although it was stale.
 - The count of a catalog began again when a channel ended, and went back.

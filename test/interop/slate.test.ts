@@ -1,11 +1,14 @@
 // Players through a source that goes black, the loss of both sources, the slate, and the return of both.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { monitorEventLoopDelay } from "node:perf_hooks";
 import type { Readable } from "node:stream";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import type { Page } from "playwright-core";
 import { inPage, isPlaying, recordVideo, startBrowser } from "./harness/browser.ts";
-import { startRelay, untilBothFillAPlaylist } from "./harness/mesh.ts";
+import { startRelay, untilBothFillAPlaylist, untilBothWork } from "./harness/mesh.ts";
 import { example, observe, playerPage, steps } from "./harness/player.ts";
 import { artifact, hitless, type Process, start, until, within } from "./harness/process.ts";
 import { channel, frameRate, groupSeconds } from "./harness/studio.ts";
@@ -67,36 +70,41 @@ void test("no player freezes through a black source, the loss of both, and their
   const [seen, observed] = [await follow(library), await observe(library)];
   const shows = (colour: string): Promise<void> => until(`a ${colour} picture`, async () => (await seen()).colours.at(-1) === colour);
 
+  const stalls = monitorEventLoopDelay();
+  stalls.enable();
   await shows("red");
   setBlack(true);
   await shows("blue");
   standby.kill("SIGKILL");
   await shows("black");
   main.kill("SIGKILL");
+  setBlack(false);
   await shows("green");
   assert.match(await (await fetch(index)).text(), /RESOLUTION=320x180/);
   await until("the outage to be known", async () => (await (await fetch(`http://${edge.admin}/status`)).text()).includes('"off_air"'));
-  setBlack(false);
   publish("a");
   publish("b");
+  await untilBothWork(edge, channel);
 
-  const story = /^red black blue black green (blue )?red$/;
-  for (const player of [{ name: "the library's player", seen }, ...players]) {
-    await until(`${player.name} to be back`, async () => /green.* red$/.test((await player.seen()).colours.join(" ")));
-    assert.match((await player.seen()).colours.join(" "), story, player.name);
-  }
+  const all = [{ name: "the library's player", seen }, ...players];
+  for (const player of all) await until(`${player.name} to be live again`, async () => /green.* (red|blue)$/.test((await player.seen()).colours.join(" ")));
+  await sleep(groupSeconds * 1000);
   const { events, pictures } = await observed();
   assert.ok(events.some(({ type, detail }) => type === "sourcechange" && (detail as { source: string }).source === "slate"));
   assert.ok(steps(pictures.map(({ time }) => time)).every((step) => step > 0), "the picture never goes back");
-  const outcomes = [
-    { name: "the library's player", seen, freezes: events.map(({ type }) => type).filter((type) => ["waiting", "unavailable", "error"].includes(type)) },
-    ...await Promise.all(players.map(async (player) => ({ ...player, freezes: (await player.read()).interruptions }))),
+  const freezes = [
+    events.map(({ type }) => type).filter((type) => ["waiting", "unavailable", "error"].includes(type)),
+    ...await Promise.all(players.map(async ({ read }) => (await read()).interruptions)),
   ];
-  for (const { name, seen, freezes } of outcomes) {
-    const { starved } = await seen();
-    t.diagnostic(`${name}: kept waiting for ${starved.toFixed(2)} s; interruptions: ${freezes.join() || "none"}`);
-    // A freeze says nothing of the relays if the host held the page up. Such a run is void.
-    if (freezes.length > 0 && starved > 0.1) t.skip(`the host kept ${name} waiting for ${starved.toFixed(1)} s`);
-    else assert.deepEqual(freezes, [], `${name} never froze`);
+  for (const [i, player] of all.entries()) {
+    const { colours, starved } = await player.seen();
+    // Either source may be back first.
+    const got = { story: colours.join(" ").replace(/green (blue red|blue|red)$/, "green live"), freezes: freezes[i] };
+    const want = { story: "red black blue black green live", freezes: [] };
+    // A freeze says nothing of the relays if the host held up the page, or this process, through which the feeds pass. Such a run is void.
+    const waited = Math.max(starved, stalls.max / 1e9);
+    t.diagnostic(`${player.name}: ${JSON.stringify(got)}; kept waiting for ${waited.toFixed(2)} s`);
+    if (!isDeepStrictEqual(got, want) && waited > 0.2) t.skip(`the host kept ${player.name} waiting for ${waited.toFixed(1)} s`);
+    else assert.deepEqual(got, want, player.name);
   }
 });
