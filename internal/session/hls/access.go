@@ -71,6 +71,15 @@ func (h *Handler) permit(r *http.Request, query url.Values, n name) (permit, err
 	return p.exchange(grant, n)
 }
 
+// confirm answers a request for accessFile.
+func (p permit) confirm(w http.ResponseWriter) {
+	if p.session != "" {
+		w.Header().Set(sessionHeader, p.session)
+	}
+	w.Header().Set("Cache-Control", p.cacheControl(file{lifetime: accessLifetime}))
+	w.WriteHeader(http.StatusNoContent)
+}
+
 // listedInPublic reports whether n asks for media that the channel already had a moment ago, when it was public
 // and so gave a player with a token links that have none.
 func (t *table) listedInPublic(n name) bool {

@@ -33,8 +33,12 @@ func (cs *cues) add(at time.Duration, section []byte) {
 
 // within returns what some segments have tags for: the cues that fall in them, and the starts of the breaks that reach into them.
 func (cs cues) within(segments []*segment) []*scte35.Mark {
-	from, last := segments[0].shown(), segments[len(segments)-1]
-	return slices.DeleteFunc(scte35.Breaks(cs).Marks(), func(m *scte35.Mark) bool { return m.Until < from || m.Cue.At >= last.shown()+last.duration })
+	last := segments[len(segments)-1]
+	return cs.between(segments[0].shown(), last.shown()+last.duration)
+}
+
+func (cs cues) between(from, to time.Duration) []*scte35.Mark {
+	return slices.DeleteFunc(scte35.Breaks(cs).Marks(), func(m *scte35.Mark) bool { return m.Until < from || m.Cue.At >= to })
 }
 
 // appendDateRange writes a tag as RFC 8216 section 4.3.2.7.1 has it. It stands before segment s.

@@ -110,7 +110,9 @@ var errNoPast = refusal{http.StatusBadRequest, "a relay serves only the live edg
 
 func (r refusal) Error() string { return r.reason }
 
-func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) { h.answer(w, r, h.serve) }
+
+func (h *Handler) answer(w http.ResponseWriter, r *http.Request, serve func(http.ResponseWriter, *http.Request) error) {
 	h.allowOrigin(w.Header(), r)
 	w.Header()["X-Content-Type-Options"] = noSniff
 	if r.Method == http.MethodOptions {
@@ -119,18 +121,26 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNoContent)
 		return
 	}
-	if err := h.serve(w, r); err != nil {
+	if err := serve(w, r); err != nil {
 		refuse(w, err)
 	}
 }
 
-func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
+func nameOf(r *http.Request) (name, error) {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
-		return refusal{http.StatusMethodNotAllowed, "use GET"}
+		return name{}, refusal{http.StatusMethodNotAllowed, "use GET"}
 	}
 	n, ok := parseName(r.URL.EscapedPath())
 	if !ok {
-		return refusal{http.StatusNotFound, "no such file; a channel is at " + Prefix + "CHANNEL/" + indexFile}
+		return n, refusal{http.StatusNotFound, "no such file; a channel is at " + Prefix + "CHANNEL/" + indexFile}
+	}
+	return n, nil
+}
+
+func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
+	n, err := nameOf(r)
+	if err != nil {
+		return err
 	}
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil && strings.Contains("&"+r.URL.RawQuery, "&source=") { // a cache has taken it for a preview
@@ -150,11 +160,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	h.asked.Store(new(time.Now()))
 	h.stalls.note(n.channel, r, query)
 	if n.kind == accessFile {
-		if p.session != "" {
-			w.Header().Set(sessionHeader, p.session)
-		}
-		w.Header().Set("Cache-Control", p.cacheControl(file{lifetime: accessLifetime}))
-		w.WriteHeader(http.StatusNoContent)
+		p.confirm(w)
 		return nil
 	}
 	n.channel = media.Preview(n.channel, p.source)

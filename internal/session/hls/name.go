@@ -214,6 +214,7 @@ type links struct {
 	waits        waiting
 	trimmed      bool   // see trimmedBy
 	low, cached  bool   // playlists list parts, and this one is for a cache
+	span         string // the query that says which part of a recording an index is for
 	lostSound    string // the sound that a picture's playlist stands for; see absentSound
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
@@ -225,6 +226,9 @@ type links struct {
 func (l links) to(track, suffix string) string {
 	// A colon would make the name read as a scheme.
 	link := l.folder + strings.ReplaceAll(url.PathEscape(track), ":", "%3A") + suffix
+	if l.span != "" {
+		link += "?" + l.span
+	}
 	return withQuery(withQuery(link, "jwt", l.token), "source", l.source)
 }
 
