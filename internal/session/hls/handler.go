@@ -166,6 +166,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	n.channel = media.Preview(n.channel, p.source)
 	if n.kind == indexFile {
 		p.ffmpeg, p.lacksAC3 = isFFmpeg(r), isChromeOrFirefox(r.UserAgent())
+		p.native = isNative(r.UserAgent())
 		vary(w.Header(), "User-Agent")
 		if n.delay == "" && h.table.edge.OwnEntry(media.ChannelOf(n.channel)).LowDelay {
 			n.delay = low
@@ -239,6 +240,9 @@ func vary(h http.Header, name string) {
 func isFFmpeg(r *http.Request) bool {
 	return strings.HasPrefix(r.UserAgent(), "Lavf/") || strings.Contains(r.UserAgent(), "mpv")
 }
+
+// isNative matches the players of Apple and Android.
+var isNative = regexp.MustCompile(`AppleCoreMedia|ExoPlayer|AndroidXMedia3|^Dalvik/`).MatchString
 
 // isChromeOrFirefox does not match Edge or televisions, which add words of their own.
 var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (Mobile )?Safari|Firefox)/[\d.]+$`).MatchString

@@ -220,7 +220,8 @@ type links struct {
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
 	folders, folder string
 	ffmpeg          bool // the index is for that player,
-	lacksAC3        bool // or for a browser with no such decoder
+	lacksAC3        bool // or for a browser with no such decoder,
+	native          bool // or for a device's own player
 }
 
 func (l links) to(track, suffix string) string {

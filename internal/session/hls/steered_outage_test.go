@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
@@ -86,5 +87,19 @@ func TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage(t *testing.T) {
 		list, cold := own.join(t, "video"), newRelay()
 		cold.gone = true
 		expect(t, cold.get(list), http.StatusOK)
+	})
+}
+
+func TestADevicesOwnPlayerGetsEachRelayOnceAndNoPlaylistThatStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := pacing("main")
+		r.Steering = Steering{Address: "example.com", Refer: func(bool) (lite.Referral, bool) {
+			return lite.Referral{Near: []lite.Neighbour{{Address: "b.example.com:443", Public: true, RoomOnTCP: true}}}, true
+		}}
+		for agent, pathways := range map[string]int{"AppleCoreMedia/1.0.0.21A329 (iPhone)": 2, "tv/1 (Linux;Android 14) AndroidXMedia3/1.4.1": 2, "Mozilla/5.0": 6} {
+			index := r.get(indexFile, "User-Agent", agent).Body.String()
+			equal(t, strings.Count(index, "#EXT-X-STREAM-INF"), pathways)
+			equal(t, strings.Contains(index, waitParam+"="), pathways > 2)
+		}
 	})
 }

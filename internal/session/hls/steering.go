@@ -70,7 +70,9 @@ func (l links) pathways() (all []pathway) {
 		}
 	}
 	folders := strings.Fields(l.folders)
-	add("", folders...)
+	if add("", folders...); l.native { // the rest bend the specification for hls.js
+		return all
+	}
 	add(quietly, folders...)
 	add(quietly, folders[0])
 	add(always, folders[1])
