@@ -60,3 +60,22 @@ The first model of Shaka was too kind by a part: Shaka counts its hold-back from
 ## Presets
 
 The manual's recipe gave hls.js no retry after a segment's timeout. With parts one is nearly always in flight, so the playlist's timeout and the part's came together, and the second was fatal. The preset for parts allows two, and stays 3 s from the end. With 2.8 s, Shaka had 0.3 s left at worst.
+
+## Against the specification
+
+Only excerpts of its second edition were at hand, so part of this is from memory. No Apple or Android player ran.
+
+| Mismatch | Verdict |
+|---|---|
+| A quiet pathway has `EXT-X-PART` with no `EXT-X-PART-INF`, and stands still in an outage | True. Only hls.js needs those pathways, so the players of Apple and Android, known by `User-Agent`, are no longer given them. |
+| media3 is reported to stall on leading gaps | Not checked. A joiner's playlist leaves out an outage that is over. |
+| `EXT-X-INDEPENDENT-SEGMENTS`, though a long group's later pieces lack a keyframe | True, and kept. The tag can't be taken back, and without it native players overlap every change of rendition. A part says truly whether it is independent. |
+| No blocking reloads or rendition reports | Playlists with parts have both, subtitles included. Reports name only the renditions that the relay is serving. Whole playlists need neither. |
+| The steering manifest is fixed | Allowed: `RELOAD-URI` and stable ids are optional. A drain is survived as a crash is. |
+| The relay prefers HTTP/1.1 | True: the low-latency profile asks for HTTP/2, and TLS has chosen before the player is known. The packaged nginx now offers it. |
+| No I-frame playlists, caption language or `CLOSED-CAPTIONS=NONE` | All optional. The last would be false once a source began to send captions. |
+| `Vary: User-Agent` splits a cache's index | Needed, since the index depends on it. It is one small file a player. |
+
+## Shaka at a crash, on whole segments
+
+It can still freeze for a moment: a reload that just misses a segment leaves 2 s, and its retry and its tick can take 2.5 s. Stating `HOLD-BACK` would cure that, and was not built. hls.js would pay for it too, and it overrides the four segments that a tuned Shaka needs.
