@@ -57,6 +57,8 @@ A model takes parts as its player does, and reports a group once it has them all
 
 The first model of Shaka was too kind by a part: Shaka counts its hold-back from the end of the hinted part.
 
+At an edge that is three quarters full (`bursts` and `rush`, two seeds each), 2 to 6 of 36 players of parts froze for up to 0.2 s, nearly all of them Shaka. A deadline 0.7 s earlier for parts changed nothing, since groups that are owed go first. A longer hold-back would take hls.js further past 4 s.
+
 ## Presets
 
 The manual's recipe gave hls.js no retry after a segment's timeout. With parts one is nearly always in flight, so the playlist's timeout and the part's came together, and the second was fatal. The preset for parts allows two, and stays 3 s from the end. With 2.8 s, Shaka had 0.3 s left at worst.

@@ -66,6 +66,14 @@ func TestDrillsWithPacedParts(t *testing.T) {
 	}
 }
 
+// Groups that are owed to other viewers go first, and Shaka has only half a second in hand.
+func TestNoPlayerOfPartsFreezesAtABusyEdge(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, withinKnownHarm)
+	r := run(t, world.Run{Scenario: variantOf(t, "hls/bursts.yaml", " hls: ", " parts: true, hls: ")})
+	harmOf(r).expectNone(t, r, harm{glitches: 20})
+}
+
 func TestNoShakaFreezesAtItsRelaysCrash(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, withinKnownHarm)
