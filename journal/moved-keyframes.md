@@ -39,6 +39,17 @@ The last had been [tried and undone](bugs/keyframe-forced-late-costs-a-group-of-
 | Cutting at once lost sound in feeds with a keyframe a second | It took their regular keyframes for restarts. |
 | Believing any long group's timestamps served a backlog 2.6 s late | Its count of frames must bear them out. |
 
+## MP4 with a fragment for each GOP
+
+A first restart in a group's last 0.1 s loses that group: only the next fragment, 2 s later, shows that it has ended.
+
+| Tried | Result |
+|---|---|
+| End the group at any GOP that ends within 0.36 s of its boundary, until the feed has had a scene cut | Cured it, but three tests of the cutter failed, as a variable frame rate and keyframes that wander end GOPs there too. |
+| The same, for even frame rates and over one picture early | Those passed. A restart at the last picture was still lost, and now so was the group after a scene cut at 1.92 s. |
+
+Neither is adopted. The test for them found that a scene cut at a group's last picture lost that group too. Its fragment of one picture passed for input that comes a picture at a time, so the cutter waited for the next. That is fixed.
+
 ## Measured
 
 Real ffmpeg 5.1, two relays, 70 s, a library viewer and an HLS client. Twelve inputs: eleven breaks in a row at 25 and 29.97 fps and with a keyframe a second, scene cuts with and without restarts, keyframes put off, and six loops of 3 to 9.8 s.

@@ -135,6 +135,7 @@ type receiver struct {
 	deaf    bool
 	early   earlySound
 	afresh  bool                    // its times count from its connection
+	byGOP   bool                    // it has a fragment for each, as MP4 can
 	loses   func(*fmp4.Sample) bool // optional; it may also change a sample
 	coming  []arrival
 	kept    []fmp4.Sample
@@ -200,6 +201,13 @@ func (r *receiver) take(sample fmp4.Sample) {
 			sample.Duration = uint32(next.DTS - held.DTS)
 		}
 		sample.More = !next.Key && !next.Lost
+	}
+	if r.byGOP && r.held != nil {
+		if r.kept = append(r.kept, sample); sample.Track.Codec.IsVideo() && r.held.Key {
+			r.st.must(r.source.Write(r.kept))
+			r.kept = nil
+		}
+		return
 	}
 	if r.held != nil || r.early == passed {
 		r.st.must(r.source.Write([]fmp4.Sample{sample}))

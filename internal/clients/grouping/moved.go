@@ -18,6 +18,8 @@ const (
 	briefHold = 200 * time.Millisecond
 	// sceneCutProof is how many groups with scene cuts show an encoder that keeps its interval.
 	sceneCutProof = 2
+	// gopProof is how many fragments in a row show input that comes a GOP at a time.
+	gopProof = 3
 )
 
 // inner is the open group's latest keyframe, if that is not its first and may have restarted the interval.
@@ -103,7 +105,6 @@ func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
 // takeGOP reports whether the input comes a GOP at a time, given its latest fragment. The next then begins with a keyframe,
 // and is too long in coming to wait for, so a feed that is known to restart its interval has its group ended here.
 func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
-	const enough = 3
 	t, pictures := c.lead, 0
 	var end time.Duration
 	for _, s := range samples {
@@ -119,7 +120,7 @@ func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
 	if pictures > 1 {
 		c.gops++
 	}
-	if pictures < 2 || c.gops < enough {
+	if pictures < 2 || c.gops < gopProof {
 		return false
 	}
 	short := !t.inner.seen && t.beat.moves > 0 && t.beat.kept == 0 && !t.beat.several && end-t.start > c.runOn() && c.grid.boundary(t.seq+1)-end > t.frame*3/4
