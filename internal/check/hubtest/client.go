@@ -74,6 +74,7 @@ func (r *Rig) ConnectAs(line float64, cfg viewer.Config) *Client {
 		cfg.Grant = grant
 	}
 	cfg.Session, cfg.Version, cfg.Fail = c, lite.V05, func(err error) { r.Error(err) }
+	cfg.Mover = cfg.Mover || r.Movers
 	c.Viewer = r.Hub.NewViewer(cfg)
 	r.clients = append(r.clients, c)
 	return c

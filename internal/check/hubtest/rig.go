@@ -32,6 +32,8 @@ type Rig struct {
 	Uplink    uplink
 	Lulls     *atomic.Int64
 	Runnable  atomic.Int64 // stands in for the runtime's run queue, which follows no virtual clock
+	// Movers makes every client one, so that they can fill a port beyond the limit for newcomers.
+	Movers bool
 
 	Mu           sync.Mutex
 	Sinks        map[string]port.Sink

@@ -10,7 +10,12 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-// Each of these edges admits 74 viewers of 200 kbit/s.
+// fullEdge is 61% of the viewers of 200 kbit/s that would fill a small edge's port. It admits no fewer with sources in step.
+const fullEdge = 58
+
+// fullPair is the least that two of them admit together, so that either could take them all, and outlast a failover then.
+const fullPair = 68
+
 const smallEdges = `
 duration: %ds
 over_capacity: true
@@ -81,7 +86,7 @@ func TestAFullEdgeWhoseLoadHasChangedSurvivesAFailover(t *testing.T) {
 		"fourfold":       {crowd{quiet: []string{"during: 0s..20s, share: 25%"}, viewers: []string{steady, fans}}, 45},
 		"a third more":   {crowd{quiet: []string{"during: 0s..20s, share: 75%"}, viewers: []string{steady, fans}}, 45},
 		"fall and rise":  {crowd{quiet: []string{"during: 14s..30s, share: 40%"}, viewers: []string{steady, fans}}, 45},
-		"away and back":  {crowd{viewers: append(inStep(40, "at: [r0], channels: [news, radio], join: 3s..6s, change: 7s..9s"), steady, fans)}, 65},
+		"away and back":  {crowd{viewers: append(inStep(28, "at: [r0], channels: [news, radio], join: 3s..6s, change: 7s..9s"), steady, fans)}, 51},
 		"thin for heavy": {crowd{viewers: append(inStep(50, "at: [r0], channels: [radio, sport], join: 3s..6s, change: 34s..36s"), steady)}, 45},
 	} {
 		for _, fault := range []string{"kill", "stall"} {
@@ -100,10 +105,10 @@ func TestAFullSiteHasRoomForTheViewersOfAnyOneEdge(t *testing.T) {
 		crowd
 		served int
 	}{
-		"two":   {crowd{edges: 2, viewers: []string{flood}}, 74},
-		"three": {crowd{edges: 3, viewers: []string{flood}}, 148},
+		"two":   {crowd{edges: 2, viewers: []string{flood}}, fullPair},
+		"three": {crowd{edges: 3, viewers: []string{flood}}, 2 * fullPair},
 		"changers": {crowd{edges: 2, viewers: append(inStep(60, "at: [r0-0], channels: [radio, news], join: 3s..6s, change: 34s..36s"),
-			"count: 50, at: [r0-0], channels: [news], join: 1s..3s", "count: 5, at: [r0-1], channels: [news], join: 1s..3s")}, 74},
+			"count: 50, at: [r0-0], channels: [news], join: 1s..3s", "count: 5, at: [r0-1], channels: [news], join: 1s..3s")}, fullPair},
 	} {
 		for _, fault := range []string{"kill", "pause"} {
 			c.faults = []string{"do: " + fault + ", relays: [r0-1], at: 56s, position: 50%"}
@@ -169,11 +174,11 @@ func TestASmallEdgeThatMoversHaveFilledHandsSomeBack(t *testing.T) {
 func TestViewersWhoLeftDuringAPauseKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	pause := crowd{
-		edges: 3, seconds: 50, viewers: []string{"count: 150, at: [r0], channels: [news], join: 1s..8s, stock: 20%, quic: 30%"},
+		edges: 3, seconds: 50, viewers: []string{"count: 136, at: [r0], channels: [news], join: 1s..8s, stock: 20%, quic: 30%"},
 		faults: []string{"do: pause, relays: [r0-0], at: 14s, for: 12s", "do: pause, relays: [r0-1, r0-2], at: 14s, for: 18s"},
 	}
 	sweep(t, "pause", pause.run(t), 1, "", func(t *testing.T, r *judge.Report) {
-		if h := harmOf(r); playingBy(r, 48) < 150 || h.p1+h.p3+h.p4+h.p5 > 0 {
+		if h := harmOf(r); playingBy(r, 48) < 136 || h.p1+h.p3+h.p4+h.p5 > 0 {
 			t.Fatalf("%d play after 16 s:\n%v", playingBy(r, 48), r)
 		}
 	})

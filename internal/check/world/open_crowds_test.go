@@ -37,10 +37,10 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 	}{
 		"slow beside a lagging standby":  {brief(400, "slow, speed: 80%", 1, full), 60},
 		"stall beside a lagging standby": {brief(350, "stall", 92, full), 62},
-		"lag late in a group":            {brief(0, "lag, by: 600ms", 70, full), 74},
-		"slow late in a group":           {brief(0, "slow, speed: 50%", 70, full), 74},
-		"slow at a group's end":          {brief(0, "slow, speed: 50%", 80, full), 74},
-		"streams":                        {brief(0, "stall", 92, newsViewers+"count: 60, join: 1s..8s", newsViewers+"count: 12, join: 1s..8s, delivery: stream"), 72},
+		"lag late in a group":            {brief(0, "lag, by: 600ms", 70, full), fullEdge},
+		"slow late in a group":           {brief(0, "slow, speed: 50%", 70, full), fullEdge},
+		"slow at a group's end":          {brief(0, "slow, speed: 50%", 80, full), fullEdge},
+		"streams":                        {brief(0, "stall", 92, newsViewers+"count: 60, join: 1s..8s", newsViewers+"count: 12, join: 1s..8s, delivery: stream"), fullEdge},
 		"filled by movers beside a lagging standby": {crowd{
 			edges: 2, seconds: 28, skewMS: 450, viewers: []string{ofWholeGroups + "count: 36, join: 1s..8s"},
 			faults: []string{"do: drain, relays: [r0-1], at: 10s", kill + "at: 20s, position: 1%"},
@@ -54,10 +54,15 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 			faults: []string{"do: kill, sources: {role: standby}, at: 8s, for: 12s", kill + "at: 28s, position: 1%"},
 		}, 19},
 		"stall after the standby's end": {brief(-100, "stall", 92, full), 58},
+		"stall at the last frame":       {brief(0, "stall", 95, full), fullEdge},
 		"stall just after it":           {brief(-40, "stall", 94, full), 58},
 		"filled while the skew did not show": {crowd{
 			seconds: 58, skewMS: -450, viewers: []string{newsViewers + "count: 74, join: 9s..12s"},
 			faults: []string{kill + "at: 6s, position: 50%, for: 8s", kill + "at: 50s, position: 92%"},
+		}, 48},
+		"filled before a failback to the later source": {crowd{
+			seconds: 58, skewMS: -450, viewers: []string{newsViewers + "count: 2, join: 1s..2s", newsViewers + "count: 74, join: 13s..16s"},
+			faults: []string{kill + "at: 6s, position: 50%, for: 2s", "do: stall, sources: {role: active}, at: 50s, position: 92%"},
 		}, 48},
 		"filled before a lagging standby was seen": {crowd{
 			seconds: 38, skewMS: 450, viewers: []string{ofWholeGroups + "count: 74, join: 6s..9s"},
@@ -66,9 +71,6 @@ func TestAFullEdgeOutlastsEveryFaultOfASource(t *testing.T) {
 	} {
 		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, c.seconds-2))
 	}
-	markAll(t, map[string]knownHarm{
-		"stall at the last frame": {brief(0, "stall", 95, full), harm{breaches{p2: 25}, 35, 40}},
-	})
 	unfound := crowd{ // it is filled before it has found its port, by a margin that varies with the seed
 		seconds: 32, skewMS: 450, edits: []string{"machine: {egress: 20Mbit}", ""},
 		viewers: []string{newsViewers + "count: 40, delivery: whole, join: 1s..1500ms"}, faults: []string{kill + "at: 24s, position: 1%"},
@@ -104,7 +106,7 @@ func TestAFullSiteTakesItsStockViewersBack(t *testing.T) {
 	t.Parallel()
 	markAll(t, map[string]knownHarm{
 		"restart": {crowd{
-			edges: 2, viewers: []string{newsViewers + "count: 78, stock: 20%, quic: 30%, join: 1s..8s"},
+			edges: 2, viewers: []string{newsViewers + "count: 71, stock: 20%, quic: 30%, join: 1s..8s"},
 			faults: []string{"do: kill, relays: [r0-0], at: 14s, for: 12s", "do: kill, relays: [r0-1], at: 14s, for: 18s"},
 		}, harm{breaches{p2: 100}, 12, 110}},
 	})

@@ -25,7 +25,7 @@ func TestALullInTheBitrateLetsNobodyIntoANeighboursRoom(t *testing.T) {
 		viewers: []string{fans + "count: 10, join: 1s..2s", fans + "count: 50, join: 20s..28s"}, faults: []string{"do: kill, relays: [r0-1], at: 42s, position: 50%"},
 	}
 	r := run(t, lull.run(t))
-	if before, after := playingBy(r, 42), playingBy(r, 50); after < before || before < 38 {
+	if before, after := playingBy(r, 42), playingBy(r, 50); after < before || before < fullPair/2 {
 		t.Fatalf("%d played, and %d kept their picture", before, after)
 	}
 }

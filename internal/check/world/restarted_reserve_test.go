@@ -16,7 +16,7 @@ func TestARelayThatHasJustStartedLeavesRoomForANeighboursViewers(t *testing.T) {
 			faults:  []string{"do: " + fault + ", relays: [r0-0], at: 30s", "do: kill, relays: [r0-1], at: 48s, position: 50%"},
 		}
 		sweep(t, fault, restarted.run(t), 1, "", func(t *testing.T, r *judge.Report) {
-			if first, before, after := playingBy(r, 30), playingBy(r, 48), playingBy(r, 58); after < max(first, before) || first < 74 {
+			if first, before, after := playingBy(r, 30), playingBy(r, 48), playingBy(r, 58); after < max(first, before) || first < fullPair {
 				t.Fatalf("%d played at first and %d after the restart, and only %d kept their picture", first, before, after)
 			}
 		})
@@ -28,7 +28,7 @@ func TestASiteWithNoPublicAddressKeepsItsReserveBesideAMonitor(t *testing.T) {
 	for name, c := range map[string]struct {
 		audience string
 		served   int
-	}{"two edges": {"[r0-0, r0-1]", 74}, "three edges": {"[r0-0, r0-1, r0-2]", 148}} {
+	}{"two edges": {"[r0-0, r0-1]", fullPair}, "three edges": {"[r0-0, r0-1, r0-2]", 2 * fullPair}} {
 		private := crowd{
 			edges: 3, seconds: 40, edits: []string{"public: true", "", "fallback: [r0], ", ""},
 			viewers: []string{"count: 1, at: [r0-2], channels: [news]", "count: 200, channels: [news], join: 2s..22s, at: " + c.audience + ", fallback: " + c.audience},

@@ -82,7 +82,7 @@ func TestAnEdgeThatHasFoundItsPortAllowsForAStandbyThatLeads(t *testing.T) {
 
 // allPlayUnharmed is for a crowd that is just a full edge's.
 func allPlayUnharmed(t *testing.T, r *judge.Report) {
-	if unharmed(t, r); playingBy(r, 14) < 74 {
+	if unharmed(t, r); playingBy(r, 14) < fullEdge {
 		t.Fatalf("only %d were admitted", playingBy(r, 14))
 	}
 }
@@ -115,7 +115,7 @@ func TestAFullEdgeHarmsNobodyWhomItHasAdmitted(t *testing.T) {
 		"joined during a still picture":             {still("20%"), 37},
 		"joined a channel that had only been black": {still("5%"), 37},
 		"joined during a spell of black":            {crowd{quiet: []string{"during: 8s..38s, share: 5%"}, viewers: []string{fans + "count: 1", fans + "count: 36, join: 30s..36s"}}, 37},
-		"short budgets behind others":               {crowd{viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}}, 64},
+		"short budgets behind others":               {crowd{viewers: []string{"count: 45, at: [r0], channels: [news], join: 1s..8s", hasty}}, fullEdge},
 	} {
 		c.faults = []string{lateKill}
 		sweep(t, name, c.run(t), 1, "", servesUnharmed(c.served, 54))

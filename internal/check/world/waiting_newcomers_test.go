@@ -10,7 +10,7 @@ func TestARushOfNewcomersLeavesAPairItsReserve(t *testing.T) {
 		faults: []string{"do: kill, relays: [r0-1], at: 22s"},
 	}
 	r := run(t, rush.run(t))
-	if before, after := playingBy(r, 22), playingBy(r, 28); before < 74 || after < before {
+	if before, after := playingBy(r, 22), playingBy(r, 28); before < fullPair || after < before {
 		t.Fatalf("%d played before the crash, and %d after:\n%v", before, after, r)
 	}
 	keepsPromises(t, r, breaches{})

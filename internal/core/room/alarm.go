@@ -13,8 +13,7 @@ type alarms struct {
 	expectedAt time.Time
 	tooMany    bool // more have been told than fit
 	siteFull   bool
-	share      float64 // the bits of the viewers whom it must hold, while neighbours are silent
-	kept       int     // those of the seats that were kept for movers, and are still to be offered
+	kept       int // those of the seats that were kept for movers, and are still to be offered
 }
 
 // Expect takes so many movers who are about to be told, and returns how many of them may fit. Their
@@ -22,10 +21,10 @@ type alarms struct {
 func (r *Room) Expect(movers int, now time.Time) (fit int) {
 	const telling, few = 0.5, 100
 	if now.Sub(r.expectedAt) > cycle {
-		r.expected, r.kept, r.tooMany = r.viewers, int((kept-1)*float64(r.viewers)), false
+		r.expected, r.kept, r.tooMany = r.viewers, int((leastReserve-1)*float64(r.viewers)), false
 	}
 	fit = movers
-	if used := max(r.portUsed(keptLimits, true), r.coresUsed(keptLimits)); used > telling {
+	if used := r.sums(asIs); used > telling {
 		seats := r.viewers + few + int(float64(r.viewers)*max(1/used-1, 0))
 		fit = min(max(seats-r.expected, 0), movers)
 	}
@@ -40,8 +39,7 @@ func (r *Room) Invite(now time.Time) bool {
 	return r.kept >= 0 || !r.tooMany && !r.siteFull && !r.overflows(now)
 }
 
-// SetSiteFull says whether most neighbours are full, late or silent. More movers are then on their way than will fit,
-// and the relay needs some of its room for refusing them.
+// SetSiteFull says whether most neighbours are full, late or silent. More movers are then on their way than will fit.
 func (r *Room) SetSiteFull(full bool) { r.siteFull = full }
 
 // Struggles reports whether groups may be late though their turns are not: the port drops packets, or is busy with a crowd that doesn't fit.
@@ -61,6 +59,3 @@ func (r *Room) Alarm(fits bool, now time.Time) (wait time.Duration) {
 	}
 	return wait
 }
-
-// SetShare says how many times its present viewers the relay must hold while some neighbours are silent, or 0 if none is.
-func (r *Room) SetShare(times float64) { r.share = times * r.mean.bits }

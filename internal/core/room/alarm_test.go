@@ -40,7 +40,7 @@ func TestAFullSiteInvitesOnlyTheKeptSeats(t *testing.T) {
 	for invited < viewers && r.Invite(now) {
 		invited++
 	}
-	if r.SetSiteFull(false); invited != viewers/8 || !r.Invite(now) {
+	if r.SetSiteFull(false); invited != viewers/10 || !r.Invite(now) {
 		t.Errorf("a relay of %d viewers invited %d, or no more once the site had room", viewers, invited)
 	}
 	if r.Expect(viewers, now); r.Invite(now) {

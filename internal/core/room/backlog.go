@@ -9,10 +9,10 @@ import "time"
 const (
 	// tellingWait is long enough that a stall of 100 ms is a small part of it.
 	tellingWait = 500 * time.Millisecond
-	// Bursts that take failingStrain times as long as a full relay's outlast a player's margin by far.
-	failingStrain = 1.5
+	// A relay that fails the movers' test by failingStrain outlasts a player's margin by far.
+	failingStrain = 1.35
 	// Those who stay get only this share of the speed that is left. Departures and repairs need the rest.
-	relievedStrain = 0.35
+	relievedStrain = 0.31
 	tallyEvery     = 50 * time.Millisecond
 )
 
@@ -53,15 +53,14 @@ func (b *backlog) waited(since, now time.Time) {
 
 // Excess is the share of the viewers who must leave at once, or 0 unless the latest burst was far too slow for them.
 func (r *Room) Excess(now time.Time) float64 {
-	b, l := &r.backlog, newcomerLimits
+	b, needs := &r.backlog, r.needs(asIs)
 	if now.Sub(b.ratedAt) > cycle {
 		return 0
 	}
 	// Thin groups are few bits for their work, and thick ones the reverse. The burst may have had more than its share of either.
-	work := max(r.mean.work/l.mean, r.bursts.needs(l.burst).work)
-	strain := min(r.leastPort(l, 0)/b.rate.bits, work/b.rate.work)
-	if strain > playersMargin.Seconds()/l.burst.Seconds() || r.Overflowed(now.Add(-cycle)) { // stolen time alone is mostly a false alarm
-		strain = max(strain, r.slowedStrain())
+	strain := min(needs.bits/b.rate.bits, needs.work/b.rate.work)
+	if strain > 1 || r.Overflowed(now.Add(-cycle)) { // stolen time alone is mostly a false alarm
+		strain = max(strain, r.slowedUse(asIs))
 	}
 	if strain >= failingStrain {
 		return 1 - relievedStrain/strain

@@ -31,13 +31,12 @@ func (r *Room) Redeem(b *Booking, rest Booking, c *Class, p Price, mover bool, n
 		return r.Admit(c, p, mover, now)
 	}
 	r.Reprice(c, p)
-	burst := func() float64 { return r.bursts.needs(moverLimits.burst).bits }
 	const dearer = 0.2 // of its own part, which a dearer seat in the same burst may add
-	limit := max(r.port().Rate(), burst()+dearer*p.AtEnd/moverLimits.burst.Seconds())
+	limit := max(r.port().Rate(), r.ends.rate().bits+dearer*p.AtEnd/playersMargin.Seconds())
 	r.Rebook(b, rest)
-	r.bursts.add(p, 1)
-	p.Exchanged = p.Exchanged && (r.egress.Rate() == 0 || burst() <= limit)
-	r.bursts.add(p, -1)
+	r.count(p, 1)
+	p.Exchanged = p.Exchanged && (r.egress.Rate() == 0 || r.ends.rate().bits <= limit)
+	r.count(p, -1)
 	if seat, ok = r.Admit(c, p, mover, now); !ok {
 		r.Rebook(b, had)
 	}

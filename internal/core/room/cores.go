@@ -67,7 +67,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	c.readAt, c.done = now, 0
 	c.sprint.best = [2]float64{0, c.sprint.best[0]}
 	r.egress.Relax(now)
-	r.stalled, r.sent = r.Stormed(now) && c.busy > newcomerLimits.cores && r.sent/span < max(r.mean.bits, r.calm.bits)/3, 0
+	r.stalled, r.sent = r.Stormed(now) && c.busy > slowedCores/leastReserve && r.sent/span < max(r.mean.bits, r.calm.bits)/3, 0
 	waitBefore := r.usualWait
 	_, r.usualWait = r.waits.read(now)
 	r.readWeakness(min(waitBefore, r.usualWait), span, now)
@@ -75,7 +75,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 		r.carried = r.mean.bits
 	}
 	r.stale, r.pastBits = true, [2]float64{r.mean.bits, r.pastBits[0]}
-	load := r.leastPort(moverLimits, 0)
+	load := r.needs(asIs).bits
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }
 

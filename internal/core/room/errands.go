@@ -92,7 +92,8 @@ func over(d time.Duration, share float64) time.Duration { return time.Duration(f
 // Late reports whether a whole group that has waited for lag is clearly later than the bursts usually make one.
 // So are all groups if a storm keeps them from coming at all.
 func (r *Room) Late(lag time.Duration) bool {
-	return r.stalled || lag > min(r.usualWait, newcomerLimits.burst)+slack
+	const slack = 250 * time.Millisecond
+	return r.stalled || lag > min(r.usualWait, Price{Period: cycle}.afterEarlyFault())+slack
 }
 
 // Handshake books one, and returns how long it must wait. lag is how long the most urgent whole group has waited.

@@ -49,7 +49,7 @@ func (r *Room) Glance(g Glance, now time.Time) {
 		share = min(max(share*math.Pow(more, span/GlanceEvery.Seconds()), carried), 1)
 	}
 	b.dropping = 1 - share
-	needed := max(r.mean.bits/moverLimits.mean, pace/4) // any slower, and the viewers fall behind
+	needed := max(r.mean.bits/fullest, pace/4) // any slower, and the viewers fall behind
 	if b.droppedAt.Sub(b.runBegan) < longest {
 		// They must for a moment. No pace holds the repairs of what is dropped, and those would keep the port full.
 		needed = min(needed, share*pace)

@@ -1,15 +1,13 @@
 package room
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // Bitrates rise after viewers were let in, so what fitted once may not fit now. A Room takes back as much as has
 // grown and no longer fits, and never more: a reading that is too low costs nobody a seat. See journal/keeping-admission.md.
 const (
-	// tolerated is how far growth may take the load beyond the newcomers' limits for good.
-	tolerated = surplusMean / 0.79
+	// tolerated is how far growth may take the load beyond what gets second copies in time, for good. A dismissal
+	// can be an outage, so none is made for the sake of a fault at a group's very last frame.
+	tolerated = 1.09
 	// More than that may last for growthGrace, if the relay still carries it. A busy scene
 	// passes in that time, and neighbours take the viewers that they have room for.
 	growthGrace = 10 * time.Second
@@ -20,9 +18,6 @@ const (
 	// Viewers who were refused ask again within askingFor.
 	askingFor = 30 * time.Second
 )
-
-// brimLimits are what a relay can carry while nothing fails.
-var brimLimits = limits{mean: 0.97, cores: 0.97, burst: moverLimits.wait, coresBurst: moverLimits.wait, wait: math.MaxInt64, capacity: 1}
 
 type growth struct {
 	bits    float64 // a second, that no test of admission has passed; negative after a fall
@@ -43,14 +38,12 @@ func (r *Room) Review(now time.Time) (bits float64) {
 		g.excessSince = time.Time{}
 		return 0
 	}
-	sums := newcomerLimits
-	sums.wait, sums.sibling = math.MaxInt64, 0
-	if fits := g.bits - r.beyond(r.used(sums, false, now)); fits > 0 {
+	if fits := g.bits - r.beyond(r.sums(worstFault)); fits > 0 {
 		fits *= min(span.Seconds()/growthMemory.Seconds(), 1)
 		g.bits -= fits
 		r.filled = max(r.filled, min(r.filled+fits, r.mean.bits-g.bits))
 	}
-	bits = min(g.bits, r.beyond(r.surelyUsed(sums, now)))
+	bits = min(g.bits, r.beyond(r.surelyUsed(neighbourDies|sourcesFail, now)))
 	switch {
 	case bits <= r.beyond(tolerated):
 		g.excessSince = time.Time{}
@@ -58,7 +51,7 @@ func (r *Room) Review(now time.Time) (bits float64) {
 	case g.excessSince.IsZero():
 		g.excessSince = now
 	}
-	if now.Sub(g.excessSince) < growthGrace && r.surelyUsed(brimLimits, now)*(1-g.passing/r.mean.bits) <= 1 {
+	if now.Sub(g.excessSince) < growthGrace && r.surelyUsed(asIs, now)*(1-g.passing/r.mean.bits) <= tolerated {
 		return 0
 	}
 	g.dismissedAt, r.filled = now, max(r.mean.bits-g.bits, 0)
@@ -70,17 +63,14 @@ func (r *Room) beyond(used float64) float64 { return r.mean.bits * (1 - 1/max(us
 
 // surelyUsed is the share that is taken of the limits that the operator has set. Those that
 // are only measured count too once groups are seen to wait too long, burst after burst.
-func (r *Room) surelyUsed(l limits, now time.Time) (used float64) {
+func (r *Room) surelyUsed(t trial, now time.Time) (used float64) {
 	if _, lasting := r.waits.read(now); lasting > playersMargin {
-		return r.used(l, false, now)
+		return r.sums(t)
 	}
 	if set := r.port().Load.Ceiling; set > 0 {
-		used = r.leastPort(l, 0) / set
+		used = r.needs(t).bits / set
 	}
-	if r.cfg.Capacity > 0 {
-		used = max(used, r.mean.work/r.cfg.Capacity/l.capacity)
-	}
-	return used
+	return max(used, r.capacityUsed(t))
 }
 
 // Cramp takes word that a viewer has been refused more than it had, here or nearby. It will

@@ -52,7 +52,7 @@ func (r *Room) Carried(well bool, now time.Time) (inDoubt bool) {
 		o.rate, o.lent, o.loans, r.stale = 0, 0, o.loans+1, true
 	case !well && o.rate > o.measured:
 		r.standIn(o.measured, now)
-	case well && now.Sub(o.measuredAt) > o.term && r.leastPort(newcomerLimits, 0) > nearlyFull*o.rate:
+	case well && now.Sub(o.measuredAt) > o.term && r.needs(worstFault).bits > nearlyFull*o.rate:
 		o.rate, r.stale = raise*o.rate, true
 		r.port().Measured(o.rate+o.lent, now)
 	}
@@ -74,7 +74,7 @@ func (r *Room) Queued(rate float64, now time.Time) {
 func (r *Room) Overfilled(rate float64, local bool, now time.Time) bool {
 	o := &r.overfill
 	// A port that has carried more is in a trouble that may pass. Half of the crowd may be between two requests.
-	if tolerated*rate <= o.carried || rate >= min(smallPort, 2*r.leastPort(moverLimits, 0)) {
+	if tolerated*rate <= o.carried || rate >= min(smallPort, 2*r.needs(asIs).bits) {
 		return false
 	}
 	o.local, o.lent, o.loans = local, 0, o.loans+1
@@ -99,7 +99,7 @@ func (r *Room) lend(p Price, now time.Time) loan {
 	if !p.Apart || !r.lends() || p.Period == 0 {
 		return loan{}
 	}
-	rate := max(p.Size/p.Period.Seconds()/newcomerLimits.mean, p.AtEnd/newcomerLimits.burst.Seconds())
+	rate := p.needs(worstFault)
 	o.lent, r.stale = o.lent+rate, true
 	r.port().Measured(o.rate+o.lent, now)
 	return loan{rate, o.loans}
@@ -117,9 +117,9 @@ func (r *Room) standIn(rate float64, now time.Time) {
 		o.term = min(max(2*o.term, firstTerm), longestTerm)
 	}
 	o.measured, o.rate, o.measuredAt, o.met, r.stale = rate, rate, now, 0, true
-	o.carried, r.growth.bits = min(o.carried, newcomerLimits.mean*rate), r.mean.bits
+	o.carried, r.growth.bits = min(o.carried, rate*fullest/leastReserve), r.mean.bits
 	r.growth.excessSince = now.Add(-growthGrace) // it is no busy scene
 	// The excess may leave before it is dismissed, and comes back as movers all the same.
-	r.growth.dismissedAt, r.growth.crampedAt, r.filled = now, now, min(r.filled, newcomerLimits.mean*rate)
+	r.growth.dismissedAt, r.growth.crampedAt, r.filled = now, now, min(r.filled, rate*fullest/leastReserve)
 	r.port().Measured(rate+o.lent, now)
 }

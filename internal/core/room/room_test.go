@@ -54,11 +54,11 @@ func fillsUpAndSurvivesEachFault(t *testing.T, seed uint64) {
 			t.Errorf("%+v, joining over %v, %.2f full: %d froze and %d skipped %s", w.machine, spread, w.use(), froze, skipped, when)
 		}
 	}
-	least := 0.66
+	least := 0.52
 	if w.queue < egress.QueueAllowance {
-		least = 0.55 - w.poor*0.6 // only loss tells of such a port, and poor lines mask that
+		least = 0.44 - w.poor*0.48 // only loss tells of such a port, and poor lines mask that
 	}
-	if use := w.use(); use < least || use > 0.87 {
+	if use := w.use(); use < least || use > 0.7 {
 		t.Errorf("%+v, joining over %v: it is %.2f full", w.machine, spread, use)
 	}
 	check("without a fault", false)
@@ -80,7 +80,7 @@ func fillsUpAndSurvivesEachFault(t *testing.T, seed uint64) {
 }
 
 func TestViewersOfWholeGroupsCountAtTheirBurst(t *testing.T) {
-	for _, c := range []struct{ whole, least, most float64 }{{1, 0.38, 0.47}, {0.5, 0.65, 0.8}} {
+	for _, c := range []struct{ whole, least, most float64 }{{1, 0.38, 0.47}, {0.5, 0.55, 0.64}} {
 		w := newWorld(machine{port: 1e9, queue: 20 * ms, cores: 10e9}, 1)
 		w.run(period)
 		w.offer(int(500*c.whole), viewer{whole: true}, 20*time.Second)
@@ -122,7 +122,7 @@ func TestPoorLinesAreNoFullPort(t *testing.T) {
 func fill(r *room.Room, now time.Time, ends ...time.Duration) (seats []room.Seat) {
 	classes := make([]room.Class, len(ends))
 	for i := 0; ; i = (i + 1) % len(ends) {
-		seat, ok := r.Admit(&classes[i], room.Price{Period: period, Whole: ends[i], Size: group, AtEnd: group, Weight: 1}, false, now)
+		seat, ok := r.Admit(&classes[i], room.Price{Period: period, Whole: ends[i], Size: group, AtEnd: group, Left: left, Weight: 1}, false, now)
 		if !ok {
 			return seats
 		}
@@ -137,7 +137,7 @@ func TestChannelsThatAreNotAlignedMakeNoLongBurst(t *testing.T) {
 	now := time.Now()
 	aligned := fill(room.New(hundredViewers, now), now, 0, 0)
 	staggered := fill(room.New(hundredViewers, now), now, 0, 500*ms, time.Second, 1500*ms)
-	if len(aligned) != 45 || len(staggered) != 79 {
+	if len(aligned) != 45 || len(staggered) != 83 {
 		t.Errorf("%d viewers of aligned channels fit, and %d of staggered ones", len(aligned), len(staggered))
 	}
 }
@@ -149,8 +149,8 @@ func TestAGatewayKeepsRoomForItsSiblingsFeeds(t *testing.T) {
 		now = now.Add(room.ReadEvery)
 		r.Read(room.Reading{Forwarded: 20 * bitrate * room.ReadEvery.Seconds()}, now)
 	}
-	// Its own feeds leave 80, 79% of which may be used, and the sibling's would take 20.
-	if seats := fill(r, now, 0, 500*ms, time.Second, 1500*ms); len(seats) != 43 {
+	// Its own feeds leave 80, 84% of which may be used, and the sibling's would take 20.
+	if seats := fill(r, now, 0, 500*ms, time.Second, 1500*ms); len(seats) != 46 {
 		t.Errorf("%d viewers fit", len(seats))
 	}
 }
@@ -343,7 +343,7 @@ func TestAPortThatFallsBelowEgressIsReportedAndKeepsItsRoomForMovers(t *testing.
 	w.offer(240, viewer{}, 5*time.Second)
 	w.run(10 * time.Second)
 	set := w.room.Figures(w.time())
-	w.port = 0.7e9
+	w.port, w.refused = 0.7e9, 0
 	w.run(10 * time.Second)
 	w.offer(24, viewer{mover: true}, 300*ms)
 	if w.run(period); set.Port != 0.95e9 || set.Narrow || !w.room.Figures(w.time()).Narrow || w.refused > 0 {

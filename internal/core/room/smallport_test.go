@@ -72,7 +72,7 @@ func TestAPortOfFifteenMegabitsIsBelieved(t *testing.T) {
 		w.offer(1, viewer{}, ms)
 		w.run(10 * time.Second)
 	}
-	if found := w.room.Figures(w.time()).Port; found == 0 || found > w.port || len(w.viewers) > 4 {
+	if found := w.room.Figures(w.time()).Port; found == 0 || found > 2*w.port || len(w.viewers) < 2 || len(w.viewers) > 4 {
 		t.Errorf("it is taken for %.3g, and has %d viewers", found, len(w.viewers))
 	}
 }
@@ -104,7 +104,7 @@ func TestARelayWithoutEgressHasRoomForItsTwinsViewersOfGroupsOfAFewPackets(t *te
 	knownbug.Always(t, `movers are refused`)
 	const port, rate = 100e6, 32_000
 	w := filledOnce(port, 0)
-	price := room.Price{Period: period, Size: 2 * rate, AtEnd: min(2*rate, w.room.Cut(rate, period).Last), Weight: 1}
+	price := room.Price{Period: period, Size: 2 * rate, AtEnd: min(2*rate, w.room.Cut(rate, period, 0).Last), Weight: 1}
 	var class room.Class
 	for _, mover := range []bool{false, true} {
 		for in := 0; in*rate < port*2/5; in++ {

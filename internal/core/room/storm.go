@@ -53,7 +53,7 @@ func (r *Room) Stormed(since time.Time) bool {
 func (r *Room) readCalm(since time.Time) {
 	c := &r.cores
 	if !r.Stormed(since) {
-		r.calm = calm{r.mean.bits, min(r.leastPort(newcomerLimits, 0), r.port().Rate()), c.forwarded}
+		r.calm = calm{r.mean.bits, min(r.needs(neighbourDies).bits, r.port().Rate()), c.forwarded}
 	} else if r.calm.bits > 0 {
 		// Links catch up in bursts then. A gateway keeps room for its sibling's feeds, and for no more.
 		c.forwarded = min(c.forwarded, 2*r.calm.forwarded)

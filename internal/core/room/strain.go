@@ -1,9 +1,6 @@
 package room
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // A host that withholds a machine's cores slows its network too, since packets are carried by those cores. Sends show that
 // only when they are already late, so it is taken from the stolen time. journal/leaving.md has the readings behind these figures.
@@ -16,9 +13,6 @@ const (
 	// A port that has overflowed is sent no viewers for afterOverflow, since their handshakes would keep it so.
 	afterOverflow = 3 * cycle
 )
-
-// playersMargin is the wait from which a viewer who joined between bursts freezes.
-const playersMargin = time.Second
 
 // hiccup is what a fault or a stall of the host may add to a single burst.
 const hiccup = 300 * time.Millisecond
@@ -34,8 +28,8 @@ func (r *Room) readWeakness(wait time.Duration, span float64, now time.Time) {
 	const recovery = 0.004 // a second
 	r.weakness = max(r.weakness-recovery*span, 0)
 	if set := r.port().Load.Ceiling; set > 0 && wait > playersMargin && !r.Stormed(now) {
-		if load := max(r.leastPort(newcomerLimits, 0)/set, r.coresUsed(newcomerLimits)); load > lightLoad {
-			r.weakness = max(r.weakness, 1-load*newcomerLimits.wait.Seconds()/wait.Seconds())
+		if load := max(r.needs(neighbourDies).bits/set, r.coresUsed(neighbourDies)); load > lightLoad {
+			r.weakness = max(r.weakness, 1-load*longestWait.Seconds()/wait.Seconds())
 		}
 	}
 }
@@ -43,11 +37,8 @@ func (r *Room) readWeakness(wait time.Duration, span float64, now time.Time) {
 // Strain is the share that is taken of the room which the relay can count on. Above 1 it should hand viewers to neighbours.
 // It is more wary than Left, since a viewer who is handed over loses nothing, and one who is refused does.
 func (r *Room) Strain(now time.Time) float64 {
-	sums := newcomerLimits
-	sums.wait = math.MaxInt64
-	own := sums
-	own.sibling = 0 // it may be forwarding those feeds already
-	strain := max(r.used(own, false, now), min(r.used(sums, false, now), 1))
+	own := r.sums(worstFault)
+	strain := max(own, min(own+r.siblingsShare(), 1)) // it may be forwarding those feeds already
 	if strain > lightLoad {
 		// Waits are seconds old, and viewers may have been coming or going since.
 		longest, lasting := r.waits.read(now)
@@ -55,17 +46,25 @@ func (r *Room) Strain(now time.Time) float64 {
 		// One long burst only keeps more viewers away, unless it was far too long.
 		strain = max(strain, scale*max(lasting, longest-hiccup).Seconds(), min(scale*longest.Seconds(), 1))
 	}
-	strain = max(strain, r.slowedStrain())
+	strain = max(strain, r.slowedUse(neighbourDies))
 	if now.Sub(r.brake.overflowedAt) < afterOverflow || r.Excess(now) > 0 {
 		strain = max(strain, 1)
 	}
 	return strain
 }
 
-// slowedStrain is the share of the port's room that is taken, if it is as slow as Slowing says.
-func (r *Room) slowedStrain() float64 {
+// Seats is how many viewers like its present ones the relay can serve by their deadlines, or 0 if it has none to go by.
+func (r *Room) Seats(now time.Time) int {
+	if r.mean.bits < 1 {
+		return 0
+	}
+	return int(float64(r.viewers) / r.Strain(now))
+}
+
+// slowedUse is the share of the port that a trial needs, if that is as slow as Slowing says.
+func (r *Room) slowedUse(t trial) float64 {
 	if set := r.port().Load.Ceiling; set > 0 {
-		return r.leastPort(newcomerLimits, 0) / set / (1 - r.Slowing())
+		return r.needs(t).bits / set / (1 - r.Slowing())
 	}
 	return 0
 }
@@ -77,14 +76,5 @@ const overflowGain = 1.25
 // packets fills before they say so. Its load may then rise only to overflowGain times what it carried.
 func (r *Room) overflows(now time.Time) bool {
 	const busy = 0.5
-	return now.Sub(r.brake.overflowedAt) < cycle && r.portUsed(newcomerLimits, false) > busy
-}
-
-// squeezesIn reports whether a relay that is full can still take a viewer who is Stranded. It can hand over others in its place.
-func (r *Room) squeezesIn(now time.Time) bool {
-	const overdraft = 1.02
-	const cores = 0.72 // sources on a slow host can keep them at a newcomer's limit with hardly a viewer
-	own := newcomerLimits
-	own.sibling, own.cores = 0, cores
-	return max(r.used(own, false, now), r.reservedUse()) <= overdraft
+	return now.Sub(r.brake.overflowedAt) < cycle && r.portUsed(neighbourDies) > busy
 }

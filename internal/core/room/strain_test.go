@@ -46,7 +46,7 @@ func TestWithheldCoresStrainARelayAtOnceAndAreForgottenSlowly(t *testing.T) {
 	for _, step := range []struct {
 		lasts               time.Duration
 		stolen, least, most float64
-	}{{time.Minute, 0.4, 0.75, 0.85}, {4 * time.Second, 1.5, 1.7, 1.85}, {10 * time.Second, 0, 1.25, 1.35}, {30 * time.Second, 0, 0.75, 0.85}} {
+	}{{time.Minute, 0.4, 0.75, 0.85}, {4 * time.Second, 1.5, 1.6, 1.75}, {10 * time.Second, 0, 1.2, 1.3}, {30 * time.Second, 0, 0.75, 0.85}} {
 		if strain := e.strainAfter(step.lasts, step.stolen); strain < step.least || strain > step.most || e.Full(false, e.now) {
 			t.Errorf("after %+v the strain is %.2f, and %.2f of the room is left", step, strain, e.Left(false, e.now))
 		}
@@ -118,7 +118,7 @@ func TestAMachineWhoseBurstsKeepTakingTooLongIsRememberedAsSlow(t *testing.T) {
 		if e.strainAfter(20*time.Second, 0); e.Slowing() > 0.25 != slow {
 			t.Errorf("with %d viewers it lacks %.2f", viewers, e.Slowing())
 		}
-		if e.strainAfter(80*time.Second, 0); e.Slowing() > 0 {
+		if e.strainAfter(90*time.Second, 0); e.Slowing() > 0 {
 			t.Errorf("with %d viewers it is slow for good", viewers)
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	group    = bitrate * 2
 	batches  = 6 // that make a group; the last goes only when it is whole
 	channels = 8
+	// left is from a group's end until the usual deadline.
+	left = 1900 * ms
 	// noticing is how long a stalled source holds up its group.
 	noticing = 250 * ms
 	// held is how long after its end a library hands a group over.
@@ -95,7 +97,7 @@ func (w *world) ask(v *viewer) {
 		w.after(time.Duration(w.random.Int64N(int64(100*ms))), func() { w.ask(v) })
 		return
 	}
-	price, class := room.Price{Period: period, Size: group, AtEnd: group / batches, Weight: 1}, &w.classes[v.channel][0]
+	price, class := room.Price{Period: period, Size: group, AtEnd: group / batches, Left: left, Weight: 1}, &w.classes[v.channel][0]
 	if v.whole {
 		price.AtEnd, class = group, &w.classes[v.channel][1]
 	}
@@ -218,10 +220,10 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 }
 
 // use is the share of the port that the viewers take, or that of the cores if it is larger. Those are
-// filled to 60% where a port is to 80%, and count for so much more.
+// filled to 60% where a port is to 62%, and count for so much more.
 func (w *world) use() float64 {
 	n := float64(len(w.viewers))
-	return max(n*bitrate/w.port, n*room.Work(group, 1)/period.Seconds()/w.cores*0.8/0.6)
+	return max(n*bitrate/w.port, n*room.Work(group, 1)/period.Seconds()/w.cores*0.62/0.6)
 }
 
 // carries is how many viewers would use all of the machine.

@@ -64,18 +64,3 @@ func shortage(self Member, heard []Member, silent int) Shortage {
 	}
 	return None
 }
-
-// divide works out a view's share, by the audience from before anybody fell silent. Later counts would have the movers twice.
-func (s *Site) divide(v *view) {
-	audience, serving := v.self.Viewers, 1
-	for _, m := range v.members {
-		if m.Viewers > 0 {
-			audience, serving = audience+m.Viewers, serving+1
-		}
-	}
-	if len(s.silentAt) == 0 {
-		s.audience = audience
-	} else {
-		v.share = s.audience / serving
-	}
-}

@@ -100,9 +100,6 @@ type Config struct {
 	OnExcess func(Member)
 	// OnShortage, if set, is called when the Shortage changes, and before any OnSilence that has changed it.
 	OnShortage func(Shortage)
-	// OnShare, if set, is called when relays fall silent or return, with how many viewers each of the rest must then hold.
-	// That is 0 once none is silent.
-	OnShare func(viewers int)
 	// Unlisted, if set, reports whether a relay is to be ignored, though a peer tells of it.
 	Unlisted func(name string) bool
 }
@@ -121,7 +118,6 @@ type Site struct {
 	missed   []Member       // those that have fallen silent, the latest last
 	tickedAt time.Time
 	silentAt map[string]time.Time // when each was last reported so
-	audience int                  // of the whole site, when none last was
 	changed  bool                 // since the last report
 }
 
@@ -131,7 +127,6 @@ type view struct {
 	members  []Member // those that somebody hears, by name
 	shunned  []string // the names of some of those
 	shortage Shortage
-	share    int // see Config.OnShare
 	alsoFull string
 }
 
@@ -321,11 +316,7 @@ func (s *Site) review() {
 	maps.DeleteFunc(s.silentAt, func(name string, at time.Time) bool { return heard[name].Name != "" || s.tickedAt.Sub(at) > awaited })
 	now := &view{self: self, members: members, shortage: shortage(self, members, len(s.silentAt)), alsoFull: alsoFull(members)}
 	s.shun(now, s.heard.Load())
-	s.divide(now)
 	last := s.heard.Swap(now)
-	if now.share != last.share && s.cfg.OnShare != nil {
-		s.cfg.OnShare(now.share)
-	}
 	if now.shortage != last.shortage && s.cfg.OnShortage != nil {
 		s.cfg.OnShortage(now.shortage)
 	}

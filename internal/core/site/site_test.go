@@ -23,13 +23,12 @@ type mesh struct {
 	paused string
 	alarms []string
 	short  map[string]site.Shortage
-	shares map[string]int
 }
 
 func newMesh(t *testing.T, edges string) *mesh {
 	t.Helper()
 	m := &mesh{t: t, now: time.Now(), sites: map[string]*site.Site{}, states: map[string]*site.Member{}, links: map[string]map[string]time.Duration{}}
-	m.short, m.shares = map[string]site.Shortage{}, map[string]int{}
+	m.short = map[string]site.Shortage{}
 	for name := range strings.SplitSeq("ghz"+edges, "") {
 		m.links[name] = map[string]time.Duration{}
 		m.states[name] = &site.Member{Address: name + ":1", Newcomers: true, Movers: true, MoverFiles: true}
@@ -43,7 +42,6 @@ func newMesh(t *testing.T, edges string) *mesh {
 					}
 				})
 			},
-			OnShare:    func(viewers int) { m.shares[name] = viewers },
 			OnShortage: func(s site.Shortage) { m.short[name] = s },
 			OnReturn:   func(back site.Member) { m.alarms = append(m.alarms, name+" regains "+back.Name) },
 			OnSlow:     func(slow site.Member) { m.alarms = append(m.alarms, name+" shuns "+slow.Name) },
@@ -437,25 +435,5 @@ func TestLoadIsNotEvenedOntoASlowRelayUnlessAllAreSlow(t *testing.T) {
 		if moves := m.shed(5 * time.Second); moves > 0 != want {
 			t.Errorf("a relay that lacks %d sent %d viewers away", own, moves)
 		}
-	}
-}
-
-func TestTheSurvivorsShareTheAudienceThatTheSiteHad(t *testing.T) {
-	m := newMesh(t, "abc")
-	for name, viewers := range map[string]int{"a": 1000, "b": 2000, "c": 3000} {
-		m.fill(name, viewers)
-	}
-	m.run(2 * time.Second)
-	m.paused = "c"
-	m.quiet("g", "c")
-	m.quiet("h", "c")
-	m.fill("a", 2500) // with movers
-	if m.run(2 * time.Second); m.shares["a"] != 3000 {
-		t.Errorf("the share is %d", m.shares["a"])
-	}
-	m.paused = ""
-	m.sites["g"].Quiet("c", false)
-	if m.run(time.Second); m.shares["a"] != 0 {
-		t.Errorf("with nobody silent, the share is %d", m.shares["a"])
 	}
 }

@@ -71,12 +71,6 @@ func (g *Gate) SetShortage(s site.Shortage) {
 	g.Meter.ForSend(func(r *room.Room, _ time.Time) { r.SetSiteFull(g.siteFull(true)) })
 }
 
-// SetShare says how many viewers the relay must hold while some neighbours are silent, or 0 if none is.
-func (g *Gate) SetShare(viewers int) {
-	times := float64(viewers) / float64(max(g.Viewers(), 1))
-	g.Meter.ForSend(func(r *room.Room, _ time.Time) { r.SetShare(times) })
-}
-
 // siteFull reports whether a crowd would try this relay's neighbours in vain.
 func (g *Gate) siteFull(mover bool) bool {
 	shortage := site.Shortage(g.shortage.Load())

@@ -13,7 +13,7 @@ import (
 )
 
 // fits is how many newcomers to "news" an edge has room for.
-const fits = 39
+const fits = 31
 
 // edge is a relay whose channels each have one track, of the channel's name.
 type edge struct {
@@ -169,10 +169,10 @@ func TestMoreThanAViewerHadIsANewcomersRequest(t *testing.T) {
 		first string
 		keeps bool
 		room  int
-	}{"a heavier channel": {"radio", false, fits - 26}, "a second channel": {"news", true, fits - 36}} {
+	}{"a heavier channel": {"radio", false, fits - 18}, "a second channel": {"news", true, fits - 28}} {
 		t.Run(name, func(t *testing.T) {
 			atAnEdge(t, func(e *edge) {
-				e.join(26, "news", false)
+				e.join(18, "news", false)
 				growers := e.join(10, c.first, true)
 				if !c.keeps {
 					growers = append(growers, e.join(10, c.first, false)...)
@@ -203,12 +203,12 @@ func TestWaitingForADeadChannelTakesNoSeat(t *testing.T) {
 
 func TestARiseInBitrateCostsItsOwnNewestViewersTheirSeats(t *testing.T) {
 	atAnEdge(t, func(e *edge) {
-		fans, steady := e.join(20, "sport", false), e.join(15, "news", false)
+		fans, steady := e.join(20, "sport", false), e.join(11, "news", false)
 		e.play(3)
 		e.sizes["sport"] *= 2
-		e.expectOpen("of its first viewers", fans[:12], 12, 12)
-		e.expectOpen("of the other channel's", steady, 15, 15)
-		for _, s := range fans[12:] {
+		e.expectOpen("of its first viewers", fans[:13], 13, 13)
+		e.expectOpen("of the other channel's", steady, 11, 11)
+		for _, s := range fans[13:] {
 			if s.Ending() != "overloaded" {
 				e.Errorf("one of its last viewers was told %q", s.Ending())
 			}

@@ -70,6 +70,15 @@ func (g *Gate) Open() (open, slowing float64) {
 	return min(open, max(g.memory.left(false), 0)), slowing
 }
 
+// Seats is room.Room.Seats, as far as there is the memory for them.
+func (g *Gate) Seats() (seats int) {
+	g.Meter.Locked(func(r *room.Room, now time.Time) { seats = r.Seats(now) })
+	if used := 1 - g.memory.left(false); used > 0 {
+		seats = min(seats, int(float64(g.sends.Subscriptions())/min(used, 1)))
+	}
+	return seats
+}
+
 // Excess is room.Room.Excess, for a crowd. A few viewers' sends show little of a relay's speed.
 func (g *Gate) Excess() (share float64) {
 	if g.sends.Subscriptions() >= crowd {

@@ -20,7 +20,7 @@ func TestAMoverWhomAFullSiteRefusesAsksAgainInTime(t *testing.T) {
 }
 
 func refuseAMoverAfter(t *testing.T, others int) {
-	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(280 * hubtest.Bitrate), Cores: 2}, func(r *hubtest.Rig) {
+	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(390 * hubtest.Bitrate), Cores: 2}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
 		hubtest.Play(sink, 0, 0)
 		for range 240 {

@@ -17,8 +17,9 @@ type tariff struct {
 	kind  transport.Kind
 	whole bool // they are sent nothing of a group until it is whole
 
-	gathering time.Duration // see Seat.PriceEarly
-	budget    time.Duration // see Seat.PriceBudget
+	gathering    time.Duration // see Seat.PriceEarly
+	budget, line time.Duration // see Seat.PriceBudget
+	holds        bool
 }
 
 // remembered is how long a bitrate that has fallen, or the skew of a source that is down, is expected to return.
@@ -33,7 +34,6 @@ type Prices struct {
 	age       time.Duration          // of a group when it is whole
 	lead      time.Duration          // of a standby: media.Group.Lag
 	lag       time.Duration          // media.Group.StandbyLag
-	skew      time.Duration          // and that, or what it will be after a failback
 	startedAt time.Time
 	pairedAt  time.Time // when two sources were last seen
 	peak      float64   // the highest bitrate that has lasted,
@@ -47,14 +47,14 @@ func (g *Gate) NewPrices(t *fanout.Track) *Prices {
 
 func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	size := v.Rate * v.Period.Seconds()
-	p := room.Price{Period: v.Period, Whole: v.UsuallyWhole.Sub(t.gate.started), Size: size, AtEnd: size, Weight: weight(by.kind), Unordered: by.kind.OverQUIC()}
+	p := room.Price{Period: v.Period, Whole: v.UsuallyWhole.Sub(t.gate.started), Size: size, AtEnd: size, Weight: weight(by.kind), Holds: by.holds}
 	p.Passing = max(v.Rate-v.Sustained, 0) * v.Period.Seconds()
 	p.Lulled = max(t.peak-v.Rate, 0) * v.Period.Seconds()
 	if g := v.Latest(); g != nil {
 		p.Resumes = v.ResumesWith == lite.At(g.Seq+1)
 	}
 	if by.budget > 0 {
-		p.Within, p.Lag, p.Lead = room.Within(by.budget-t.age, t.lag, v.Period), t.skew, t.lead
+		p.Left, p.Line, p.Lag, p.Lead = max(deadline(by.budget, v.Period)-t.age, 1), by.line, t.lag, t.lead
 	}
 	if g := v.Latest(); g != nil && by.gathering > 0 {
 		return earlyPrice(p, len(g.Frames), by.gathering)
@@ -69,10 +69,18 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	return p
 }
 
-// PriceBudget is for a seat that has not been taken, whose viewer needs each group whole within a latency budget.
-func (s *Seat) PriceBudget(budget time.Duration) {
+// deadline is the age at which a viewer needs a group: within its budget, and a player's margin after a library hands it over.
+func deadline(budget, period time.Duration) time.Duration {
+	const early = 100 * time.Millisecond
+	return min(budget, min(max(budget, media.DefaultBudget), period+max(period, time.Second)+time.Second)-early)
+}
+
+// PriceBudget is for a seat that has not been taken, whose viewer needs each group whole within a latency budget. holds is room.Price.Holds.
+func (s *Seat) PriceBudget(budget time.Duration, holds bool) {
 	const grain, ample = 100 * time.Millisecond, 5 * time.Second // so that a track has few tariffs
-	s.tariff.budget = min(budget, ample).Truncate(grain)
+	const lineGrain, longestLine = 40 * time.Millisecond, 200 * time.Millisecond
+	s.tariff.budget, s.tariff.holds = min(budget, ample).Truncate(grain), holds
+	s.tariff.line = min(s.party.Session.Progress().MinRTT, longestLine).Round(lineGrain)
 }
 
 // Reprice follows the track's bitrate, and reports whether Gate.Dismiss is due.
@@ -99,14 +107,17 @@ func (t *Prices) noteAge(v *fanout.View) {
 		t.pairedAt = v.WholeAt
 	}
 	if !g.Alone || v.WholeAt.Sub(t.pairedAt) > remembered {
-		t.age, t.lead, t.lag, t.skew = 0, 0, 0, 0
+		t.age, t.lead, t.lag = 0, 0, 0
 	}
-	t.age = max(t.age, min(max(v.Due.Sub(g.Born)-v.Period, v.Period+g.Lag), v.Period+media.MaxSkew))
-	t.lead = max(t.lead, g.Lag)
-	t.lag, t.skew = max(t.lag, g.StandbyLag), max(t.skew, min(g.StandbyLag+g.Lag, media.MaxSkew))
+	lead, lag := g.Lag, g.StandbyLag
+	if g.StandsIn { // after a failback the one is the other
+		lead, lag = max(lead, lag), max(lead, lag)
+	}
+	age := max(v.Due.Sub(g.Born)-v.Period, v.Period+g.Lag) + lead - g.Lag
+	t.age, t.lead, t.lag = max(t.age, min(age, v.Period+media.MaxSkew)), max(t.lead, min(lead, media.MaxSkew)), max(t.lag, min(lag, media.MaxSkew))
 	// A partner that this track has never seen may come back with any skew.
 	if t.pairedAt.IsZero() && g.Doubt >= media.MaxSkew && v.WholeAt.Sub(t.startedAt) < remembered {
-		t.age, t.skew = v.Period+media.MaxSkew, media.MaxSkew
+		t.age, t.lag = v.Period+media.MaxSkew, media.MaxSkew
 	}
 }
 
@@ -120,7 +131,7 @@ func (t *Prices) notePeak(v *fanout.View, now time.Time) {
 // sizeBatches decides how large the track's batches are. The caller holds Meter.mu.
 func (t *Prices) sizeBatches(r *room.Room, v *fanout.View) {
 	const most = 8 * fanout.MaxBatch
-	cut := cmp.Or(r.Cut(v.Rate, v.Period), room.Cut{Batch: most, Last: most})
+	cut := cmp.Or(r.Cut(v.Rate, v.Period, t.lag), room.Cut{Batch: most, Last: most})
 	if r.LeavesWhole(t.price(tariff{whole: true}, v)) {
 		cut = room.Cut{Batch: most, Last: most}
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestAFullRelayTakesAFewStockViewersWhileItsSiteHasRoom(t *testing.T) {
 	for shortage, want := range map[site.Shortage]int{site.Unknown: 0, site.OfNewcomers: 0, site.None: 3} {
-		hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(202 * hubtest.Bitrate), Cores: 2}, func(r *hubtest.Rig) {
+		hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(252 * hubtest.Bitrate), Cores: 2}, func(r *hubtest.Rig) {
 			sink := r.Sink("video")
 			hubtest.Play(sink, 0, 0)
 			for range 170 {

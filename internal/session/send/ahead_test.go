@@ -77,7 +77,7 @@ func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 		for i := range 2 * (hubtest.Frames + 1) {
 			had, noticing := i/2, []time.Duration{0, 250 * ms}[i%2] // a crash, and a stall
 			hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
-				r.Uplink.Rate = 101 * hubtest.Bitrate
+				r.Uplink.Rate, r.Movers = 101*hubtest.Bitrate, c.viewers > 1
 				sink := r.Sink("video")
 				var viewers []*hubtest.Client
 				for range c.viewers {
@@ -231,6 +231,7 @@ func TestWhereTheStandbyLeadsAGroupThatEndedAfterTheFaultComesWithinThreeSeconds
 func failOverToALeadingStandby(t *testing.T, lead time.Duration) {
 	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
 		const fault = 9950 * ms
+		r.Movers = true
 		var leading []*hubtest.Client
 		var played sync.WaitGroup
 		for i, track := range []string{"video", "other"} {
@@ -278,6 +279,7 @@ func failOverToALeadingStandby(t *testing.T, lead time.Duration) {
 func TestNobodySkipsOnAFullPortWhereTheStandbyLags(t *testing.T) {
 	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
 		const lag = 100 * ms
+		r.Movers = true
 		sink := r.Sink("video")
 		var viewers []*hubtest.Client
 		for range 78 {

@@ -124,6 +124,7 @@ func TestOnAFullPortAFailoverCostsWholeGroupsNothingMoreBesideViewersWithABuffer
 	for had := 1; had < hubtest.Frames; had += 2 {
 		latest := func(mixed bool) (worst time.Duration) {
 			hubtest.Run(t, viewer.Options{Cores: 4, Egress: hubtest.EgressFor(viewers * hubtest.Bitrate / 0.75)}, func(r *hubtest.Rig) {
+				r.Movers = true
 				sink := r.SinkWith("video", hubtest.Period)
 				hubtest.Play(sink, 0, 0)
 				var whole, low []*hubtest.Client

@@ -16,7 +16,7 @@ import (
 func TestARewindingSessionCostsOthersNothing(t *testing.T) {
 	for _, back := range []media.Seq{0, 13} {
 		hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
-			r.Uplink.Rate = 101 * hubtest.Bitrate
+			r.Uplink.Rate, r.Movers = 101*hubtest.Bitrate, true
 			sink, rewinder := r.Sink("video"), r.Connect(0, false)
 			long := lite.Terms{MaxLatency: 30 * time.Second}
 			rewinder.Watch("video", long)
@@ -54,7 +54,7 @@ func TestARewindingSessionCostsOthersNothing(t *testing.T) {
 func TestAWholeGroupIsNotCutForAFaultInTheNext(t *testing.T) {
 	for _, after := range []time.Duration{600 * ms, 40 * ms} {
 		hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
-			r.Uplink.Rate = 101 * hubtest.Bitrate
+			r.Uplink.Rate, r.Movers = 101*hubtest.Bitrate, true
 			sink := r.Sink("video")
 			var viewers []*hubtest.Client
 			for range 78 {
@@ -92,7 +92,7 @@ func TestAWholeGroupIsNotCutForAFaultInTheNext(t *testing.T) {
 // The port is full, and the sources of most viewers stall at a group's end. Their second copies take it for over a second.
 func TestAViewerWhomNoFaultTouchesDoesNotWaitBehindTheSecondCopies(t *testing.T) {
 	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
-		r.Uplink.Rate = 101 * hubtest.Bitrate
+		r.Uplink.Rate, r.Movers = 101*hubtest.Bitrate, true
 		struck, other := r.Sink("struck"), r.Sink("video")
 		var played sync.WaitGroup
 		var untouched []*hubtest.Client

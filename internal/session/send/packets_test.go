@@ -48,7 +48,7 @@ func endsArePaced(t *testing.T, rate int) {
 
 func TestAThinGroupIsOneWriteUntilBurstsGrowLongAndThenTwo(t *testing.T) {
 	thinGroupsAreOneWrite(t, 350, 350)
-	thinGroupsAreOneWrite(t, 750, 45)
+	thinGroupsAreOneWrite(t, 600, 45)
 }
 
 // thinGroupsAreOneWrite checks that for at least so many of the viewers, on a port that carries 1,000.

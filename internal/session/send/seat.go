@@ -80,9 +80,7 @@ func (s *Subscription) isMover() bool {
 // askForSeat admits the subscription, or returns how long it may keep asking. One that waits for a group leaves firstAsked unset.
 func (s *Subscription) askForSeat(v *fanout.View) (patience time.Duration) {
 	firstAsked := cmp.Or(s.firstAsked, time.Now())
-	if s.delivery != fanout.Early {
-		s.seat.PriceBudget(s.cursor.Terms.MaxLatency)
-	}
+	s.seat.PriceBudget(s.cursor.Terms.MaxLatency, s.cursor.Holds)
 	patience, asked := s.seat.Ask(v, s.cursor.Terms.Start != 0, s.firstAsked.IsZero() && !s.cursor.HasAGroup(v, time.Now()), firstAsked)
 	if asked {
 		s.firstAsked = firstAsked

@@ -51,7 +51,7 @@ func watchBoth(r *hubtest.Rig, gap time.Duration, order ...string) (c *hubtest.C
 func TestViewersWithSoundKeepTheirMargin(t *testing.T) {
 	for _, order := range [][]string{{"video"}, {"video", "audio"}, {"audio", "video"}} {
 		hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
-			r.Uplink.Rate = 101 * hubtest.Bitrate
+			r.Uplink.Rate, r.Movers = 101*hubtest.Bitrate, true
 			defer playSound(r, hubtest.Period)()
 			sink := r.Sink("video")
 			var viewers []*hubtest.Client
