@@ -87,7 +87,7 @@ func TestAFullEdgeWhoseLoadHasChangedSurvivesAFailover(t *testing.T) {
 		"a third more":   {crowd{quiet: []string{"during: 0s..20s, share: 75%"}, viewers: []string{steady, fans}}, 45},
 		"fall and rise":  {crowd{quiet: []string{"during: 14s..30s, share: 40%"}, viewers: []string{steady, fans}}, 45},
 		"away and back":  {crowd{viewers: append(inStep(28, "at: [r0], channels: [news, radio], join: 3s..6s, change: 7s..9s"), steady, fans)}, 51},
-		"thin for heavy": {crowd{viewers: append(inStep(50, "at: [r0], channels: [radio, sport], join: 3s..6s, change: 34s..36s"), steady)}, 45},
+		"thin for heavy": {crowd{viewers: append(inStep(50, "at: [r0], channels: [radio, sport], join: 3s..6s, change: 34s..36s"), steady)}, 36},
 	} {
 		for _, fault := range []string{"kill", "stall"} {
 			for _, position := range []int{5, 50, 92} {

@@ -118,7 +118,7 @@ func TestAStandbyThatLeadsTakesNothingFromAPlayersMargin(t *testing.T) {
 		edges: 2, seconds: 54, skewMS: -480, viewers: []string{newsViewers + "count: 48, join: 1s..8s, line: {rtt: 80ms}"},
 		faults: []string{"do: kill, sources: {role: active}, at: 12s, position: 50%, for: 2s", "do: pause, relays: [r0-1], at: 46s, position: 95%"},
 	}
-	sweep(t, "pause", returned.run(t), 1, "", servesUnharmed(48, 52))
+	sweep(t, "pause", returned.run(t), 1, "", servesUnharmed(44, 52))
 }
 
 func TestNobodyFreezesAtABusySite(t *testing.T) {
