@@ -58,6 +58,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [recovery](recovery.md) | Why an overloaded site stayed dark, and what each remedy gained |
 | [send-order](send-order.md) | A viewer is owed its group by its shortest wait so far |
 | [fixed-age](fixed-age.md) | Libraries hand each group over at one age |
+| [one-test](one-test.md) | One demand test admits newcomers, movers and HLS players |
 | [one-queue](one-queue.md) | Every write to a viewer goes by its deadline, HLS included |
 | [errands](errands.md) | Handshakes, refusals and signs of life share a bounded part of a relay; what that gained on real machines, and what it did not |
 | [room](room.md) | One measure admits and paces. It replaced [send-slots](send-slots.md), [poor-lines](poor-lines.md) and much of [overload](overload.md). |

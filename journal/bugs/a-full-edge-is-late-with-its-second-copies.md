@@ -61,10 +61,12 @@ For a track's first 15 minutes, a partner that is missing now counts as the wors
 The round trips are from the source to the edge, and from there to the viewer. The most was found by halving, with the limit switched off, for a stall at 92% and 99% of a group, or a crash at 2.5 s. Each is one seed in virtual time.
 So the limits are no lower than the longest promised paths need, and up to a third too low for short ones. Of viewers of whole groups it admits 18 at a lag of 500 ms, where it took 42.
 
+**Fix, for a fault at the last frame, and for the skew after a failback.** [One test](../one-test.md) has replaced the limits above, and admits 62% of a port in step. A source that stands in for a better one counts with its skew both ways.
+
 **Open.**
 
 - **Budgets under 2.8 s.** Noticing a stall takes all the time that such a budget leaves, so the viewer can skip a group. Admitting fewer was tried at 2.5 s. Of 15 viewers on lines of 80 ms 11 skipped, of 10 it was 6, and of 3 none. That is 3% of the port, so it was not kept.
-- **A fault at the last frame of an aligned pair.** A stall 10 ms after the last frame but one, and a stall 100 ms after it, reach the edge alike. The promise to resume rests on that group in the first case, and on the next in the second, where 15 of 74 resume 0.2 s late. If the edge guesses the other way, 24 skip. Only the limit of 62% for every pair would cure both, and aligned pairs were to lose little.
+- **A fault at the last frame of an aligned pair,** at an edge that movers have filled. A stall 10 ms after the last frame but one, and a stall 100 ms after it, reach the edge alike. The promise to resume rests on that group in the first case, and on the next in the second, where 15 of 74 resume 0.2 s late. If the edge guesses the other way, 24 skip.
 - **Skew at an edge that has not found its port.** It has no rate to take a share of. 14 of 40 viewers of whole groups resume late, and dismissing half of them for good would be worse.
 
 **Tests.** Those in `second_copies_test.go`, in `internal/check/world`. `TestAFullEdgeHarmsNobodyWhomItHasAdmitted` and `TestAFullEdgeOutlastsEveryFaultOfASource` are marked for what is open.

@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `Site.divide` counts heads, and `Gate.SetShare` prices each like the survivor's own viewers. So the share seems not to fit, and `Room.Left` holds back a tenth.
 
-**Test.** None: seen on real processes.
+**Fix.** Movers have [one test](../one-test.md), whatever the state of the site. The share, and the tenth that was held back, are deleted.
 
-**Why it is open.** It came too late for a third attempt. Undoing the tenth would make the survivors' own viewers skip again when half of a full site fails, which is the likelier fault.
+**Test.** `TestASurvivorTakesLighterMoversWhoFitThoughMostOfItsSiteHasFailed`, in `internal/core/room`.

@@ -11,3 +11,5 @@
 **Tests.** `TestOnlyARelayWhoseShareWillNotFitLeavesRoomForRefusals` in `internal/core/room`, and `TestTheSurvivorsShareTheAudienceThatTheSiteHad` in `internal/core/site`. On real processes nobody skipped, in five runs of the four cases. That proves less than it seems: a survivor of under 200 viewers holds back the tenth only by a race. One of 205 also passed, with movers like its own viewers, but [not with lighter ones](edge-refuses-lighter-movers-who-fit.md).
 
 **Cost.** Where the share will not fit, a newcomer can still get a seat of that tenth, which a mover is refused.
+
+**Since then** the share and its tests have been deleted, for [one test of movers](../one-test.md).

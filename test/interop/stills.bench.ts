@@ -16,8 +16,8 @@ import { channel, frameRate } from "./harness/studio.ts";
 
 const out = join(import.meta.dirname, "out");
 const [period, watchMs] = [2000, 6000];
-/** Each edge has such a port, and refuses newcomers at 79% of it. */
-const [egress, admitted] = [1e9, 0.79];
+/** Each edge has such a port, and refuses newcomers at 62% of it. */
+const [egress, admitted] = [1e9, 0.62];
 
 /** The picture and its bridge: sizes, and kbit/s. */
 const ladders = { 1: [["640x360", 1000], ["320x180", 150]], 6: [["1920x1080", 6000], ["640x360", 600]] } as const;

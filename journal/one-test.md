@@ -1,0 +1,55 @@
+# One test of admission
+
+**Problem.** A relay had five sets of limits, and four more tests for skew, each tuned to one bug. It admitted 79% of a port where the promise to resume allows 64%, so a stall at a group's last frame made a quarter of the viewers skip. A survivor refused movers who fitted.
+
+**Choice.** Each viewer's groups are jobs, with a release and a deadline. For every window, what is both released and due in it must fit (`room/demand.go`). The same sums are held against the port and the cores. Newcomers must pass for the worst single fault, and movers with none. HLS players count as a load with no burst.
+
+## Results
+
+In virtual time, one edge whose port carries 95 was offered 90. Round trips are 20 ms from the source, and none to the viewer.
+
+| Groups | Standby | Admitted before | Now | The ideal |
+|---|---|---|---|---|
+| 2 s | In step | 74 | 59 (62%) | 64% |
+| 2 s | Leads by 480 ms | 50 | 49 (52%) | 54% |
+| 2 s | Lags by 300 ms | 63 or so | 73 (77%) | 78% |
+| 2 s | Lags by 450 ms | 60 | **67 (70%)** | 78% |
+| 1.5 s | Leads by 480 ms | 74 or fewer | 79 (83%) | 85% |
+
+RESULTS
+
+On real processes, [one-test/drill.yaml](one-test/drill.yaml) has six such edges. The builds alternated three times on an idle machine. Before, 21 viewers skipped in each run, at the stall at 98% of a group. Now nobody froze or skipped, and about 360 played in place of 373.
+
+## What was tried
+
+| Question | Options | Chosen |
+|---|---|---|
+| How to sweep the fault | Exact jobs for each of 40 moments would take about 2 ms for 800 channels, by reckoning, under the senders' lock. Three tables that are sums over viewers need no sweep. | The tables. A test holds them against an ideal sender. |
+| Whether the tables miss anything | At first 17 of 1,000 random mixes were late, by up to 0.24 s. Jobs were released at the active source's end, not the standby's, and left out its last batches. | Both are counted. One mix of 1,000 is 0.02 s late, which is within the grain. |
+| Their cost | Admitting and removing one viewer among 800 unaligned channels took 736 µs on a busy machine. | 110 µs. A change raises the rate by no more than it needs alone, so the sums are redone only at half a percent of doubt. |
+| Long lines | With no allowance, 4 of 49 froze at a lead of 480 ms on lines of 80 ms, and 6 of 60 skipped at 200 ms. One constant for the longest line would cost everybody six points. | Each viewer's own round trip is priced. One of 45 still froze in each of three runs. |
+| The room for a dead neighbour | Priced for the worst fault, a pair admitted 57, where it had 79. | Priced for a later failover, but not for one at the last frame: 69 to 73. |
+| How far to dismiss | Down to the newcomers' limit left 5 to 7 of 12 on an overwhelmed port, where there had been 9. | Down to the limit for second copies. |
+| Skew while the standby is on the air | Going by what was seen, 10 of 67 skipped after the failback, or 10 of 43 resumed late. | The splicer says that the source stands in, and the skew counts both ways. |
+| Half a site pauses | See below. | One limit for movers. |
+
+**A lag of over 330 ms misses the ideal.** The model takes a second copy to begin 0.3 s after a stall. But the splicer waits for the standby to end the group, or for 0.7 s, since the active source may still win. With 72 admitted at a lag of 450 ms, 3 skipped and resumed late. Giving a silent source up sooner at a full edge should gain five points, and was not built.
+
+**Half a site pauses** (`tunnel-half-pause.yaml`, four fresh seeds, of 3,750 viewers).
+
+| | Played meanwhile | Skipped | Resumed late, though not refused |
+|---|---|---|---|
+| Before | 2,410-2,419 | 1,329-1,337 | 34-42 |
+| **One limit** | 3,081-3,102 | 940-1,104 | 258-345 |
+| And all who fit are invited at once (two seeds) | 3,104-3,111 | 635-724 | 240-511 |
+
+The last lost, since the survivors' own viewers skipped 11 groups in one seed.
+
+**QUIC** now fills 60% of a core, as TLS does. `bench/capacity 1 quic 1500 75`, with 200 channels, admitted 810, 896 and 829. Three viewers froze in one run, when every source died after the movers had come. In another, captions were judged misnumbered, as they also seem to be before this change.
+With 200 movers, a quarter more, the old limit admitted 652 and 709 unharmed (a third run was void). The new one admitted 945 to 1,013: one run was clean, 20 froze in one, and one breached P2 15 times.
+
+## Not built
+
+- **Packets.** A relay has no figure for them. Probes find a limit on packets as a lower rate if the crowd comes over 30 s. If 700 come in 4 s, a machine of 2,000 packets a second collapses, before and after. A set `egress` has no slow start in which to learn it. The brake on drops stays.
+- **A price for movers' handshakes.** It could only refuse viewers for whom spares work. In the runs above no mover without a spare froze, at a tenth of a core's viewers.
+- **Dismissing on the movers' test alone.** A reading that is too low would cost seats, so only growth is still taken back.
