@@ -12,11 +12,12 @@ In virtual time, one edge whose port carries 95 was offered 90. Round trips are 
 |---|---|---|---|---|
 | 2 s | In step | 74 | 59 (62%) | 64% |
 | 2 s | Leads by 480 ms | 50 | 49 (52%) | 54% |
-| 2 s | Lags by 300 ms | 63 or so | 73 (77%) | 78% |
+| 2 s | Lags by 300 ms | 67 | 73 (77%) | 78% |
 | 2 s | Lags by 450 ms | 60 | **67 (70%)** | 78% |
-| 1.5 s | Leads by 480 ms | 74 or fewer | 79 (83%) | 85% |
+| 1.5 s | Leads by 480 ms | 74 | 79 (83%) | 85% |
 
-RESULTS
+On fresh seeds nobody froze or skipped, and no promise broke, in 30 runs of a crash or a stall at five phases and three skews. Nor in 18 with 30% stock viewers, or in 18 without `egress`, where a port of 200 Mbit/s took 56, 47 and 63.
+When two edges of three paused, and their viewers were lighter than the survivor's, 25 skipped before and none does now (two seeds).
 
 On real processes, [one-test/drill.yaml](one-test/drill.yaml) has six such edges. The builds alternated three times on an idle machine. Before, 21 viewers skipped in each run, at the stall at 98% of a group. Now nobody froze or skipped, and about 360 played in place of 373.
 

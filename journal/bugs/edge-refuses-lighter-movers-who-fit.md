@@ -8,4 +8,4 @@
 
 **Fix.** Movers have [one test](../one-test.md), whatever the state of the site. The share, and the tenth that was held back, are deleted.
 
-**Test.** `TestASurvivorTakesLighterMoversWhoFitThoughMostOfItsSiteHasFailed`, in `internal/core/room`.
+**Test.** `TestASurvivorTakesAllTheLighterMoversWhoFit`, in `internal/check/world`. Without the fix 25 skip.

@@ -19,3 +19,13 @@ func TestAFullEdgeHarmsNobodyAtAnyPhaseOrSkew(t *testing.T) {
 		}
 	}
 }
+
+func TestASurvivorTakesAllTheLighterMoversWhoFit(t *testing.T) {
+	t.Parallel()
+	site := crowd{
+		edges: 3, seconds: 24, edits: []string{"20Mbit", "80Mbit", "12kbit", "110kbit"},
+		viewers: []string{"count: 205, at: [r0-0], channels: [news], join: 1s..6s", "count: 150, at: [r0-1, r0-2], channels: [radio], join: 1s..6s"},
+		faults:  []string{"do: pause, relays: [r0-1, r0-2], at: 12s"},
+	}
+	sweep(t, "pause", site.run(t), 1, "", servesUnharmed(355, 22))
+}

@@ -25,11 +25,11 @@ func settlesBy(second, viewers int) func(*testing.T, *judge.Report) {
 	}
 }
 
-// The port carries 12.
+// The port carries 12, and newcomers may fill 62% of it.
 func TestAPortThatACrowdHasOverwhelmedServesSomeOfItAgain(t *testing.T) {
 	t.Parallel()
 	for audience, served := range map[string]int{
-		"join: 1s..2s": 8, "join: 1s..2s, quic: 100%": 8, "join: 1s..2s, stock: 100%": 4, "join: 1s..10s": 8,
+		"join: 1s..2s": 7, "join: 1s..2s, quic: 100%": 7, "join: 1s..2s, stock: 100%": 4, "join: 1s..10s": 7,
 	} {
 		sweep(t, audience, atUnknownPort("13Mbit", audience, 34).run(t), 1, "", settlesBy(24, served))
 	}
