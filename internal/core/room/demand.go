@@ -81,8 +81,8 @@ type load struct {
 	twice [phases]demand
 }
 
-// add counts n viewers of one price.
-func (l *load) add(p Price, n float64) {
+// seat counts n viewers of one price.
+func (l *load) seat(p Price, n float64) {
 	group, end := p.of(p.Size).times(n), p.of(p.AtEnd).times(n)
 	l.mean.add(group.per(p.Period), 1)
 	l.ends.add(p, 0, p.patience(), end)
@@ -145,7 +145,7 @@ func (l *load) needs(t trial) demand {
 func (p Price) needs(t trial) float64 {
 	var alone load
 	if p.Period > 0 {
-		alone.add(p, 1)
+		alone.seat(p, 1)
 	}
 	return alone.needs(t).bits
 }
