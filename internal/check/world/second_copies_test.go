@@ -22,13 +22,14 @@ func TestAnEdgeAdmitsOnlyThoseWhoseSecondCopiesMeetTheirBudgets(t *testing.T) {
 		"standby leads by 480 ms": {crowd{skewMS: -480, viewers: []string{full}}, 48},
 		"standby leads by 200 ms": {crowd{skewMS: -200, viewers: []string{full}}, 58},
 		"budget of 2.8 s":         {crowd{viewers: []string{full + ", budget: 2800ms"}}, 15},
+		"long budget, and a lead": {crowd{skewMS: -480, viewers: []string{full + ", budget: 10s"}}, 48},
 		"budget of 3 s":           {crowd{viewers: []string{hasty}}, 25},
 	} {
 		for fault, action := range map[string]string{"kill": lateKill, "stall": "do: stall, sources: {role: active}, at: 56s, position: 92%"} {
 			c.faults = []string{action}
 			sweep(t, name+"/"+fault, c.run(t), 1, "", func(t *testing.T, r *judge.Report) {
 				t.Logf("%d were admitted, and %d froze", playingBy(r, 54), r.Froze)
-				if whole(t, r); playingBy(r, 54) < c.served {
+				if unharmed(t, r); playingBy(r, 54) < c.served {
 					t.Fatalf("%d were admitted, not %d", playingBy(r, 54), c.served)
 				}
 			})

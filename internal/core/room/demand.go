@@ -179,7 +179,7 @@ func (j *jobs) add(p Price, delay, span time.Duration, size demand) {
 		if !found {
 			j.all = slices.Insert(j.all, i, one)
 		}
-		if j.all[i].size.add(size, 1); j.all[i].size.work < 1e-3 { // the rest is a rounding error
+		if j.all[i].size.add(size, 1); j.all[i].size.work < 1 { // the rest is a rounding error
 			j.all = slices.Delete(j.all, i, i+1)
 		}
 		// It raises the rate by no more than it would need alone.

@@ -72,14 +72,15 @@ func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 // deadline is the age at which a viewer needs a group: within its budget, and a player's margin after a library hands it over.
 func deadline(budget, period time.Duration) time.Duration {
 	const early = 100 * time.Millisecond
-	return min(budget, min(max(budget, media.DefaultBudget), period+max(period, time.Second)+time.Second)-early)
+	return min(budget, period+max(period, time.Second)+time.Second) - early
 }
 
-// PriceBudget is for a seat that has not been taken, whose viewer needs each group whole within a latency budget. holds is room.Price.Holds.
+// PriceBudget is for a seat that has not been taken, whose viewer needs each group whole within a latency budget. A longer one than usual
+// gives its player no more time. holds is room.Price.Holds.
 func (s *Seat) PriceBudget(budget time.Duration, holds bool) {
-	const grain, ample = 100 * time.Millisecond, 5 * time.Second // so that a track has few tariffs
+	const grain = 100 * time.Millisecond // so that a track has few tariffs
 	const lineGrain, longestLine = 40 * time.Millisecond, 200 * time.Millisecond
-	s.tariff.budget, s.tariff.holds = min(budget, ample).Truncate(grain), holds
+	s.tariff.budget, s.tariff.holds = min(budget, media.DefaultBudget).Truncate(grain), holds
 	s.tariff.line = min(s.party.Session.Progress().MinRTT, longestLine).Round(lineGrain)
 }
 
