@@ -15,6 +15,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/check/meshtest"
 )
 
 // The broadcast's events, by the picture before which they come.
@@ -48,6 +49,7 @@ func TestViewersOfABroadcastLoseNothingButItsOutage(t *testing.T) {
 	defer stop()
 	got := map[string]*showing{"library": {sources: map[int]string{}}, "HLS": {}}
 	mesh := o.reach(token, "c", "d")
+	voidAfter := meshtest.WatchStalls(t)
 	o.broadcast(f, func(picture int) bool {
 		switch picture {
 		case viewersCome:
@@ -92,6 +94,7 @@ func TestViewersOfABroadcastLoseNothingButItsOutage(t *testing.T) {
 		}
 	}
 	if slices.Sort(untaken); len(untaken) > 0 && !t.Failed() {
+		voidAfter(100 * time.Millisecond) // an edge rightly leaves a taken source that falls silent
 		t.Errorf("the take was not obeyed in the groups that begin with pictures %v", untaken)
 	}
 }
