@@ -100,8 +100,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has dropped groups at a full link"
       - alert: HitlessLowHeadroom
-        # Newcomers are refused at 0.1 to 0.2. One of a pair needs half of its room for its twin's viewers, and one of three a third.
-        expr: hitless_headroom_ratio < 0.3 or hitless_headroom_ratio < 1 / (1 + (hitless_move_destinations > 0))
+        # Newcomers are refused once the seats are taken. One of a pair needs half of its room for its twin's viewers, and one of three a third.
+        expr: hitless_headroom_ratio < 0.3 or hitless_headroom_ratio < 1 / (1 + (hitless_move_destinations > 0)) or hitless_subscriptions > 0.85 * (hitless_seats > 0)
         for: 5m
         labels: {severity: warning}
         annotations:

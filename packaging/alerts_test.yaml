@@ -89,6 +89,19 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: edge}
             exp_annotations: {summary: "edge has little room for a neighbour's viewers"}
+  - name: so do few free seats, though movers have room
+    interval: 1m
+    input_series:
+      - {series: 'hitless_subscriptions{instance="edge"}', values: 90x10}
+      - {series: 'hitless_seats{instance="edge"}', values: 100x10}
+      - {series: 'hitless_subscriptions{instance="waiting"}', values: 5x10}
+      - {series: 'hitless_seats{instance="waiting"}', values: 0x10}
+    alert_rule_test:
+      - alertname: HitlessLowHeadroom
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: edge}
+            exp_annotations: {summary: "edge has little room for a neighbour's viewers"}
   - name: a relay of a small site needs more room
     interval: 1m
     input_series:

@@ -110,6 +110,15 @@ func TestRoomThatCanBeExchangedGoesToNobodyElse(t *testing.T) {
 	})
 }
 
+func TestARelayStatesItsSeatsBeforeTheyAreTaken(t *testing.T) {
+	atAnEdge(t, func(e *edge) {
+		e.join(10, "news", false)
+		if e.play(3); e.Hub.Stats().Seats != fits {
+			e.Errorf("%+v", e.Hub.Stats())
+		}
+	})
+}
+
 func TestABookingEnds(t *testing.T) {
 	for name, end := range map[string]func(*edge, []*hubtest.Stream){
 		"with its session": func(_ *edge, left []*hubtest.Stream) {
