@@ -50,6 +50,8 @@ What is left when idle is each connection's probes. On the air, viewers of all 8
 
 Four of the last were traced. In two a real group missed its grace and the slate took its place, as designed. One has no group of the slate's. In one a returning source's backlog left no room on the link for the slate, whose feed gives way. The same seeds had found faults in the slate and its checks before, so they are no fresh sample.
 
+Then 400 fresh seeds of each of the first four failed five times. One seed, in three of them, gave a slate's catalog the number of the last programme's, which is mended. One was the check's own. In the other an operator took a source that trailed by 1.1 s, which the admin port refuses, and the slate filled that gap.
+
 ## What is left
 
 An encoder that restarts has its keyframes at another phase. With three phases in Chromium, the one that came 0.5 s after the slate's boundary stopped all three players for that long, and the other two stopped none. The returning publisher could choose its shift so that its first keyframe is on the old boundary. That was not tried, since two receivers must choose alike.

@@ -31,3 +31,18 @@ faults:
 		t.Error("the slate was never needed")
 	}
 }
+
+func TestASlatesCatalogFollowsThatOfAProgrammeWhichEnded(t *testing.T) {
+	pass(t, `
+slates: [r1]
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 6ms}
+    - {between: [r2, r0], rtt: 30ms}
+channels:
+  - {path: news/one, bitrate: 20.48kbit, group: 2s, frames: 20, keyframe: 1, sources: [{name: main, at: [r2]}]}
+viewers:
+  - {at: [r1], join: 2.227s}
+faults:
+  - {do: exit, sources: {name: main}, at: 12.692s, for: 5.197s}`)
+}

@@ -216,6 +216,7 @@ func (v *viewer) Signal(c port.Condition, detail string) {
 	} else {
 		v.logf("%v: %s: %s", v, map[port.Condition]string{port.Flowing: "flowing", port.CutOff: "cut-off"}[c], detail)
 		if v.condition > port.CutOff {
+			v.slate.told = false
 			v.note(record.Event{Kind: record.Resumed}, "")
 		}
 	}

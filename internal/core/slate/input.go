@@ -96,6 +96,9 @@ func (in realInput) Open(seq media.Seq, born time.Time) {
 
 func (in realInput) Signal(c port.Condition, detail string) {
 	in.cutOff = !in.isState && (c == port.CutOff || c == port.Unavailable && in.cutOff)
+	if in.condition == port.Ended {
+		in.heard = in.now // a new programme has its turn before the slate
+	}
 	in.condition, in.detail = c, detail
 	if in.tell(); c == port.Renumbered {
 		in.forget()

@@ -277,15 +277,15 @@ func (f *Filler) show(in *input, seq media.Seq, born time.Time, frames []media.F
 	if sink, ok := f.sink.(port.Attributor); ok && !f.isState {
 		sink.From(in.name())
 	}
-	f.sink.Open(f.number(seq), born)
+	f.sink.Open(f.number(in, seq), born)
 	for _, frame := range frames {
 		f.sink.Append(frame)
 	}
 }
 
 // number returns what the sink knows a group by. State is numbered upwards, whoever supplies it.
-func (f *Filler) number(seq media.Seq) media.Seq {
-	if f.isState && f.filled {
+func (f *Filler) number(in *input, seq media.Seq) media.Seq {
+	if f.isState && (f.filled || in == &f.slate && f.last.known()) {
 		return max(seq, f.last.seq+1)
 	}
 	return seq
@@ -300,7 +300,7 @@ func (f *Filler) pass(in *input, g *media.Group) {
 	if !f.shows(in, g.Seq) {
 		f.show(in, g.Seq, g.Born, g.Frames)
 	}
-	if seq := f.number(g.Seq); seq != g.Seq || in == &f.slate {
+	if seq := f.number(in, g.Seq); seq != g.Seq || in == &f.slate {
 		g = new(*g)
 		if g.Seq = seq; in == &f.slate {
 			g.Source = media.Slate
