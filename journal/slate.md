@@ -38,6 +38,8 @@ One process served 400 channels at one relay, with a 720p file of 1.1 Mbit/s. Th
 
 What is left when idle is each connection's probes. On the air, viewers of all 800 tracks skipped no group.
 
+The stage costs a channel with no slate nothing that showed. A hundred plain seeds of the simulator printed the same with and without it, and took 7.3 to 7.4 s of CPU, against 7.3 to 7.5 s, in three alternate runs each.
+
 ## Sweeps
 
 `-slate` adds an outage of every source. The judge sees none of the slate's groups, so one that the slate takes from a real source counts as skipped. Each row is 500 seeds from 5000.
@@ -51,6 +53,8 @@ What is left when idle is each connection's probes. On the air, viewers of all 8
 Four of the last were traced. In two a real group missed its grace and the slate took its place, as designed. One has no group of the slate's. In one a returning source's backlog left no room on the link for the slate, whose feed gives way. The same seeds had found faults in the slate and its checks before, so they are no fresh sample.
 
 Then 400 fresh seeds of each of the first four failed five times. One seed, in three of them, gave a slate's catalog the number of the last programme's, which is mended. One was the check's own. In the other an operator took a source that trailed by 1.1 s, which the admin port refuses, and the slate filled that gap.
+
+After that, 500 more each of the first three failed twice. One was the check's own. In the other a source returned 2.3 s late. Its first group came after the slate's of that number, and viewers then waited 3.5 s for its second. That is the price of letting a late source have them back.
 
 ## What is left
 

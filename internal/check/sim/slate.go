@@ -192,6 +192,7 @@ func (v *viewer) deliverSlate(g *media.Group) {
 		v.breach("slate", "%v: group %d is %v old", v, g.Seq, age)
 	}
 	v.result.SlateGroups++
+	v.tellOfOutage() // a starved relay is seldom surveyed
 }
 
 // surveySlates follows each survey.
@@ -217,14 +218,17 @@ func (v *viewer) leavesSlateForLateSource() bool {
 	}) && !slices.ContainsFunc(v.sources, func(s *source) bool { return s.offset != 0 })
 }
 
-// surveySlate tells the judge of an outage, and checks that viewers are not left without a slate that works.
-func (v *viewer) surveySlate() {
-	s, now := &v.slate, v.Elapsed()
-	if v.condition <= port.CutOff && s.onAir && !s.told && now-s.realAt > toldAfter {
+func (v *viewer) tellOfOutage() {
+	if s := &v.slate; v.condition <= port.CutOff && s.onAir && !s.told && v.Elapsed()-s.realAt > toldAfter {
 		s.told = true
 		v.note(record.Event{Kind: record.Unavailable}, "")
 	}
-	if !v.owedSlate() {
+}
+
+// surveySlate tells the judge of an outage, and checks that viewers are not left without a slate that works.
+func (v *viewer) surveySlate() {
+	s, now := &v.slate, v.Elapsed()
+	if v.tellOfOutage(); !v.owedSlate() {
 		s.unowedAt = now
 	}
 	if waited := now - max(s.gotAt, max(s.unowedAt, v.slatesFailedAt)+slateReadyAfter); waited > v.period+slateWithin && !v.awaitsLateSource() {
