@@ -78,6 +78,37 @@ Other changes to the relay lie between the two, so not all of the gain is from t
 | The runtime rescans its timers whenever one is set earlier, as QUIC's are for each group | 3-7% | A wheel of our own for signs of life and idle checks would shrink what it scans. The target was met without. |
 | Growing the stacks of short goroutines | 3%, and 9% of the load's | The remedy is a dummy frame at the top of each. |
 
+## Halving it: missed
+
+The aim was 50 µs, by deciding once for all the viewers of a track, waking fewer threads and charging the meter once a batch. The profile says that those are not where the time is.
+These are shares of an edge in `bench/thin`, by `perf`, with [one queue](one-queue.md), on a busy machine where a group cost 112 µs.
+
+| Work | Share |
+|---|---|
+| Turns, in all | 36% |
+| Of which the kernel's sends; the cipher; the transports' own code | 10%; 2%; about 11% |
+| Of which the queue; the pulse's alarm; the cursor's decisions; the meter | 3.4%; 1.3%; about 2%; 1.1% |
+| The 200 channels: their link, splicers and tracks | 23% |
+| The runtime's scheduler, with 2,200 sleeps a second | 12% |
+| QUIC's acknowledgements | 8% |
+| Questions for the clock; probes; TCP's expiries | 4%; 2.6%; 1.7% |
+| The drill's reading of metrics; the collector | 4.6%; 2.6% |
+
+**With no turns at all a group would cost 72 µs.** Sharing decisions and batching the meter could save 3% at most, and were not built. Nor was starting a runner's successor only when a send blocks: reasoned, it saves about 1%, and any write of a notice may block.
+What is left to try is the channels' cost, and a question for the clock that needs no goroutine and packet of its own.
+
+Three small changes stayed. Each is under the noise of a run, so its gain is the profile's: a library's round trip is read every 30 s for small groups, not 5 (1%); a turn reads the clock three times less; and what a frame touches in its track lies together (under 1% with 200 channels of video).
+
+On a 32-core machine, alternately, with the three benchmarks side by side. The second column includes the changes to links that came at the same time.
+
+| | c47ae07b | With one queue |
+|---|---|---|
+| `bench/thin`, µs | 109, 106, 108 | 115, 114, 108 |
+| `bench/fanout`, viewers a core | Void, 1,038, 1,011 | Void, 1,113, 1,167 |
+| One channel, over the bare loop | 0.78, 0.81, 0.94 | 0.92, 0.97, 0.87 |
+
+The void runs lacked groups. The host kept the cores waiting longer in the second column's runs, and the bare loop itself varied by 14%, so none of these differences is firm.
+
 ## Wrong guesses
 
 - **That the heap was the problem.** It was the rate of garbage, and two thirds of that came from two places.
