@@ -21,9 +21,9 @@ In virtual time, one seed of 95 cases: full edges under every fault of a source,
 | Viewers | Relay | Froze | Skipped | Breaches | Raw lateness: mean of p50, of p99 |
 |---|---|---|---|---|---|
 | Today's library, and stock | Slots | 2 | 145 | 66 | 227, 482 ms |
-| | One queue | 2 | 144 | 71 | 230, 482 ms |
+| | One queue | 1 | 146 | 71 | 227, 481 ms |
 | c47ae07b's library | Slots | 97 | 162 | 88 | 393, 663 ms |
-| | One queue | 72 | 163 | 92 | 599, 714 ms |
+| | One queue | 65 | 165 | 88 | 599, 719 ms |
 
 Nearly all the skips and breaches are in cases that are marked as open, and move by as much with the seed.
 
