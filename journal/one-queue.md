@@ -26,6 +26,7 @@ In virtual time, one seed of 95 cases: full edges under every fault of a source,
 | | One queue | 65 | 165 | 88 | 599, 719 ms |
 
 Nearly all the skips and breaches are in cases that are marked as open, and move by as much with the seed.
+On six more seeds of those, with the older library, a busy site on mixed lines had 4 frozen viewers in place of 44, and 17 who skipped in place of 13. Crowds without spares had 207 in place of 193, and 371 in place of 384.
 
 On real processes c47ae07b's own drill ran [fixed-age/drill.yaml](fixed-age/drill.yaml) with `--egress 200Mbit`, against the two relays side by side on an overloaded machine. Nobody skipped, and the promises held.
 
@@ -62,3 +63,9 @@ Deadlines alone would not do: clients that ask without end make a backlog that i
 `scenarios/hls/rush.yaml` was allowed 12 breaches, 16 viewers who skipped and 45 glitches. It now has none.
 
 The turns pace the port, and not the cores. On a relay whose cores are the limit, players wait only while groups do.
+
+## What is left
+
+- A turn keeps the deadline that it was queued with, even if its group becomes whole or is cut meanwhile.
+- Held ends remain, for c47ae07b's libraries and for slow lines with long budgets. So do those libraries' stated paces.
+- `crowdsOutNext` still skips a second copy for the next group's sake. A relay within the three bounds should never need that.
