@@ -67,3 +67,18 @@ Not built: keeping a track's frames from its sink until a batch is full, while n
 
 A frame on a busy wide lane waits up to 5 ms, once, at a relay that forwards no video. Lanes with under 100 reads a second don't rest.
 Part of the gain is loopback's: a resting socket acknowledges on arrival, which is charged to the sender's core. A real card's receiving is in neither figure.
+
+## Against c47ae07b
+
+The target of twice is missed. These runs of e83ed1e5, which has [one queue](one-queue.md) too, took turns with c47ae07b on an AMD EPYC machine, with the four rows side by side.
+
+| Viewers a busy core | c47ae07b | e83ed1e5 |
+|---|---|---|
+| 500 on TLS, 200 channels | Lacked groups, 924, 925 | 1,240, 1,084, 1,269 |
+| The same on one channel | 1,779, 1,818, 1,811 | 2,222, 1,865, 2,192 |
+| 200 on QUIC, 200 channels | Lacked groups, 425, 435 | 566, 529, 568 |
+| The same on one channel | 1,052, 1,081, 1,086 | 1,219, 1,183, 1,428 |
+
+That is 1.17 to 1.37 times in the first row. [Another machine](thin-viewers.md#halving-it-missed) gave 1.07 and 1.15.
+By the difference between the rows, a channel went from 0.13% of a core to 0.08-0.10%.
+The ingress, on seven cores with its 200 sources on WebSocket, took 1.1-1.3 cores in both builds. That is seven times what the channels cost the edge, and has not been profiled.
