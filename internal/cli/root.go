@@ -31,6 +31,7 @@ func commands() []*cobra.Command {
 		newInit(),
 		newMend(),
 		newPublish(),
+		newRecord(),
 		newRelay(),
 		newRoutes(),
 		newStatus(),

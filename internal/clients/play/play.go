@@ -33,6 +33,7 @@ type Player struct {
 	Lines   bool          // even for an MP4 channel
 	Out     io.Writer
 	Sink    Sink // if set, it takes the place of Out and Tracks
+	Endless bool // it waits for a channel that has ended to start again
 	Log     *slog.Logger
 
 	arrivals chan arrival
@@ -75,7 +76,7 @@ func (p *Player) Run(ctx context.Context) error {
 	}
 	err := p.follow(ctx, first)
 	var noCatalog <-chan time.Time
-	for err == nil && !p.over() {
+	for err == nil && (p.Endless || !p.over()) {
 		select {
 		case a := <-p.arrivals:
 			if a.sub == p.subs[a.track] {

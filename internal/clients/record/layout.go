@@ -1,0 +1,121 @@
+package record
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hitless/hitless/internal/clients/record/store"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// The stored format. No object ever changes, and names say all that a playlist needs, so there is no index to tear.
+//
+//	format                                  formatLine
+//	CHANNEL/runs/INDEX                      a run, in JSON
+//	CHANNEL/PAGE/TRACK/NUMBER_COPY.m4s      a group's frames, end to end; see group
+//	CHANNEL/PAGE/TRACK/SUM.json             the catalog's rendition for some of those
+//	CHANNEL/PAGE/scte35/DATE_SUM            a cue's section; DATE is its splice, in Unix µs
+//
+// PAGE is NUMBER divided by pageSize, and SUM is the CRC-32C of the content. testdata has a sample, which every later build must open.
+const (
+	formatKey  = "format"
+	formatLine = "hitless recording 1\n"
+	runsFolder = "runs"
+	pageSize   = 128
+
+	groupSuffix, headerSuffix = ".m4s", ".json"
+	slateMark                 = "_slate"
+	longestName               = 255
+)
+
+// adopt marks a store as a recording, or checks that it is one that this build reads.
+func adopt(ctx context.Context, s store.Store) error {
+	line, err := s.Get(ctx, formatKey)
+	if err == nil && string(line) != formatLine {
+		return fmt.Errorf("its file %q says %.40q, and this build reads only %q", formatKey, line, formatLine)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// The second must fail, or two recorders could not agree on runs.
+	for range 2 {
+		if err = s.Create(ctx, formatKey, []byte(formatLine)); errors.Is(err, fs.ErrExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return errors.Join(errors.New("the server ignores If-None-Match, which a recording needs"), s.Remove(ctx, "", []store.Item{{Name: formatKey}}))
+}
+
+// escape makes a channel's or a track's name safe as one element of a key. Any other byte than a letter, a digit, - or _ becomes =XX.
+func escape(name string) string {
+	var b []byte
+	for _, c := range []byte(name) {
+		if 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '-' || c == '_' {
+			b = append(b, c)
+		} else {
+			b = fmt.Appendf(b, "=%02X", c)
+		}
+	}
+	return string(b)
+}
+
+func unescape(element string) (string, bool) {
+	name, err := strconv.Unquote(`"` + strings.ReplaceAll(element, "=", `\x`) + `"`)
+	return name, err == nil && escape(name) == element
+}
+
+func pageKey(channel string, number media.Seq, within ...string) string {
+	return path.Join(escape(channel), strconv.FormatUint(uint64(number/pageSize), 10), path.Join(within...))
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func sumOf(data []byte) string { return fmt.Sprintf("%08x", crc32.Checksum(data, castagnoli)) }
+
+// group is what a stored group's name says. Two recorders give the same bytes the same name.
+type group struct {
+	number                 media.Seq
+	start, duration, delay time.Duration // see hls.Times; in µs
+	size                   int64
+	header, sum            string
+	slate                  bool
+}
+
+func (g group) copyName() string {
+	name := fmt.Sprintf("%d_%d_%d_%d_%s_%s", g.start.Microseconds(), g.duration.Microseconds(), g.delay.Microseconds(), g.size, g.header, g.sum)
+	if g.slate {
+		name += slateMark
+	}
+	return name
+}
+
+func groupName(number media.Seq, copyName string) string {
+	return fmt.Sprintf("%d_%s%s", number, copyName, groupSuffix)
+}
+
+func parseGroup(name string) (g group, ok bool) {
+	rest, slate := strings.CutSuffix(strings.TrimSuffix(name, groupSuffix), slateMark)
+	fields := strings.Split(rest, "_")
+	if len(fields) != 7 {
+		return g, false
+	}
+	n := func(i int) int64 { v, _ := strconv.ParseInt(fields[i], 10, 64); return v }
+	us := func(i int) time.Duration { return time.Duration(n(i)) * time.Microsecond }
+	g = group{media.Seq(n(0)), us(1), us(2), us(3), n(4), fields[5], fields[6], slate}
+	return g, isSum(g.header) && isSum(g.sum) && groupName(g.number, g.copyName()) == name
+}
+
+func isSum(text string) bool { return len(text) == 8 && strings.Trim(text, "0123456789abcdef") == "" }
+
+func cueName(date time.Time, section []byte) string {
+	return fmt.Sprintf("%d_%s", date.UnixMicro(), sumOf(section))
+}

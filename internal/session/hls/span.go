@@ -1,0 +1,57 @@
+package hls
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// A Span is the part of a recording that a player asks for: from Start to any End, or the last Window.
+type Span struct {
+	Start, End time.Time
+	Window     time.Duration
+	First      media.Seq // the lowest number, which an index gives so that its playlists begin together
+}
+
+// leastWindow leaves a player its three segments.
+const leastWindow = 6 * time.Second
+
+// parseSpan also returns the span as a query, without First.
+func parseSpan(query url.Values) (s Span, kept url.Values, err error) {
+	first, _ := strconv.ParseUint(query.Get("first"), 10, 63)
+	s.First, kept = media.Seq(first), url.Values{}
+	for key, date := range map[string]*time.Time{"start": &s.Start, "end": &s.End} {
+		if !query.Has(key) {
+			continue
+		}
+		if *date, err = parseDate(query.Get(key)); err != nil {
+			return s, nil, fmt.Errorf("%s must be Unix seconds, or RFC 3339 such as 2030-01-31T18:00:00Z", key)
+		}
+		kept.Set(key, query.Get(key))
+	}
+	switch {
+	case query.Has("start") == query.Has("window"), query.Has("window") && query.Has("end"):
+		return s, nil, errors.New("give either start=TIME, with or without end=TIME, or window=DURATION")
+	case query.Has("end") && !s.End.After(s.Start):
+		return s, nil, errors.New("end must be after start")
+	case query.Has("window"):
+		if s.Window, err = time.ParseDuration(query.Get("window")); err != nil || s.Window < leastWindow {
+			return s, nil, fmt.Errorf("window must be a duration of at least %v, such as 30m", leastWindow)
+		}
+		kept.Set("window", query.Get("window"))
+	}
+	return s, kept, nil
+}
+
+func parseDate(text string) (time.Time, error) {
+	if strings.Trim(text, "0123456789.") == "" {
+		since, err := time.ParseDuration(text + "s")
+		return time.Unix(0, 0).Add(since), err
+	}
+	return time.Parse(time.RFC3339, strings.Replace(text, " ", "+", 1)) // a query makes a space of a zone's +
+}
