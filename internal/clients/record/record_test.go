@@ -256,7 +256,7 @@ func TestTheSampleOfFormat1AndANewRecordingPlayAlike(t *testing.T) {
 		for _, from := range []store.Store{made, sample} {
 			r := start(t, from, 0)
 			r.expect(all, "mm.ss|m")
-			const out, in = `START-DATE="2000-01-01T00:00:01.000Z",PLANNED-DURATION=[0-9.]+,SCTE35-OUT=0xFC`, `START-DATE="2000-01-01T00:00:01.000Z",DURATION=8.000,SCTE35-IN=0xFC`
+			const out, in = `START-DATE="2000-01-01T00:00:01.000Z",SCTE35-OUT=0xFC`, `START-DATE="2000-01-01T00:00:01.000Z",DURATION=8.000,SCTE35-IN=0xFC`
 			for _, query := range []string{all, between(began.Add(6*s), began.Add(12*s))} { // the second begins within the break
 				if list := r.get("audio.list.m3u8?" + query); strings.Count(list, "DATERANGE") != 2 || !regexp.MustCompile(`(?s)`+out+`.*`+in).MatchString(list) {
 					t.Errorf("the break is wrong:\n%s", list)

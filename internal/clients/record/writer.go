@@ -35,6 +35,12 @@ type placed struct {
 	seq    media.Seq
 	sum    string
 	format string
+	origin time.Time // as stated
+}
+
+// recounted reports whether a track's next group shows a new count, however near that is to the old.
+func (p placed) recounted(a *arrival) bool {
+	return a.seq <= p.seq || a.seq > p.seq+1 && a.stated.Origin.Sub(p.origin).Abs() > a.stated.Period/2
 }
 
 func (c *channel) write(ctx context.Context) {
@@ -108,7 +114,7 @@ func (w *writer) prepare(ctx context.Context, a *arrival) error {
 			return err
 		}
 	}
-	w.cues, w.top, w.last[a.track] = nil, max(w.top, a.number), placed{r.Index, a.seq, a.sum, a.head.format}
+	w.cues, w.top, w.last[a.track] = nil, max(w.top, a.number), placed{r.Index, a.seq, a.sum, a.head.format, a.stated.Origin}
 	return nil
 }
 
@@ -139,7 +145,7 @@ func (w *writer) place(ctx context.Context, a *arrival) (run, error) {
 			r, latest := known[i], i == len(known)-1
 			a.number = r.Number + a.seq - r.Seq
 			switch sameRun := seen && last.run == r.Index; {
-			case !a.fits(r), sameRun && a.seq <= last.seq, seen && last.run > r.Index:
+			case !a.fits(r), sameRun && last.recounted(a), seen && last.run > r.Index:
 			case a.seq < r.Seq:
 				between = true
 			case !latest && a.number >= known[i+1].Number:

@@ -92,9 +92,14 @@ type recorded struct {
 func Recorded(from Recording, authorize Authorize, cookieOrigins []string, log *slog.Logger) http.Handler {
 	const playlistsAtOnce = 16
 	h := &recorded{from: from, log: log, warnings: rate.Sometimes{Interval: 10 * time.Second}, building: semaphore.NewWeighted(playlistsAtOnce)}
-	h.authorize, h.CookieOrigins = authorize, cookieOrigins
+	h.authorize, h.gate, h.CookieOrigins = authorize, unpaced{}, cookieOrigins
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { h.answer(w, r, h.serve) })
 }
+
+// unpaced is a recorder's gate. It has no other viewers to make room for, and is asked only for turns.
+type unpaced struct{ Gate }
+
+func (unpaced) PlayersTurn(_ context.Context, _ time.Time, size int) int { return size }
 
 const (
 	copyParam, numberParam = "copy", "at"
@@ -144,7 +149,7 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 		return errors.New("the recording cannot be read just now")
 	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
-	send(w, r, f)
+	h.send(w, r, f)
 	return nil
 }
 

@@ -74,12 +74,13 @@ func (f *folder) make(dir string) error {
 	if known {
 		return nil
 	}
-	if _, err := os.Stat(dir); err == nil && len(dir) <= len(f.root) {
-		return nil // the operator's
-	}
-	parent := filepath.Dir(dir)
-	if err := cmp.Or(f.make(parent), os.MkdirAll(dir, 0o750), f.syncFolder(parent)); err != nil {
-		return err
+	if parent := filepath.Dir(dir); parent != dir {
+		if err := cmp.Or(f.make(parent), os.MkdirAll(dir, 0o750)); err != nil {
+			return err
+		}
+		if err := f.syncFolder(parent); err != nil && len(dir) > len(f.root) { // those above the store may be closed to this user
+			return err
+		}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -144,10 +144,13 @@ func TestWhatIsListedOutlastsAPowerLossAtAnyStep(t *testing.T) {
 			}
 			steps = 0
 			sync := func(f *os.File) error {
+				if !strings.HasPrefix(f.Name(), top) {
+					return nil
+				}
 				look()
 				if steps++; steps == failAt && errors.Is(fault, errCrash) {
 					panic(fault)
-				} else if steps == failAt {
+				} else if steps == failAt && f.Name() != top { // whose errors the store can't tell from a lack of rights
 					return fault
 				}
 				return d.sync(f)
