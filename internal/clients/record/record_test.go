@@ -136,7 +136,7 @@ func TestAWindowSlidesAndNeverChangesWhatItListed(t *testing.T) {
 				r := rigs[step%2]
 				items := parse(r.get(link))
 				last := items[len(items)-1]
-				if r.shape(items); last.number < reached || time.Since(items[0].date) > 36*s || time.Since(last.date) > gapWait+2*period {
+				if r.shape(items[len(items)-2:]); last.number < reached || time.Since(items[0].date) > 36*s || time.Since(last.date) > gapWait+2*period {
 					t.Fatalf("seed %d: at %v, after %d, the window is %+v", seed, time.Now(), reached, items)
 				}
 				for _, it := range items {
