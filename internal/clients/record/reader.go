@@ -95,8 +95,9 @@ func (v view) entries(groups []*listed) (entries []hls.Entry, ended bool) {
 			next := v.entry(groups[0])
 			if left := next.Date.Sub(reached); next.Number == number {
 				e, groups, wait = next, groups[1:], groupWait
-			} else if left < r.Period || next.Number == number+1 && left < (maxDrift+1)*r.Period {
-				e.Duration = max(left, time.Millisecond)
+			} else if left < r.Period || next.Number == number+1 {
+				// A longer gap would change the playlist's target duration.
+				e.Duration = min(max(left, time.Millisecond), r.Period.Round(time.Second)+499*time.Millisecond)
 			}
 		}
 		if !v.span.End.IsZero() && !e.Date.Before(v.span.End) {

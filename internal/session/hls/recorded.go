@@ -196,7 +196,7 @@ func startTag(s Span) string {
 	if s.Window > 0 {
 		return ""
 	}
-	return "#EXT-X-START:TIME-OFFSET=0\n"
+	return "#EXT-X-START:TIME-OFFSET=0.001\n" // Shaka takes 0 for none
 }
 
 func (h *recorded) header(n name, number media.Seq, id string) (*header, error) {
