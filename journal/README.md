@@ -112,6 +112,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [uplink](uplink.md) | A publisher's second copy takes only the room that the first leaves |
 | [ingest-door](ingest-door.md) | Relays judge an encoder before it is let in, and a hang-up is not an end |
 | [native-ingest](native-ingest.md) | MPEG-TS becomes tracks without ffmpeg: losses, names, cues and subtitles |
+| [recording](recording.md) | A recording is files that never change, whose names are its index |
 | [mpegts-out](mpegts-out.md) | MPEG-TS goes out on a clock of its own, at a constant rate |
 | [moved-keyframes](moved-keyframes.md) | Where keyframes move, the grid follows and no timestamp does |
 | [numbering](numbering.md) | Numbers that never go back, and that a pair agrees on |

@@ -20,7 +20,7 @@ for tens in {0..9}; do
 	ffmpeg -v error -nostdin -re -stream_loop -1 -i "$dir/$((tens ? 2 : 12)).flv" "${outputs[@]}" 2>>"$dir/ffmpeg.log" &
 done
 sleep 10
-GOMAXPROCS=1 "$hitless" record --relay "$relay" --to "$dir/kept" --keep 1h --listen "127.0.0.1:$((port + 3))" --admin "127.0.0.1:$((port + 4))" c{00..99} &
+GOMAXPROCS=1 "$hitless" record --relay "$relay" --to "$dir/kept" --keep 1h --listen "127.0.0.1:$((port + 3))" --admin "127.0.0.1:$((port + 4))" c{00..99} 2>"$dir/record.log" &
 sleep 10
 
 metric() { curl -sf "http://127.0.0.1:$((port + 4))/metrics" | awk -v name="$1" 'index($1, name) == 1 { sum += $2 } END { printf "%f", sum }'; }

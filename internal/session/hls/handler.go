@@ -106,7 +106,7 @@ type refusal struct {
 	reason string
 }
 
-var errNoPast = refusal{http.StatusBadRequest, "a relay serves only the live edge, and keeps no recording: leave out start and window"}
+var errNoPast = refusal{http.StatusBadRequest, "a relay serves only the live edge, and keeps no recording: start and window are for hitless record"}
 
 func (r refusal) Error() string { return r.reason }
 

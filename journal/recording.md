@@ -1,0 +1,66 @@
+# A recording is files that never change, whose names are its index
+
+Viewers had 16 s of the past. Relays keep no media on disk, so a recorder is a library viewer. It must never lose a group that it
+has listed, two must fill each other's holes, and both a folder and S3 must do.
+
+## The index
+
+| Option | Why not, or why |
+|---|---|
+| An index that is appended to | S3 can't append. Two writers need a lock or a merge, and a torn tail needs repair. Not built. |
+| An index object for each minute, rewritten | Two recorders overwrite each other, and each group is written twice. Not built. |
+| An embedded database | It can't be shared through a bucket. Not built. |
+| **Names** | A group's name has its number, times, size, header and checksum, so a listing is a playlist. The same bytes get the same name from any recorder. A folder has 128 groups, so two hours are 29 listings a track. |
+
+A file is written under another name, synced, and renamed. Its name shows before its folder is synced, so a reader syncs the folder
+after it has listed it. The test that models a power loss at every step found one hole in the first version: a store's own folder was
+taken for durable if it existed, though the process that made it might have crashed before it synced the parent.
+
+## Numbers
+
+A sliding window needs media sequence and discontinuity numbers that are the same at each reload and each recorder.
+
+- The channel's own numbers go back when a source counts again.
+- Numbers from the clock collide where groups are uneven, and jump when the period changes.
+- Counting from an anchor in the URL fails once `--keep` has removed the anchor, which is at once for a window as long as that.
+- **A log of runs** ties the channel's numbers to the recording's. Each is created exclusively (a hard link, or `If-None-Match`), so the first
+  recorder decides and the other adopts it. Only this needs agreement, and it is rare.
+
+A group belongs to a run if its period is the same, its timestamp is within three periods of its number's, and its date within 10 s of the
+recorder's clock. That alone took a count that moved one group ahead for an outage, and gave wrong dates from then on. So a track
+whose numbers skip while its stated origin moves also begins a run.
+
+A recorder that restarts just as the count moves by under 10 s can't see that. It then lists a short false gap, or has two groups for one number and lists one.
+
+A slate's groups are recorded, since viewers saw them. The index describes the programme, and any real copy of a group is preferred.
+
+## Players
+
+hls.js 1.7 and Shaka 5.3 in Chromium played an ended span, a growing one and a sliding window, from a folder and from SeaweedFS 4.18. Each had seeks in both
+directions, and passed a change of picture size and sample rate. The ended span had an outage of 10 s.
+
+- Shaka takes `TIME-OFFSET=0` for no offset, and began at the live edge. It is now 0.001.
+- A last gap of 2.5 s raised the target duration in mid-stream. Gaps now stop short of that.
+- hls.js waits 1 s at each gap. After it had loaded to the end and was sought back into a buffered part, it loaded nothing more and stopped at the gap, in 2 runs of 2. With one seek it passed. That is left as a limit.
+- A copy's name is in the query, since hls.js stops if a number's path changes when a gap is filled.
+
+## Figures
+
+These are from a machine with three times as much work as cores, and a warm page cache.
+
+`go test ./internal/clients/record -bench Start` times a recorder that has read nothing, from the index to the first segments of two tracks. Each is the mean of five.
+
+| Window | Folder | SeaweedFS on loopback |
+|---|---|---|
+| 1 minute | 20 ms | 42 ms |
+| 2 hours | 107 ms | 315 ms |
+| 24 hours | 647 ms | |
+
+A request's memory grows with its playlist, and is freed with it. What stays is a cache of at most 2,048 listings.
+
+LOAD
+
+## S3
+
+minio-go was chosen over the AWS SDK, whose default chain asks a metadata address for credentials. Here keys and the endpoint are given, or it refuses to start.
+The binary grew from about 41 to 47 MB.
