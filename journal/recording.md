@@ -39,7 +39,7 @@ A slate's groups are recorded, since viewers saw them. The index describes the p
 hls.js 1.7 and Shaka 5.3 in Chromium played an ended span, a growing one and a sliding window, from a folder and from SeaweedFS 4.18. Each had seeks in both
 directions, and passed a change of picture size and sample rate. The ended span had an outage of 10 s.
 
-- Shaka takes `TIME-OFFSET=0` for no offset, and began at the live edge. It is now 0.001.
+- Shaka takes `TIME-OFFSET=0` for no offset, and began at the live edge. It is now 0.001. It then skipped the first 5 s, until the playlist said `EVENT`.
 - A last gap of 2.5 s raised the target duration in mid-stream. Gaps now stop short of that.
 - hls.js waits 1 s at each gap. After it had loaded to the end and was sought back into a buffered part, it loaded nothing more and stopped at the gap, in 2 runs of 2. With one seek it passed. That is left as a limit.
 - A copy's name is in the query, since hls.js stops if a number's path changes when a gap is filled.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -63,8 +64,7 @@ func TestARecorderTakesTheRelaysTokens(t *testing.T) {
 	}
 	token := func(rights string) string {
 		_, out := invoke(t, "token "+rights)
-		token, _, _ := strings.Cut(out[strings.Index(out, "eyJ"):], "\n")
-		return token
+		return regexp.MustCompile(`eyJ\S+`).FindString(out)
 	}
 	good := token("--watch news")
 	d.check(expect("access", good, http.StatusNoContent))

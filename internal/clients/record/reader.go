@@ -47,7 +47,7 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (v view
 	now := time.Now()
 	v.span, v.start = span, span.Start
 	if span.Window > 0 {
-		v.start = now.Add(-span.Window - groupWait - v.known[len(v.known)-1].Period)
+		v.start = now.Add(-span.Window - gapWait - v.known[len(v.known)-1].Period) // trim cuts it to its length
 	}
 	if oldest := now.Add(-r.Keep); r.Keep > 0 && v.start.Before(oldest) {
 		v.start = oldest
@@ -111,6 +111,15 @@ func (v view) entries(groups []*listed) (entries []hls.Entry, ended bool) {
 		}
 	}
 	return entries, !v.span.End.IsZero() && v.span.End.Add(gapWait).Before(now)
+}
+
+// trim returns the fewest last entries that fill any window.
+func trim(entries []hls.Entry, window time.Duration) []hls.Entry {
+	last := entries[len(entries)-1]
+	for window > 0 && len(entries) > 1 && last.Date.Add(last.Duration).Sub(entries[1].Date) >= window {
+		entries = entries[1:]
+	}
+	return entries
 }
 
 // Offer implements hls.Recording.
@@ -201,6 +210,8 @@ func (r *Recorder) List(ctx context.Context, channel, track string, span hls.Spa
 	if l.Entries, l.Ended = v.entries(groups); len(l.Entries) == 0 {
 		return l, fs.ErrNotExist
 	}
+	l.Entries = trim(l.Entries, span.Window)
+	l.Slides = span.Window > 0 || !v.start.Equal(span.Start) && v.start.After(v.known.dateOf(max(span.First, v.known[0].Number)))
 	// A cue is saved when it is announced, which may be in the page before.
 	pages, err := readPages(v.channel, v.known, v.from-min(v.from, pageSize), v.to, "cues.", v.listCues)
 	for _, c := range slices.Concat(pages...) {

@@ -47,7 +47,7 @@ func TestAnOutageIsAGapAndASlateIsWhatWasOnAir(t *testing.T) {
 			t.Errorf("the index describes the slate:\n%s", index)
 		}
 		growing, ended := r.get(fmt.Sprint("video.list.m3u8?start=", began.Unix())), r.get("video.list.m3u8?"+between(began, began.Add(4*s)))
-		if strings.Contains(growing, "ENDLIST") || !strings.Contains(growing, "#EXT-X-START:TIME-OFFSET=0") || !strings.HasSuffix(ended, "#EXT-X-ENDLIST\n") {
+		if strings.Contains(growing, "ENDLIST") || !strings.Contains(growing, "#EXT-X-START:TIME-OFFSET=0.001\n#EXT-X-PLAYLIST-TYPE:EVENT") || !strings.HasSuffix(ended, "#EXT-X-ENDLIST\n") {
 			t.Errorf("without an end:\n%s\nwith one:\n%s", growing, ended)
 		}
 	})
@@ -136,7 +136,7 @@ func TestAWindowSlidesAndNeverChangesWhatItListed(t *testing.T) {
 				r := rigs[step%2]
 				items := parse(r.get(link))
 				last := items[len(items)-1]
-				if r.shape(items[len(items)-2:]); last.number < reached || time.Since(items[0].date) > 36*s || time.Since(last.date) > gapWait+2*period {
+				if r.shape(items[len(items)-2:]); last.number < reached || last.date.Sub(items[0].date) > 30*s || time.Since(last.date) > gapWait+2*period {
 					t.Fatalf("seed %d: at %v, after %d, the window is %+v", seed, time.Now(), reached, items)
 				}
 				for _, it := range items {
@@ -149,6 +149,18 @@ func TestAWindowSlidesAndNeverChangesWhatItListed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWindowGoesOnThroughAnOutageThatIsLongerThanItself(t *testing.T) {
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, _ *source, _ time.Time) {
+		src := newSource(t, 0)
+		src.play(t, 10*s, r)
+		link := linkIn(r.get("index.m3u8?window=10s"), "video.list")
+		src.play(t, time.Minute)
+		if shape := r.shape(parse(r.get(link))); shape != "....." {
+			t.Errorf("the window is %s", shape)
+		}
+	})
 }
 
 func TestAFullStoreLosesNothingThatWasListedAndCatchesUp(t *testing.T) {
@@ -214,6 +226,9 @@ func TestKeepBoundsTheStore(t *testing.T) {
 			}
 		}
 		items := r.list("video", fmt.Sprint("start=", began.Unix()))
+		if strings.Contains(r.get(fmt.Sprint("video.list.m3u8?start=", began.Unix())), "EVENT") {
+			t.Error("a playlist that loses its start says that it only grows")
+		}
 		time.Sleep(grace - period)
 		if shape := r.shape(items); shape != strings.Repeat("m", 29) {
 			t.Errorf("the last minute is %s", shape)

@@ -50,6 +50,7 @@ type Offered struct {
 type Listing struct {
 	Entries []Entry
 	Ended   bool
+	Slides  bool          // its first entries are leaving it
 	Cues    scte35.Breaks // at Unix times
 }
 
@@ -188,7 +189,11 @@ func (h *recorded) playlist(ctx context.Context, n name, query url.Values, l lin
 	}
 	kept.Set("first", strconv.FormatUint(uint64(offer.First), 10))
 	l.span = kept.Encode()
-	return playlistFile(append(indexPlaylist(video, audio, l), startTag(span)...), time.Second), nil
+	b := indexPlaylist(video, audio, l)
+	if !l.ffmpeg { // which would take it for an empty playlist's
+		b = append(b, startTag(span)...)
+	}
+	return playlistFile(b, time.Second), nil
 }
 
 // startTag makes a player begin at the start that it asked for, though the playlist is still growing.
@@ -235,12 +240,15 @@ func (h *recorded) list(ctx context.Context, n name, span Span, l links) (file, 
 		}
 		headers[e.Header], homes[e.Header] = head, e.Number
 	}
-	if len(headers) == 0 && span.First == 0 { // an index that offered the track gets its gaps
+	if len(headers) == 0 && !span.offered { // an index that offered the track gets its gaps
 		return file{}, fs.ErrNotExist
 	}
 	last := entries[len(entries)-1]
 	ranges := cues(listing.Cues).between(entries[0].Date.Sub(s.origin), last.Date.Add(last.Duration).Sub(s.origin))
 	b := append(playlistHeadAfter(entries[0].Run, target, entries[0].Number), startTag(span)...)
+	if !listing.Slides { // or else Shaka takes it to slide, and skips its first seconds
+		b = append(b, "#EXT-X-PLAYLIST-TYPE:EVENT\n"...)
+	}
 	b, mapped, present := slices.Grow(b, len(entries)*(180+len(l.token))), "", [][]byte{nil}
 	for i, e := range entries {
 		s.number, s.duration, s.body = e.Number, e.Duration, nil

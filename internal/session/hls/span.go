@@ -16,6 +16,7 @@ type Span struct {
 	Start, End time.Time
 	Window     time.Duration
 	First      media.Seq // the lowest number, which an index gives so that its playlists begin together
+	offered    bool      // it comes from an index
 }
 
 // leastWindow leaves a player its three segments.
@@ -24,7 +25,7 @@ const leastWindow = 6 * time.Second
 // parseSpan also returns the span as a query, without First.
 func parseSpan(query url.Values) (s Span, kept url.Values, err error) {
 	first, _ := strconv.ParseUint(query.Get("first"), 10, 63)
-	s.First, kept = media.Seq(first), url.Values{}
+	s.First, s.offered, kept = media.Seq(first), query.Has("first"), url.Values{}
 	for key, date := range map[string]*time.Time{"start": &s.Start, "end": &s.End} {
 		if !query.Has(key) {
 			continue
