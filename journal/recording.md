@@ -58,7 +58,8 @@ These are from a machine with three times as much work as cores, and a warm page
 
 A request's memory grows with its playlist, and is freed with it. What stays is a cache of at most 2,048 listings.
 
-LOAD
+`bench/record/run.sh` records 100 channels to a folder with `GOMAXPROCS=1`, over WebSocket without TLS. Ten have 12 Mbit/s and the rest 2.
+At 320 Mbit/s it took 0.19 of a core and 232 MB, and every playlist was whole.
 
 ## S3
 
