@@ -13,7 +13,7 @@ In virtual time, one edge whose port carries 95 was offered 90. Round trips are 
 | 2 s | In step | 74 | 59 (62%) | 64% |
 | 2 s | Leads by 480 ms | 50 | 49 (52%) | 54% |
 | 2 s | Lags by 300 ms | 67 | 73 (77%) | 78% |
-| 2 s | Lags by 450 ms | 60 | **67 (70%)** | 78% |
+| 2 s | Lags by 450 ms | 60 | 72 (76%) | 78% |
 | 1.5 s | Leads by 480 ms | 74 | 79 (83%) | 85% |
 
 On fresh seeds nobody froze or skipped, and no promise broke, in 30 runs of a crash or a stall at five phases and three skews. Nor in 18 with 30% stock viewers, or in 18 without `egress`, where a port of 200 Mbit/s took 56, 47 and 63.
@@ -34,7 +34,8 @@ On real processes, [one-test/drill.yaml](one-test/drill.yaml) has six such edges
 | Skew while the standby is on the air | Going by what was seen, 10 of 67 skipped after the failback, or 10 of 43 resumed late. | The splicer says that the source stands in, and the skew counts both ways. |
 | Half a site pauses | See below. | One limit for movers. |
 
-**A lag of over 330 ms misses the ideal.** The model takes a second copy to begin 0.3 s after a stall. But the splicer waits for the standby to end the group, or for 0.7 s, since the active source may still win. With 72 admitted at a lag of 450 ms, 3 skipped and resumed late. Giving a silent source up sooner at a full edge should gain five points, and was not built.
+**A lag of over 330 ms needed the splicer.** The model takes a second copy to begin 0.3 s after a stall. But the splicer waited for the standby to end the group, or for 0.7 s, since the active source might still win. With 72 admitted at a lag of 450 ms, 3 skipped and resumed late. Admitting fewer was built first, and gave 67 (70%).
+Now a source that has been silent for 0.35 s, and whose group is overdue, is given up if its standby lags by over 0.3 s. Nobody was harmed in 16 more runs on short and long paths. The price is a switch at such a stall of 0.35 to 0.7 s, as a pair in step always had. With 330 ms allowed in place of 360, 2 of 66 skipped on long lines.
 
 **Half a site pauses** (`tunnel-half-pause.yaml`, four fresh seeds, of 3,750 viewers).
 

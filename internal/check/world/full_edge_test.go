@@ -11,7 +11,7 @@ func TestAFullEdgeHarmsNobodyAtAnyPhaseOrSkew(t *testing.T) {
 	for _, c := range []struct {
 		group        string
 		skew, served int
-	}{{"2s", 0, fullEdge}, {"2s", -150, fullEdge}, {"2s", -480, 48}, {"2s", 250, 72}, {"2s", 450, 65}, {"1500ms", -480, 78}} {
+	}{{"2s", 0, fullEdge}, {"2s", -150, fullEdge}, {"2s", -480, 48}, {"2s", 250, 72}, {"2s", 450, 72}, {"1500ms", -480, 78}} {
 		for position, fault := range map[int]string{1: "kill", 90: "stall", 95: "stall", 99: "kill"} {
 			edge := brief(c.skew, fault, position, newsViewers+"count: 90, join: 1s..8s")
 			edge.edits = []string{"frames: 20", "frames: 20, group: " + c.group}

@@ -22,6 +22,8 @@ const (
 	way = 100 * time.Millisecond
 	// noticing is the time from a stall until the standby's frames flow, if it has ended the group by then.
 	noticing = 330 * time.Millisecond
+	// longSilence is that if it has not.
+	longSilence = 360 * time.Millisecond
 	// lastFrames is how long before a group's end a stall can be, and still cost the group.
 	lastFrames = 150 * time.Millisecond
 	// playersMargin is the wait from which a viewer who joined between bursts freezes.
@@ -97,6 +99,9 @@ func (l *load) seat(p Price, n float64) {
 		end = group.times(part)
 	}
 	late := max(noticing, p.Lag)
+	if p.AtEnd < p.Size && p.Holds { // its copy need not wait for the standby's end
+		late = min(late, longSilence)
+	}
 	l.copies.add(p, late, max(p.Left-late-p.Line*3/2, leastSpan), group)
 	owed := group.per(toResume - lastFrames - noticing - min(p.Line, playersMargin))
 	l.owed.add(owed, 1)

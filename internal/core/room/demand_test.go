@@ -49,6 +49,7 @@ func TestTheShareOfAPortFollowsTheThreeBounds(t *testing.T) {
 		"in step":                    {library(period, 0), 63},
 		"a lead of 480 ms":           {library(period, -480*ms), 52},
 		"a lag of 300 ms":            {library(period, 300*ms), 76},
+		"a lag of 450 ms":            {library(period, 450*ms), 75},
 		"groups of 1.5 s":            {library(1500*ms, -500*ms), 83},
 		"a round trip of 80 ms":      {with(library(period, -480*ms), func(p *room.Price) { p.Line = 80 * ms }), 46},
 		"a budget of 3 s":            {with(library(period, 0), func(p *room.Price) { p.Left -= time.Second }), 26},
