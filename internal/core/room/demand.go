@@ -74,7 +74,8 @@ const (
 
 // load is what a relay's viewers ask of it. The zero value is none.
 type load struct {
-	mean demand // a second
+	mean    demand  // a second
+	packets float64 // the further bit/s that short packets count for
 	// These are what can't be sent before a group is whole; that again, after a fault at its start; and whole second copies.
 	ends, early, copies jobs
 	// After any fault each viewer is owed one group within the time to resume. After one in a phase in which only the
@@ -87,6 +88,7 @@ type load struct {
 func (l *load) seat(p Price, n float64) {
 	group, end := p.of(p.Size).times(n), p.of(p.AtEnd).times(n)
 	l.mean.add(group.per(p.Period), 1)
+	l.packets += p.shortPackets() * n / p.Period.Seconds()
 	l.ends.add(p, 0, p.patience(), end)
 	if p.Left == 0 || p.Size == 0 || p.Period > cycle*21/20 { // nothing could keep the promises for such groups
 		return
@@ -112,6 +114,14 @@ func (l *load) seat(p Price, n float64) {
 	}
 }
 
+// shortPackets is the bits that a thin group counts for beyond its own. A port's rate vouches only for full packets.
+func (p Price) shortPackets() float64 {
+	if p.Thin() {
+		return p.Size / 20
+	}
+	return 0
+}
+
 // patience is the time for a group's end when nothing fails. A library would take a relay that was any later to have died.
 func (p Price) patience() time.Duration {
 	const library = 1300 * time.Millisecond
@@ -128,7 +138,7 @@ func (p Price) afterEarlyFault() time.Duration {
 
 // needs returns the lowest rates that pass a trial.
 func (l *load) needs(t trial) demand {
-	rate := l.mean.times(1 / fullest).or(l.ends.rate())
+	rate := demand{l.mean.bits + l.packets, l.mean.work}.times(1 / fullest).or(l.ends.rate())
 	if t&neighbourDies != 0 {
 		rate = rate.times(leastReserve)
 	}
