@@ -29,3 +29,12 @@ func TestASurvivorTakesAllTheLighterMoversWhoFit(t *testing.T) {
 	}
 	sweep(t, "pause", site.run(t), 1, "", servesUnharmed(355, 22))
 }
+
+func TestAnEdgeThatMoversHaveFilledOutlastsAFaultAtTheLastFrame(t *testing.T) {
+	t.Parallel()
+	drained := crowd{
+		edges: 2, seconds: 34, viewers: []string{newsViewers + "count: 78, join: 1s..12s"},
+		faults: []string{"do: drain, relays: [r0-1], at: 16s", "do: stall, sources: {role: active}, at: 26s, position: 95%"},
+	}
+	sweep(t, "drain", drained.run(t), 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 25}, 35, 40}))
+}

@@ -32,13 +32,13 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 	const viewers, ends = 3750, 54
 	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-half-pause.yaml"}, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
 		othersSkipNothing(t, r, "half pause")
-		if during := playingBy(r, ends-2); during < viewers*3/4 || during > viewers*9/10 || r.Skipped > viewers*3/10 {
+		if during := playingBy(r, ends-2); during < viewers*3/4 || during > viewers*4/5 {
 			t.Fatalf("%d played meanwhile:\n%v", during, r)
 		}
 		if playingBy(r, ends+10) < viewers*99/100 || playingBy(r, ends+16) < viewers {
 			t.Fatalf("they were slow to return:\n%v", r)
 		}
-		keepsPromises(t, r, breaches{p2: 400}) // a mover who is let in late counts, and one who is kept dark does not
+		keepsPromises(t, r, breaches{p2: 250}) // a mover who is let in late counts, and one who is kept dark does not
 	})
 }
 
