@@ -81,3 +81,18 @@ Only excerpts of its second edition were at hand, so part of this is from memory
 ## Shaka at a crash, on whole segments
 
 It can still freeze for a moment: a reload that just misses a segment leaves 2 s, and its retry and its tick can take 2.5 s. Stating `HOLD-BACK` would cure that, and was not built. hls.js would pay for it too, and it overrides the four segments that a tuned Shaka needs.
+
+## Players a core
+
+The targets, 2,300 with whole segments and 1,300 with parts, came from adding up the cost of requests that a client makes back to back. `PLAYERS=120 bench/hls/run.sh` plays models of 3.1 Mbit/s at their own pace instead, and both are missed by far. The machine was busy; each row is three runs in turn.
+
+| | Whole segments | Parts |
+|---|---|---|
+| The relay | 825-852 | 593-614 |
+| The packaged nginx, in front of it | 979-1,087 | 595-619 |
+| The relay, in a second set | 841-950 | |
+| c47ae07b, in that set | 907-1,001 | |
+
+No player froze. The relay's figure includes the ingest of its two channels. On an idle machine with 400 players nginx gave 796-1,107 and 585-690, so the load here explains little. There the relay, before parts too, refused some of the 400, who came within 6 s.
+
+A profile with parts has a third in writing bodies, and 3% in blocking. The rest is spread over `net/http`, and nothing was optimized.
