@@ -83,8 +83,8 @@ func (l *timeline) estimate(channel client.Timeline, total time.Duration) offset
 // ahead are brought back, since players follow a leap badly, unless they are Unix time.
 func (l *timeline) goOn(channel client.Timeline) (at offset, byClock bool) {
 	own := channel
-	if o := channel.Own; o != nil && !l.released && (o.Reached-channel.Reached).Abs() <= estimateError && (o.Shift-channel.Shift).Abs() <= rounding {
-		own = *o // by their own clocks two receivers find the same, whatever their skew
+	if !l.released {
+		own = ownPast(channel)
 	}
 	behind := own.Reached - l.steps.reached()
 	same, _ := l.match(channel)
@@ -95,6 +95,14 @@ func (l *timeline) goOn(channel client.Timeline) (at offset, byClock bool) {
 		return offset{}, false
 	}
 	return offset{roundUp(behind - wrapTime(same.wraps)), same.wraps}, true
+}
+
+// ownPast returns this source's memory of a channel, if that is much the same. By their own clocks two receivers find the same, whatever their skew.
+func ownPast(channel client.Timeline) client.Timeline {
+	if o := channel.Own; o != nil && (o.Reached-channel.Reached).Abs() <= estimateError && (o.Shift-channel.Shift).Abs() <= rounding {
+		return *o
+	}
+	return channel
 }
 
 // continues reports whether the input is the feed of a source that has stopped. It has then kept

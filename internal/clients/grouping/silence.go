@@ -66,7 +66,7 @@ func (l *timeline) resume(channel client.Timeline, now time.Time) bool {
 		l.log.Warn("the input's times have lost time in a silence, as when its sender restarts", "lost", lost.Round(time.Millisecond))
 		lost = lost.Round(pauseStep)
 		l.base, l.madeUp, l.cut = l.base+lost, l.madeUp+lost, true
-		l.steps.left, l.steps.stepped = s.left, now
+		l.steps.left, l.steps.stepped, l.returning = s.left, now, true
 		l.demote(channel, now)
 	}
 	l.cut = l.cut || s.open && s.skipped && s.ended.Sub(s.began) > l.group*3/2

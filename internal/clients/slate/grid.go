@@ -41,10 +41,10 @@ func (g grid) following(t client.Timeline, now time.Time) grid {
 	return next
 }
 
-// leadsTo reports whether groups can go on from g to another.
+// leadsTo reports whether groups can go on from g to another. An encoder that restarts is put on the next boundary, up to a group ahead.
 func (g grid) leadsTo(next grid, now time.Time) bool {
-	seq := g.seqAt(g.timestamp(now))
-	return next.period == g.period && (next.timestamp(now)-g.timestamp(now)).Abs() <= mostStep && (next.start(seq)-g.start(seq)).Abs() <= mostStep
+	seq, step := g.seqAt(g.timestamp(now)), next.timestamp(now)-g.timestamp(now)
+	return next.period == g.period && step >= -mostStep && step <= g.period+mostStep && (next.start(seq)-g.start(seq)).Abs() <= mostStep
 }
 
 func (g grid) timestamp(now time.Time) time.Duration { return g.reached + now.Sub(g.when) }

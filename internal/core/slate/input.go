@@ -14,6 +14,7 @@ type input struct {
 	condition port.Condition
 	detail    string
 	heard     time.Time // its latest group, or since when one has been awaited
+	stirred   time.Time // its latest frame
 	any       bool      // it has given one
 	waiting   []arrival
 
@@ -39,7 +40,7 @@ func (in *input) name() string {
 }
 
 func (in *input) Append(frame media.Frame) {
-	if in.keeps {
+	if in.stirred = in.now; in.keeps {
 		in.frames = append(in.frames, frame)
 	}
 	if in.shows(in, in.seq) {

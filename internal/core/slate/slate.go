@@ -21,6 +21,8 @@ const (
 	// fetchAfter is how overdue a real group is when the slate is asked for, and grace when the slate's goes in its place.
 	// That leaves a player with a second of margin the time for its line, and keeps playback within 3 s of a fault.
 	fetchAfter, grace = 250 * time.Millisecond, 700 * time.Millisecond
+	// heldGrace is the most for a group that has been held up part of the way. The 3 s then count from its last frame, and libraries keep any group as long.
+	heldGrace = 900 * time.Millisecond
 	// longestGrace is that while real frames are coming, as a trailing standby's are in a failover.
 	longestGrace = time.Second
 	// keepFor is how long the slate's feed outlasts the need for it, so that a source which stutters doesn't open it anew each time.
@@ -252,6 +254,8 @@ func (f *Filler) hasTurn(in *input, g arrival) bool {
 		}
 		if f.facts.InTime {
 			wait = longestGrace
+		} else if f.supplier == first && !f.facts.Sourceless {
+			wait = min(grace+max(first.stirred.Sub(first.heard), 0), heldGrace)
 		}
 	}
 	overdue := f.now.Sub(first.heard) >= f.period()+wait

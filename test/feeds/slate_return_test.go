@@ -1,0 +1,108 @@
+package feeds
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+// An encoder that restarts has its keyframes wherever it likes, and the slate has kept the old ones.
+func TestAnEncoderThatRestartsGoesOnFromTheSlateAtAnyPhase(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		format
+		pair, receiversToo, skipsLittle bool
+		skew, outage                    time.Duration
+	}{
+		"alone":                   {format: pal, outage: 9 * s},
+		"with its receiver":       {format: ntsc, receiversToo: true, outage: 9 * s},
+		"after a moment":          {format: pal, outage: 3 * s},
+		"with times that skip":    {format: pal, skipsLittle: true, outage: 9 * s},
+		"behind a pair":           {format: ntsc, pair: true, skew: 300 * ms, outage: 9 * s},
+		"with both its receivers": {format: pal, pair: true, receiversToo: true, skew: 300 * ms, outage: 9 * s},
+	} {
+		for phase := 160 * ms; phase < 2*s; phase += 480 * ms {
+			t.Run(fmt.Sprint(name, " ", phase), func(t *testing.T) {
+				t.Parallel()
+				withSlate(t, c.format, func(st *station, sc *screen, _ func()) {
+					if st.backup.skew = c.skew; !c.pair {
+						st.backup.kill()
+					}
+					st.play(3 * s)
+					st.encoder.stop()
+					first := fromStart
+					if c.skipsLittle {
+						first = st.encoder.next() + 2*s
+					}
+					if c.receiversToo {
+						st.main.kill()
+						st.backup.kill()
+					}
+					st.play(c.outage + phase)
+					if st.encoder.start(first); c.receiversToo {
+						if st.main.start(); c.pair {
+							st.backup.start()
+						}
+					}
+					st.play(10 * s)
+					sc.wantUnbroken()
+					sc.wantLive()
+				})
+			})
+		}
+	}
+}
+
+// wantLive fails the test unless viewers have had the slate, and have left it.
+func (sc *screen) wantLive() {
+	sc.st.t.Helper()
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	isSlate := func(g showing) bool { return g.source == "slate" }
+	for _, track := range tracks {
+		if got := sc.got[track]; !slices.ContainsFunc(got, isSlate) || slices.ContainsFunc(got[len(got)-3:], isSlate) {
+			sc.st.t.Errorf("%s had %+v", track, got)
+		}
+	}
+}
+
+func TestAGroupThatIsHeldUpGoesBeforeTheSlateUntilLibrariesNeedIt(t *testing.T) {
+	t.Parallel()
+	for _, phase := range []time.Duration{400 * ms, s, 1800 * ms} {
+		t.Run(phase.String(), func(t *testing.T) {
+			t.Parallel()
+			withSlate(t, pal, func(st *station, sc *screen, _ func()) {
+				st.backup.kill()
+				st.play(2*s + phase)
+				st.main.skew = 2*s - phase + 800*ms
+				st.play(frame)
+				st.main.skew = 0 // the rest waits behind that picture
+				st.play(10 * s)
+				sc.want("main")
+				sc.wantUnbroken()
+			})
+		})
+	}
+}
+
+func TestViewersReturnToALateSourceWithNoGapOfThreeSeconds(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "viewers waited 3.[0-9]+s")
+	withSlate(t, pal, func(st *station, sc *screen, _ func()) {
+		st.backup.kill()
+		st.play(s)
+		st.main.skew = 2300 * ms
+		st.play(40 * s)
+		sc.want("main slate main")
+		got := sc.got["video"]
+		i := slices.IndexFunc(got, func(g showing) bool { return g.source == "slate" })
+		for ; i+1 < len(got); i++ {
+			if gap := got[i+1].at - got[i].at; gap > 3*s {
+				t.Errorf("viewers waited %v for %+v", gap, got[i+1])
+			}
+		}
+	})
+}
