@@ -56,9 +56,7 @@ Then 400 fresh seeds of each of the first four failed five times. One seed, in t
 
 After that, 500 more each of the first three failed twice. One was the check's own. In the other a source returned 2.3 s late. Its first group came after the slate's of that number, and viewers then waited 3.5 s for its second. That is the price of letting a late source have them back.
 
-## What is left
-
-An encoder that restarts has its keyframes at another phase. With three phases in Chromium, the one that came 0.5 s after the slate's boundary stopped all three players for that long, and the other two stopped none. The returning publisher could choose its shift so that its first keyframe is on the old boundary. That was not tried, since two receivers must choose alike.
+What followed is in [Returning from the slate](returning-from-the-slate.md).
 
 ## Wrong guesses
 
