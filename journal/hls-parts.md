@@ -75,7 +75,7 @@ Only excerpts of its second edition were at hand, so part of this is from memory
 | No blocking reloads or rendition reports | Playlists with parts have both, subtitles included. Reports name only the renditions that the relay is serving. Whole playlists need neither. |
 | The steering manifest is fixed | Allowed: `RELOAD-URI` and stable ids are optional. A drain is survived as a crash is. |
 | The relay prefers HTTP/1.1 | True: the low-latency profile asks for HTTP/2, and TLS has chosen before the player is known. The packaged nginx now offers it. |
-| No I-frame playlists, caption language or `CLOSED-CAPTIONS=NONE` | All optional. The last would be false once a source began to send captions. |
+| No I-frame playlists, caption language or `CLOSED-CAPTIONS=NONE` | All optional. The last would be false once a source began to send captions, so it is said only [where Shaka needs it](bugs/shaka-fails-on-a-short-playlist-of-parts.md). |
 | `Vary: User-Agent` splits a cache's index | Needed, since the index depends on it. It is one small file a player. |
 
 ## Shaka at a crash, on whole segments

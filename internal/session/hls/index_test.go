@@ -157,3 +157,18 @@ func TestTheCacheRecipePassesOnAPlaylistsVariant(t *testing.T) {
 	equal(t, passed.MatchString(variant{after: 900_000_000, run: 7, timescale: 48000}.String()), true)
 	equal(t, passed.MatchString("1_0&jwt=x"), false)
 }
+
+func TestShakaIsNotLeftToSearchAnUnfinishedSegmentForCaptions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay()
+		saysNone := func(file string) bool { return strings.Contains(r.get(file).Body.String(), "CLOSED-CAPTIONS=NONE") }
+		play(100, 101, "a", r)
+		if !saysNone("low.m3u8") || saysNone("whole.m3u8") {
+			t.Error("only the index of a short playlist of parts should say that there are none")
+		}
+		play(102, 104, "a", r)
+		if saysNone("low.m3u8") {
+			t.Error("captions that begin later are ruled out for every player")
+		}
+	})
+}
