@@ -14,9 +14,11 @@ In virtual time all 72 returns failed: nine phases, two frame rates, alone and a
 | Put it on the next boundary, or one that passed within an eighth of a group | None of the 72 failed. But with 0.3 s between two receivers, 6 of 34 did: they chose boundaries a group apart, the higher won, and a number was left out. |
 | **The same, with the input held until that boundary's group is half over** | Chosen. None of 102 failed, at 17 phases of six kinds of return. The receiver that chose the later boundary has that much time to spare, hears of its partner, and follows it. |
 
+Then 60 fresh returns passed, with other outages and a main source that trailed by 0.48 s.
+
 I guessed that each receiver's memory of its own clock would make up for the skew. It did not, even 30 s after the skew began.
 
-It costs this. The channel's timestamps end up to 1.75 s ahead of the clock at each such restart, against 0.5 s. The library's player then has more in hand than it wants, and in one run it left out 1.3 s to catch up. So it is done only where the relay says that the channel has a slate.
+It costs this. The channel's timestamps end up to 1.75 s ahead of the clock at each such restart, against 0.5 s. The library's player then has more in hand than it wants, and in Chromium it left out up to 1.4 s to catch up. So it is done only where the relay says that the channel has a slate.
 
 ## How long a real group has
 
@@ -29,3 +31,7 @@ A source that has sent a part can't have died before its last frame, so the wait
 Viewers who return to a source that is 2.3 s late wait 3.2 s between two groups, and 4.4 s if it is 3.5 s late. They must fall back by its lateness, less what the slate had waited.
 
 I tried to spread that, by letting a slate's group go once viewers had waited 2.9 s. It was worse. At 2.3, 2.6 and 3 s of lateness a number was then skipped, in gaps of 3.3 to 5.5 s, since the source's group lost and the slate's next was too old. It could not have shortened a player's whole freeze anyway. The test is marked.
+
+## Players of parts
+
+These are runs in Chromium on a busy machine, through a crash, the slate and a restarted encoder. Shaka at first [failed to load](bugs/shaka-fails-on-a-short-playlist-of-parts.md), which was not the slate's doing. It then played through all five. With its defaults hls.js waited twice in each of its four. In the one that was timed, that was 0.45 s as the slate began and 25 ms as it ended. With its preset it did not wait, in one run. A shorter wait for the slate would spare it, but would cost real groups in a failover, so none was tried.
