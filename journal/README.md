@@ -39,6 +39,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [age](age.md) | How old a group is, without a wall clock |
 | [declared-time](declared-time.md) | Sources declare their timing, and guessing is fenced off |
 | [slate](slate.md) | A slate is a channel of its own, from which a stage after the splicer fills silences |
+| [returning-from-the-slate](returning-from-the-slate.md) | A restarted encoder is put on the slate's next boundary |
 | [one-clock](one-clock.md) | Each track has one clock, chosen by what is declared |
 | [counts](counts.md) | Whose numbers count when a source restarts them |
 | [events-by-content](events-by-content.md) | An event is known by its time and content, and its number may be raised |
@@ -821,6 +822,7 @@ Those that are still open are under [known issues](../docs/known-issues.md).
 - [Segments of several groups without timestamps never play (partly open)](bugs/segments-without-timestamps-never-play.md)
 - [Shaka stops for good at a long outage](bugs/shaka-stops-at-a-long-outage.md)
 - [Shaka that joins in an outage never starts](bugs/shaka-that-joins-in-an-outage-never-starts.md)
+- [Shaka fails to load a short playlist of parts](bugs/shaka-fails-on-a-short-playlist-of-parts.md)
 - [Short bursts with rests between were called too long](bugs/bursts-with-rests-are-called-too-long.md)
 - [Short groups never catch up after one is given up](bugs/short-groups-never-catch-up-after-one-is-given-up.md)
 - [Single frames without timestamps are dark for up to 20 s after their source reconnects (open if it had sent only a backlog)](bugs/single-frames-are-dark-after-a-reconnect.md)

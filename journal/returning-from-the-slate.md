@@ -30,7 +30,7 @@ A source that has sent a part can't have died before its last frame, so the wait
 
 Viewers who return to a source that is 2.3 s late wait 3.2 s between two groups, and 4.4 s if it is 3.5 s late. They must fall back by its lateness, less what the slate had waited.
 
-I tried to spread that, by letting a slate's group go once viewers had waited 2.9 s. It was worse. At 2.3, 2.6 and 3 s of lateness a number was then skipped, in gaps of 3.3 to 5.5 s, since the source's group lost and the slate's next was too old. It could not have shortened a player's whole freeze anyway. The test is marked.
+I tried to spread that, by letting a slate's group go once viewers had waited 2.9 s. It was worse. At 2.3, 2.6 and 3 s of lateness a number was then skipped, in gaps of 3.3 to 5.5 s, since the source's group lost and the slate's next was too old. It could not have shortened a player's whole freeze anyway. The test is marked. Of 1,200 seeds of `bench/sim -slate`, this failed one, 9011 of `-crowded -lineup`, as it did before these changes.
 
 ## Players of parts
 
