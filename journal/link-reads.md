@@ -81,4 +81,16 @@ The target of twice is missed. These runs of e83ed1e5, which has [one queue](one
 
 That is 1.17 to 1.37 times in the first row. [Another machine](thin-viewers.md#halving-it-missed) gave 1.07 and 1.15.
 By the difference between the rows, a channel went from 0.13% of a core to 0.08-0.10%.
-The ingress, on seven cores with its 200 sources on WebSocket, took 1.1-1.3 cores in both builds. That is seven times what the channels cost the edge, and has not been profiled.
+The ingress, on seven cores with its 200 sources on WebSocket, took 1.1-1.3 cores in both builds. That is seven times what the channels cost the edge. Its profile is wake-ups: each frame passes three goroutines, and the scheduler alone has 27%.
+
+## A full core
+
+`bench/capacity` ran three times at ff52714d, with TLS and QUIC side by side on an AMD EPYC machine. A run that breaches a promise gives no valid figure.
+
+| | Admitted | Breaches of P1 | Groups skipped | Froze |
+|---|---|---|---|---|
+| TLS | 825, 836, 990 | 84, 0, 84 | 610, 6, 58 | 0, 0, 51 |
+| QUIC | 708, 686, 823 | 30, 30, 30 | 552, 15, 15 | 24, 0, 0 |
+
+Those reports were not kept. Two smaller, void runs on a busy machine breached P1 on captions, with that relay and with a1723c06's: a caption came under the number after its own, which had been delivered.
+Whether viewers get it twice, or the judge refuses [a raised number](events-by-content.md), is not known. Nor is the cause of the skips.
