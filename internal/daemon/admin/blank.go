@@ -22,6 +22,7 @@ const longestWord = 10 * time.Minute
 // picture beside a source that is not clearly moving, or of a lone one that never has, and the pauses of a sound track with a role, such as audio description.
 func (s source) blankness(all []source) string {
 	var says []string
+	alone := !slices.ContainsFunc(all, func(other source) bool { return other.name != s.name })
 	for _, t := range s.tracks {
 		if t.Blank.By == 0 {
 			continue
@@ -31,7 +32,7 @@ func (s source) blankness(all []source) string {
 			return other.name != s.name && has && !theirs.Shows.Refutes(t.Blank)
 		})
 		switch {
-		case t.Blank.Still && shared, t.Unmoved && len(all) == 1, t.Role != "" && !s.route.Outshone:
+		case t.Blank.Still && shared, t.Unmoved && alone, t.Role != "" && !s.route.Outshone:
 		case t.Blank.Still:
 			says = append(says, t.Name+" is frozen")
 		case t.Video:

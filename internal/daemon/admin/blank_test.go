@@ -39,7 +39,7 @@ func TestWhatIsBlankIsARiskUnlessItIsUsualInAProgramme(t *testing.T) {
 		"[blank no_standby] working main is blank: video is frozen":            {showing("main", false, stillVideo)},
 		"[blank] working backup is blank: video is black or one colour":        {showing("main", false, blackVideo), showing("backup", false, blackVideo)},
 		"[blank] working backup is blank: audio is silent":                     {showing("main", false, silence), showing("backup", false, silence)},
-		"[no_standby] working": {showing("main", false, logo)},
+		"[no_standby] working": {showing("main", false, logo), showing("main", false, logo)},
 		"[] working ":          {showing("main", false, stillVideo), showing("backup", false, stillVideo)},
 		"[] working":           {showing("main", false, pause), showing("backup", false, pause)},
 	} {
