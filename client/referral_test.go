@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"iter"
 	"slices"
 	"testing"
 	"time"
@@ -40,7 +41,7 @@ func TestASparesAlarmMovesAViewerBeforeItsGroupIsDue(t *testing.T) {
 		w.until(5 * time.Second)
 		order := w.referral(false)
 		order.Park = true
-		w.relays[0].hub.Park(slices.Values([]lite.Referral{order}))
+		w.relays[0].hub.Park(orders(1, order, ""))
 		w.until(15 * time.Second)
 		w.relays[0].freeze(time.Hour)
 		w.until(15300 * time.Millisecond)
@@ -100,6 +101,14 @@ func TestAReferralThatIsNoAddressIsIgnored(t *testing.T) {
 	}
 }
 
+// orders is what site.Site.Successors might return.
+func orders(n int, order lite.Referral, from string) iter.Seq2[lite.Referral, string] {
+	return func(yield func(lite.Referral, string) bool) {
+		for i := 0; i < n && yield(order, from); i++ {
+		}
+	}
+}
+
 // nameSuccessors has the first relay send its viewers to park at the last of relays that is up, a few at each tick.
 func (w *world) nameSuccessors(perTick int, relays ...*relay) {
 	for ; w.ctx.Err() == nil; time.Sleep(site.TickEvery) {
@@ -112,7 +121,7 @@ func (w *world) nameSuccessors(perTick int, relays ...*relay) {
 			})
 		}
 		if order.Near != nil {
-			w.relays[0].hub.Park(slices.Values(slices.Repeat([]lite.Referral{order}, perTick)))
+			w.relays[0].hub.Park(orders(perTick, order, ""))
 		}
 	}
 }
@@ -201,4 +210,49 @@ func TestARelayHandsSomeViewersToTheirSuccessorWithoutAHandshake(t *testing.T) {
 			v.expectLateness(3 * oneWay)
 		}
 	})
+}
+
+func parkingAt(name string) lite.Referral {
+	return lite.Referral{From: "a", Park: true, Near: []lite.Neighbour{{Address: name + ":1", Public: true, RoomOnTCP: true, SpareOnTCP: true}}}
+}
+
+func TestSomeViewersGiveUpTheirSparesForASuccessorThatHasNone(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		for range 5 {
+			w.watch()
+		}
+		w.until(time.Second)
+		w.relays[0].hub.Park(orders(5, parkingAt("b"), ""))
+		w.expectSpares(5*time.Second, w.relays[1], 5)
+		w.relays[0].hub.Park(orders(2, parkingAt("c"), "b:1"))
+		w.expectSpares(7*time.Second, w.relays[2], 2)
+		w.expectSpares(8*time.Second, w.relays[1], 3)
+		if named, waiting := w.relays[0].hub.Parking(); named["b:1"] != 3 || named["c:1"] != 2 || waiting != 0 {
+			t.Errorf("the relay has named %v, and %d wait", named, waiting)
+		}
+	})
+}
+
+func TestAViewerKeepsItsSpareThroughAPlannedMoveIfItsNewRelayHearsThatOne(t *testing.T) {
+	for heard, wantWaiting := range map[string]int{"c": 0, "z": 1} {
+		inWorld(t, 3, func(w *world) {
+			for _, r := range w.relays[1:] {
+				referral := parkingAt("c")
+				referral.From, referral.Park = r.name, false
+				r.serve(viewer.Options{
+					Refer:     func(bool) (lite.Referral, bool) { return referral, true },
+					AddressOf: func(hash uint32) string { return map[uint32]string{lite.NameHash(heard): "c:1"}[hash] },
+				})
+			}
+			w.watch()
+			w.until(time.Second)
+			w.relays[0].hub.Park(orders(1, parkingAt("c"), ""))
+			w.until(5 * time.Second)
+			w.relays[0].server.Shed([]lite.Referral{{From: "a", Shed: true, Near: parkingAt("b").Near}})
+			w.expectDials(time.Minute, 3)
+			if named, waiting := w.relays[1].hub.Parking(); named["c:1"] != 1-wantWaiting || waiting != wantWaiting {
+				t.Errorf("hearing %s, the new relay has named %v, and %d wait", heard, named, waiting)
+			}
+		})
+	}
 }

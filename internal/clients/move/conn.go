@@ -113,7 +113,7 @@ func (c *conn) handle(e Event) {
 	case Referral:
 		p.referred(c, e)
 	case Alarm:
-		if home := p.home; home != nil && c == p.spares.conn && home.watchedOver() {
+		if home := p.home; home != nil && c == p.spares.conn && home.guarded() {
 			if c.alarmed = p.now; e.Shed {
 				home.relieve()
 				break
@@ -154,7 +154,7 @@ func (c *conn) clock(e Event) {
 func (c *conn) ask() {
 	if c.up && c.asked == Never {
 		c.asked, c.toldParked = c.p.now, c.guarded()
-		c.p.act(Action{Kind: Ask, Conn: c.id, Parked: c.toldParked})
+		c.p.act(Action{Kind: Ask, Conn: c.id, Parked: c.toldParked, Name: c.broughtSuccessor()})
 	}
 }
 

@@ -183,7 +183,7 @@ const (
 	// Close ends one, after its requests: Conn, Cause, News (it is worth a line in a log), Optional (no group depended on it).
 	Close ActionKind = "close"
 	// Ask asks the relay for its clock: Conn, Parked (and tells it that a successor stands ready),
-	// and for a spare Name (of the relay that it stands by for from now on).
+	// Name (with Parked, of a successor that another relay chose; for a spare, of the relay that it stands by for from now on).
 	Ask ActionKind = "ask"
 	// Subscribe makes a request: Sub, Conn, Seq (the first group, or 0 for the newest).
 	Subscribe ActionKind = "subscribe"

@@ -43,14 +43,19 @@ func (c *conn) keepAlive() Time {
 	return min(max(keepAliveEach*max(c.crowd, c.p.gate.crowd), leastKeepAlive), longestKeepAlive)
 }
 
-// watchedOver reports whether a spare raises the alarm for c's relay.
-func (c *conn) watchedOver() bool {
+// guarded reports whether a spare raises the alarm for c's relay, which therefore need name no successor.
+func (c *conn) guarded() bool {
 	sp := &c.p.spares
 	return sp.conn != nil && sp.conn != c && sp.conn.answers > 0 && !sp.conn.closed && sp.watches == c.name
 }
 
-// guarded reports whether that spare was parked for c's relay, which therefore need name no successor.
-func (c *conn) guarded() bool { return c.watchedOver() && c.p.spares.guards == c.name }
+// broughtSuccessor returns the name of that spare's relay, if another relay than c's chose it.
+func (c *conn) broughtSuccessor() string {
+	if sp := &c.p.spares; c.guarded() && sp.guards != c.name {
+		return sp.conn.name
+	}
+	return ""
+}
 
 // witnessed reports whether that successor is in c's site, and so will say if c's relay dies.
 func (c *conn) witnessed() bool { return c.guarded() && len(c.near) > 0 }
@@ -96,8 +101,8 @@ func (p *Policy) park(relay string, borrow bool) {
 	sp.guards, sp.watches = p.home.name, p.home.name
 }
 
-// redirectSpare has the spare raise the alarm for the relay that a planned move has led to. A relay
-// that is filling takes seconds to name its own successors. After a fault the site has no packets for this.
+// redirectSpare has the spare raise the alarm for the relay that a planned move has led to, and so keeps it.
+// After a fault the site has no packets for this.
 func (p *Policy) redirectSpare() {
 	c, home := p.spares.conn, p.home
 	if c == nil || home == nil || p.spares.watches == home.name || !c.up || c.asked != Never || !p.settled() || p.plans.origin != "" {
@@ -192,7 +197,7 @@ func (s *subscription) successorPatience(l *leg) Time {
 func (s *subscription) staysUntil() (near, far Time) {
 	p := s.p
 	l := s.legAt(p.home)
-	if l == nil || l.conn.draining || l.conn.watchedOver() && p.now-p.spares.conn.alarmed < resumeWithin {
+	if l == nil || l.conn.draining || l.conn.guarded() && p.now-p.spares.conn.alarmed < resumeWithin {
 		return longAgo, longAgo
 	}
 	switch near = l.conn.siteFull + s.jittered(max(fullFor, l.conn.crowd)); {

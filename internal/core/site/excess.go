@@ -5,9 +5,10 @@ import "slices"
 // announceExcess says which members' viewers this relay should call over, given the view before v.
 // If several have too many at once, the cause is one that they share, and this relay may be next.
 func (s *Site) announceExcess(v, before *view) {
+	const oneIn = 5
 	failing := slices.DeleteFunc(slices.Clone(v.members), func(m Member) bool { return m.Excess <= 0 })
-	sound := v.self.Movers && !v.self.Late && v.self.Slow < shunFrom && v.self.Open >= losing/2
-	if s.cfg.OnExcess == nil || !sound || v.shortage == OfAll || len(failing) > max(len(v.members)/shunOneIn, 1) {
+	sound := v.self.Movers && !v.self.Late && v.self.Slow < slow && v.self.Open >= losing/2
+	if s.cfg.OnExcess == nil || !sound || v.shortage == OfAll || len(failing) > max(len(v.members)/oneIn, 1) {
 		return
 	}
 	for _, m := range failing {

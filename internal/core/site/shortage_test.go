@@ -38,7 +38,7 @@ func TestARelayKnowsWhenMostOfItsSiteHasNoRoom(t *testing.T) {
 			t.Errorf("%s: a refusal's naming of d is %v", about, named)
 		}
 		parks := false
-		for range m.sites["a"].Successors {
+		for range m.sites["a"].Successors(nil, 1000) {
 			parks = true
 		}
 		if m.short["a"] != c.want || parks == (c.want == site.OfAll) {

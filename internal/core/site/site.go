@@ -92,10 +92,8 @@ type Config struct {
 	// OnSilence is called when every witness has stopped hearing a relay, with those of its
 	// tracks that are likely to be asked for here.
 	OnSilence func(Member)
-	// OnReturn is called when one is heard again that has not restarted, and so may still have its connections. It also undoes OnSlow.
+	// OnReturn is called when one is heard again that has not restarted, and so may still have its connections.
 	OnReturn func(Member)
-	// OnSlow is called when one should no longer be anybody's successor.
-	OnSlow func(Member)
 	// OnExcess, if set, is called with each new Member.Excess that this relay should take its part of.
 	OnExcess func(Member)
 	// OnShortage, if set, is called when the Shortage changes, and before any OnSilence that has changed it.
@@ -125,7 +123,6 @@ type Site struct {
 type view struct {
 	self     Member
 	members  []Member // those that somebody hears, by name
-	shunned  []string // the names of some of those
 	shortage Shortage
 	alsoFull string
 }
@@ -315,7 +312,6 @@ func (s *Site) review() {
 	}
 	maps.DeleteFunc(s.silentAt, func(name string, at time.Time) bool { return heard[name].Name != "" || s.tickedAt.Sub(at) > awaited })
 	now := &view{self: self, members: members, shortage: shortage(self, members, len(s.silentAt)), alsoFull: alsoFull(members)}
-	s.shun(now, s.heard.Load())
 	last := s.heard.Swap(now)
 	if now.shortage != last.shortage && s.cfg.OnShortage != nil {
 		s.cfg.OnShortage(now.shortage)

@@ -44,7 +44,6 @@ func newMesh(t *testing.T, edges string) *mesh {
 			},
 			OnShortage: func(s site.Shortage) { m.short[name] = s },
 			OnReturn:   func(back site.Member) { m.alarms = append(m.alarms, name+" regains "+back.Name) },
-			OnSlow:     func(slow site.Member) { m.alarms = append(m.alarms, name+" shuns "+slow.Name) },
 			OnExcess: func(slow site.Member) {
 				m.alarms = append(m.alarms, fmt.Sprint(name, " calls ", slow.Excess, " of ", slow.Name))
 			},
@@ -250,7 +249,7 @@ func TestSuccessorsAreNamedAtThePaceThatEachAsksFor(t *testing.T) {
 	m.run(time.Second)
 	named := map[string]int{}
 	for range time.Second / site.TickEvery {
-		for referral := range m.sites["a"].Successors {
+		for referral := range m.sites["a"].Successors(nil, 1000) {
 			if referral = lite.ParseReferral(referral.String()); referral.Park && !referral.Shed {
 				named[referral.Near[0].Address]++
 			}
@@ -283,7 +282,7 @@ func TestOnlyASmallSiteParksAtItsGateways(t *testing.T) {
 		}
 		m.run(time.Second)
 		var got []string
-		for referral := range m.sites["a"].Successors {
+		for referral := range m.sites["a"].Successors(nil, 1000) {
 			got = append(got, referral.Near[0].Address[:1])
 		}
 		slices.Sort(got)
@@ -383,29 +382,6 @@ func TestARelayThatIsShortHandsOverOnlyItsExcessAndOnlyToThoseWithRoom(t *testin
 		}
 		if left := m.states["a"].Viewers; left < 17_500 || at >= 10*time.Second && left > 19_500 || at <= time.Second && left < 23_000 {
 			t.Fatalf("after %v it has %d viewers", at, left)
-		}
-	}
-}
-
-func TestTheSlowestRelayIsNobodysSuccessorUntilItHasRecovered(t *testing.T) {
-	m := newMesh(t, "abcd")
-	for _, state := range m.states {
-		state.Spares, state.Parking = true, 1000
-	}
-	for _, step := range []struct {
-		b, c         int
-		told, parkAt string
-	}{{250, 0, "", "bcdgh"}, {500, 0, "a shuns b", "cdgh"}, {350, 400, "", "cdgh"}, {250, 0, "", "cdgh"}, {150, 0, "a regains b", "bcdgh"}} {
-		m.alarms, m.states["b"].Slow, m.states["c"].Slow = nil, step.b, step.c
-		m.run(2 * time.Second)
-		m.alarms = slices.DeleteFunc(m.alarms, func(alarm string) bool { return alarm[0] != 'a' })
-		m.expectAlarms(step.told)
-		var named []string
-		for referral := range m.sites["a"].Successors {
-			named = append(named, referral.Near[0].Address[:1])
-		}
-		if slices.Sort(named); strings.Join(slices.Compact(named), "") != step.parkAt {
-			t.Errorf("at %+v, viewers park at %v", step, slices.Compact(named))
 		}
 	}
 }

@@ -70,8 +70,10 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 func (v *Viewer) answer(terms lite.Terms) {
 	v.answering.Lock()
 	defer v.answering.Unlock()
-	v.setParked(lite.Standing(terms.Priority) == lite.Ready)
-	if relay, named := terms.End.Seq(); named {
+	relay, named := terms.End.Seq()
+	if standing := lite.Standing(terms.Priority); standing == lite.Brought {
+		v.keepSuccessor(uint32(relay))
+	} else if v.setParked(standing == lite.Ready); named {
 		v.peer.StandBy(uint32(relay))
 	}
 	seq, _ := terms.Start.Seq()

@@ -71,6 +71,21 @@ func (v *Viewer) setParked(parked bool) {
 	s.review(v)
 }
 
+// keepSuccessor takes its word that it has one at the relay with that lite.NameHash. It is given another unless the site hears that one.
+func (v *Viewer) keepSuccessor(relay uint32) {
+	s, address := &v.hub.successors, ""
+	if v.hub.addressOf != nil {
+		address = v.hub.addressOf(relay)
+	}
+	if address != "" {
+		s.mu.Lock()
+		v.parking.orphaned = false
+		s.file(v, address)
+		s.mu.Unlock()
+	}
+	v.setParked(address != "")
+}
+
 // HasSuccessor reports whether the viewer could move without a handshake.
 func (v *Viewer) HasSuccessor() bool {
 	v.hub.successors.mu.Lock()
@@ -147,25 +162,40 @@ func (v *Viewer) parkingDelay() time.Duration {
 	return 0
 }
 
-// Park gives each of one tick's referrals to a viewer that has no spare connection, for as long as there is one.
-func (h *Hub) Park(referrals iter.Seq[lite.Referral]) {
-	for referral := range referrals {
-		v := h.successors.next(referral.Near[0].Address)
-		if v == nil {
-			return
+// Parking returns how many viewers have been given each successor, by its address, and how many wait for one.
+func (h *Hub) Parking() (named map[string]int, waiting int) {
+	s := &h.successors
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	named = make(map[string]int, len(s.named))
+	for address, viewers := range s.named {
+		named[address] = len(viewers)
+	}
+	return named, s.waiting.Len()
+}
+
+// Park gives each of one tick's referrals to a viewer that has no spare connection, or else to one that has it where site.Successors says.
+func (h *Hub) Park(referrals iter.Seq2[lite.Referral, string]) {
+	for referral, from := range referrals {
+		if v := h.successors.next(referral.Near[0].Address, from); v != nil {
+			v.tellWithinTick(referral)
 		}
-		v.tellWithinTick(referral)
 	}
 }
 
-// next returns the viewer that has waited longest, and takes it to have been sent to successor.
-func (s *successors) next(successor string) *Viewer {
+// next returns the viewer who is to be told of a successor, or nil.
+func (s *successors) next(successor, from string) (v *Viewer) {
+	settled := s.some(from)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting.Len() == 0 {
+	switch {
+	case s.waiting.Len() > 0:
+		v, _ = s.waiting.Front().Value.(*Viewer)
+	case len(settled) > 0:
+		v = settled[0]
+	default:
 		return nil
 	}
-	v, _ := s.waiting.Front().Value.(*Viewer)
 	p := &v.parking
 	p.parked, p.orphaned, p.told, p.tries = false, false, time.Now(), p.tries+1
 	s.withdraw(p)
@@ -184,10 +214,7 @@ func (s *successors) lose(gone site.Member) {
 	}
 }
 
-// Shun finds new successors for the viewers of one that is too slow.
-func (h *Hub) Shun(slow site.Member) { h.successors.lose(slow) }
-
-// Regain keeps the viewers of a successor that was only paused or slow, as far as they have not been given another.
+// Regain keeps the viewers of a successor that was only paused, as far as they have not been given another.
 func (h *Hub) Regain(back site.Member) {
 	s := &h.successors
 	s.mu.Lock()

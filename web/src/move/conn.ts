@@ -6,7 +6,7 @@ import { passOver, referred } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import { calmPatience } from "./search.ts";
-import { guarded, keepAlive, watchedOver, witnessed } from "./spare.ts";
+import { broughtSuccessor, guarded, keepAlive, witnessed } from "./spare.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
@@ -96,7 +96,7 @@ export class Conn {
     if (event.kind === "clock") this.#clock(event);
     if (event.kind === "draining") this.draining = true;
     if (event.kind === "referral") referred(p, this, event);
-    if (event.kind === "alarm" && p.home && this === p.spares.conn && watchedOver(p, p.home)) {
+    if (event.kind === "alarm" && p.home && this === p.spares.conn && guarded(p, p.home)) {
       this.alarmed = p.now;
       if (event.shed) {
         p.home.#relieve();
@@ -118,7 +118,7 @@ export class Conn {
   ask(): void {
     if (!this.up || this.asked !== never) return;
     [this.asked, this.toldParked] = [this.#p.now, guarded(this.#p, this)];
-    this.#p.act({ kind: "ask", conn: this.id, parked: this.toldParked });
+    this.#p.act({ kind: "ask", conn: this.id, parked: this.toldParked, name: broughtSuccessor(this.#p, this) });
   }
 
   close(cause: Verdict | Failure, news = false, optional = false): void {

@@ -35,14 +35,14 @@ export function keepAlive({ gate }: Policy, { crowd }: Conn): Time {
   return Math.min(Math.max(keepAliveEach * Math.max(crowd, gate.crowd), leastKeepAlive), longestKeepAlive);
 }
 
-/** Whether a spare raises the alarm for a connection's relay. */
-export function watchedOver({ spares }: Policy, conn: Conn): boolean {
+/** Whether a spare raises the alarm for a connection's relay, which therefore need name no successor. */
+export function guarded({ spares }: Policy, conn: Conn): boolean {
   return !!spares.conn && spares.conn !== conn && spares.conn.answers > 0 && !spares.conn.closed && spares.watches === conn.name;
 }
 
-/** Whether that spare was parked for the connection's relay, which therefore need name no successor. */
-export function guarded(p: Policy, conn: Conn): boolean {
-  return watchedOver(p, conn) && p.spares.guards === conn.name;
+/** The name of that spare's relay, if another relay than the connection's chose it. */
+export function broughtSuccessor(p: Policy, conn: Conn): string | undefined {
+  return (guarded(p, conn) && p.spares.guards !== conn.name && p.spares.conn?.name) || undefined;
 }
 
 /** Whether that successor is in the connection's site, and so will say if its relay dies. */
@@ -145,7 +145,7 @@ export function successorPatience({ sub, conn, answered, opened, request }: Leg)
 export function staysUntil(sub: Subscription): [Time, Time] {
   const { p } = sub;
   const leg = p.home && sub.legAt(p.home);
-  if (!leg || leg.conn.draining || (watchedOver(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
+  if (!leg || leg.conn.draining || (guarded(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
   const full = leg.conn.siteFull + sub.jittered(Math.max(fullFor, leg.conn.crowd));
   if (full > p.now && leg.doubt === "overdue") return [full, Math.min(full, lastChance(sub))];
   if (full > p.now && leg.conn.silent) return [full, longAgo];
