@@ -21,7 +21,7 @@ type Machine struct {
 
 	// These are as in viewer.Options.
 	CPU         func() time.Duration
-	Stolen      func() float64
+	Stolen      func() (ratio, share float64)
 	Transmitted func() (bytes, dropped uint64)
 	Runnable    func() int
 	Held        func() (bytes, collection uint64)
@@ -41,7 +41,7 @@ func ThisMachine() *Machine {
 	collector := new(cores.Collector)
 	return &Machine{
 		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit,
-		CPU: cores.Spent, Stolen: new(cores.Steal).Ratio, Transmitted: cores.Transmitted,
+		CPU: cores.Spent, Stolen: new(cores.Steal).Read, Transmitted: cores.Transmitted,
 		Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
 		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext, Names: names.System,
 	}

@@ -39,9 +39,9 @@ type server struct {
 	*network.Host
 	scenario.Machine
 	spent      time.Duration
-	stolen     float64        // share of the cores
-	lastStolen float64        // on a slow host, in the second before
-	readSteal  func() float64 // for relay.Machine.Stolen
+	stolen     float64                       // share of the cores
+	lastStolen float64                       // on a slow host, in the second before
+	readSteal  func() (ratio, share float64) // for relay.Machine.Stolen
 }
 
 func (m *machines) addServer() *server {
@@ -58,7 +58,10 @@ func (m *machines) addServer() *server {
 	}
 	random := rand.New(rand.NewPCG(m.plan.Seed, uint64(len(m.relays))))
 	if s.Slow != nil && slices.ContainsFunc(s.Slow.Relays, func(name string) bool { return m.plan.RelayIndex(name) == len(m.relays) }) {
-		s.readSteal = func() float64 { return (s.stolen + s.lastStolen) / (2 - s.stolen - s.lastStolen) }
+		s.readSteal = func() (ratio, share float64) {
+			share = (s.stolen + s.lastStolen) / 2
+			return share / (1 - share), share
+		}
 		go s.slowDown(random, time.Now().Add(leadTime))
 	} else {
 		go s.shareHost(random)

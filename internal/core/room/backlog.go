@@ -51,7 +51,7 @@ func (b *backlog) waited(since, now time.Time) {
 	}
 }
 
-// Excess is the share of the viewers who must leave at once, or 0 unless the latest burst was far too slow for them.
+// Excess is the share of the viewers who must leave at once, or 0 unless the latest burst was far too slow for them. It remembers such a speed.
 func (r *Room) Excess(now time.Time) float64 {
 	b, needs := &r.backlog, r.needs(asIs)
 	if now.Sub(b.ratedAt) > cycle {
@@ -59,11 +59,11 @@ func (r *Room) Excess(now time.Time) float64 {
 	}
 	// Thin groups are few bits for their work, and thick ones the reverse. The burst may have had more than its share of either.
 	strain := min(needs.bits/b.rate.bits, needs.work/b.rate.work)
-	if strain > 1 || r.Overflowed(now.Add(-cycle)) { // stolen time alone is mostly a false alarm
-		strain = max(strain, r.slowedUse(asIs))
+	if strain < failingStrain {
+		return 0
 	}
-	if strain >= failingStrain {
-		return 1 - relievedStrain/strain
+	if set := r.port().Load.Ceiling; set > 0 {
+		r.slowTo(needs.bits / set / strain)
 	}
-	return 0
+	return 1 - relievedStrain/strain
 }

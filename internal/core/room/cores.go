@@ -18,8 +18,8 @@ type Reading struct {
 	// CPU is the process's time, less that of handshakes. Those pass, and a crowd that is
 	// turned away for its own handshakes only comes back.
 	CPU time.Duration
-	// Stolen is the time that the cores waited for their host, for each second that they ran.
-	Stolen float64
+	// Stolen is the time that the cores waited for their host, for each second that they ran, and Withheld is that as a share of all their time.
+	Stolen, Withheld float64
 	// Forwarded is the bits that went to other relays.
 	Forwarded float64
 	// ToPlayers is those that went to HLS players, and Awaited those that would have but for an outage.
@@ -38,7 +38,6 @@ type cores struct {
 	covered float64 // the work a second that they did for that
 
 	stolen, lastStolen float64 // the lower of the last two readings, and the last
-	worstStolen        float64 // the highest, as far as that is remembered
 
 	sprint sprint
 	packed time.Time // when slow cores would have packed what Pack has let through
@@ -56,8 +55,6 @@ func (r *Room) Read(m Reading, now time.Time) {
 	}
 	r.readPlayers(m, span)
 	weight := min(span/(2*ReadEvery).Seconds(), 1)
-	const idle = 0.05 // cores that are less busy wait mostly to be woken, on any host
-	c.worstStolen = max(m.Stolen*min(max(m.CPU.Seconds(), 0)/span/c.count/idle, 1), c.worstStolen-stealRecovery*span)
 	const usuallyStolen = 0.2 // the limits leave room for this
 	c.stolen, c.lastStolen = max(min(c.lastStolen, m.Stolen)-usuallyStolen, 0), m.Stolen
 	c.busy += weight * (max(m.CPU.Seconds(), 0)*(1+c.stolen)/span/c.count - c.busy)
@@ -70,7 +67,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	r.stalled, r.sent = r.Stormed(now) && c.busy > slowedCores/leastReserve && r.sent/span < max(r.mean.bits, r.calm.bits)/3, 0
 	waitBefore := r.usualWait
 	_, r.usualWait = r.waits.read(now)
-	r.readWeakness(min(waitBefore, r.usualWait), span, now)
+	r.readSlowing(m.Withheld, min(waitBefore, r.usualWait), span, now)
 	if now.Sub(r.brake.overflowedAt) >= cycle {
 		r.carried = r.mean.bits
 	}

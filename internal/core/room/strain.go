@@ -2,14 +2,13 @@ package room
 
 import "time"
 
-// A host that withholds a machine's cores slows its network too, since packets are carried by those cores. Sends show that
-// only when they are already late, so it is taken from the stolen time. journal/leaving.md has the readings behind these figures.
+// A relay has fewer seats while its machine is slow, by its sends or by what its host withholds. The cores carry its packets too,
+// and sends would show that there is no time for a fault's only once it had come. journal/settling.md has the readings behind these figures.
 const (
-	// Cores may wait harmlessSteal for their host for each second that they run. Each further second takes slowingPerSteal
-	// of the port's rate, up to mostSlowing. A relay with no viewers waits as much, so there has to be a limit.
-	harmlessSteal, slowingPerSteal, mostSlowing = 0.5, 0.55, 0.6
-	// stealRecovery is how much of a past reading is forgotten each second.
-	stealRecovery = 0.03
+	// A host may withhold harmlessShare of the whole machine's time. Each further part takes slowingPerShare times as much of its speed.
+	harmlessShare, slowingPerShare = 0.35, 2
+	// A machine is taken to lack mostSlowing of its speed at most, and to regain recovery of it each second.
+	mostSlowing, recovery = 0.6, 0.012
 	// A port that has overflowed is sent no viewers for afterOverflow, since their handshakes would keep it so.
 	afterOverflow = 3 * cycle
 )
@@ -17,19 +16,16 @@ const (
 // hiccup is what a fault or a stall of the host may add to a single burst.
 const hiccup = 300 * time.Millisecond
 
-// Slowing is the share of its speed that the machine may lack at any moment.
-func (r *Room) Slowing() float64 {
-	return min(max((r.cores.worstStolen-harmlessSteal)*slowingPerSteal, r.weakness), mostSlowing)
-}
+// slowTo remembers that the machine had only a share of its speed. It seems well again once viewers have left, and the next fault would show otherwise.
+func (r *Room) slowTo(share float64) { r.slowing = max(r.slowing, min(1-share, mostSlowing)) }
 
-// readWeakness remembers a machine that is slow with no time stolen: burst after burst has outlasted a player's margin, by waits
-// of at least wait, under a load that should not. It seems well again once viewers have left, and the next fault would show otherwise.
-func (r *Room) readWeakness(wait time.Duration, span float64, now time.Time) {
-	const recovery = 0.004 // a second
-	r.weakness = max(r.weakness-recovery*span, 0)
+// readSlowing takes the share withheld, and a wait that burst after burst has had. One over a player's margin counts, under a load that should not cause it.
+func (r *Room) readSlowing(withheld float64, wait time.Duration, span float64, now time.Time) {
+	r.slowing = max(r.slowing-recovery*span, 0)
+	r.slowTo(1 - (withheld-harmlessShare)*slowingPerShare)
 	if set := r.port().Load.Ceiling; set > 0 && wait > playersMargin && !r.Stormed(now) {
 		if load := max(r.needs(neighbourDies).bits/set, r.coresUsed(neighbourDies)); load > lightLoad {
-			r.weakness = max(r.weakness, 1-load*longestWait.Seconds()/wait.Seconds())
+			r.slowTo(load * longestWait.Seconds() / wait.Seconds())
 		}
 	}
 }
@@ -46,7 +42,10 @@ func (r *Room) Strain(now time.Time) float64 {
 		// One long burst only keeps more viewers away, unless it was far too long.
 		strain = max(strain, scale*max(lasting, longest-hiccup).Seconds(), min(scale*longest.Seconds(), 1))
 	}
-	strain = max(strain, r.slowedUse(neighbourDies))
+	if set := r.port().Load.Ceiling; set > 0 {
+		// A dead neighbour's share is no smaller at a slow relay.
+		strain = max(strain, (r.needs(neighbourDies).bits/set+(leastReserve-1)*r.slowing)/(1-r.slowing))
+	}
 	if now.Sub(r.brake.overflowedAt) < afterOverflow || r.Excess(now) > 0 {
 		strain = max(strain, 1)
 	}
@@ -59,14 +58,6 @@ func (r *Room) Seats(now time.Time) int {
 		return 0
 	}
 	return int(float64(r.viewers) / r.Strain(now))
-}
-
-// slowedUse is the share of the port that a trial needs, if that is as slow as Slowing says.
-func (r *Room) slowedUse(t trial) float64 {
-	if set := r.port().Load.Ceiling; set > 0 {
-		return r.needs(t).bits / set / (1 - r.Slowing())
-	}
-	return 0
 }
 
 // overflowGain allows for a dead neighbour whose viewers had few successors.

@@ -33,26 +33,42 @@ func (e *edge) seat(movers int) (seated int) {
 	return seated
 }
 
-func (e *edge) strainAfter(d time.Duration, stolen float64) float64 {
+func (e *edge) strainAfter(d time.Duration, withheld float64) float64 {
 	for range d / room.ReadEvery {
 		e.now = e.now.Add(room.ReadEvery)
-		e.Read(room.Reading{CPU: time.Second, Stolen: stolen}, e.now)
+		e.Read(room.Reading{CPU: time.Second, Stolen: 4 * withheld, Withheld: withheld}, e.now)
 	}
 	return e.Strain(e.now)
 }
 
-func TestWithheldCoresStrainARelayAtOnceAndAreForgottenSlowly(t *testing.T) {
+func TestWithheldCoresCostARelaySeatsOnlyPastAThirdAndAreForgottenSlowly(t *testing.T) {
 	e := newEdge(200)
+	all := float64(e.Seats(e.now))
 	for _, step := range []struct {
-		lasts               time.Duration
-		stolen, least, most float64
-	}{{time.Minute, 0.4, 0.75, 0.85}, {4 * time.Second, 1.5, 1.6, 1.75}, {10 * time.Second, 0, 1.2, 1.3}, {30 * time.Second, 0, 0.75, 0.85}} {
-		if strain := e.strainAfter(step.lasts, step.stolen); strain < step.least || strain > step.most || e.Full(false, e.now) {
-			t.Errorf("after %+v the strain is %.2f, and %.2f of the room is left", step, strain, e.Left(false, e.now))
+		lasts                 time.Duration
+		withheld, least, most float64
+	}{{time.Minute, 0.35, 1, 1}, {2 * time.Second, 0.6, 0.45, 0.5}, {20 * time.Second, 0, 0.68, 0.75}, {30 * time.Second, 0, 1, 1}, {time.Minute, 0.9, 0.35, 0.4}} {
+		e.strainAfter(step.lasts, step.withheld)
+		if share := float64(e.Seats(e.now)) / all; share < step.least || share > step.most {
+			t.Errorf("after %+v it has %.2f of its seats", step, share)
 		}
 	}
-	if strain := newEdge(100).strainAfter(time.Minute, 3); strain > 1 {
-		t.Errorf("with half of the viewers it is still %.2f", strain)
+}
+
+func TestARelayRemembersABurstThatWasFarTooSlow(t *testing.T) {
+	e := newEdge(250)
+	e.strainAfter(4*time.Second, 0)
+	all := float64(e.Seats(e.now))
+	e.burst(0.5, 600*ms)
+	e.Excess(e.now)
+	for _, step := range []struct {
+		after       time.Duration
+		least, most float64
+	}{{4 * time.Second, 0.45, 0.6}, {16 * time.Second, 0.65, 0.8}, {40 * time.Second, 1, 1}} {
+		e.strainAfter(step.after, 0)
+		if share := float64(e.Seats(e.now)) / all; share < step.least || share > step.most {
+			t.Errorf("after a further %v it has %.2f of its seats", step.after, share)
+		}
 	}
 }
 
@@ -106,27 +122,21 @@ func TestBurstsThatOutlastAPlayersMarginStrainARelayUntilEnoughHaveLeft(t *testi
 }
 
 func TestAMachineWhoseBurstsKeepTakingTooLongIsRememberedAsSlow(t *testing.T) {
-	for viewers, slow := range map[int]bool{170: true, 260: false} {
-		e := newEdge(viewers)
-		for burst := range 3 {
-			if e.Slowing() > 0 {
-				t.Errorf("it is slow after only %d long bursts", burst)
-			}
+	for _, c := range []struct {
+		viewers, bursts int
+		slow            bool
+	}{{170, 3, true}, {170, 2, false}, {260, 3, false}} {
+		e := newEdge(c.viewers)
+		all := e.Seats(e.now)
+		for range c.bursts {
 			e.Waited(1200*ms, e.now, e.now)
 			e.strainAfter(period, 0)
 		}
-		if e.strainAfter(20*time.Second, 0); e.Slowing() > 0.25 != slow {
-			t.Errorf("with %d viewers it lacks %.2f", viewers, e.Slowing())
+		if e.strainAfter(10*time.Second, 0); e.Seats(e.now) < all*4/5 != c.slow {
+			t.Errorf("%+v: it has %d of %d seats", c, e.Seats(e.now), all)
 		}
-		if e.strainAfter(90*time.Second, 0); e.Slowing() > 0 {
-			t.Errorf("with %d viewers it is slow for good", viewers)
+		if e.strainAfter(60*time.Second, 0); e.Seats(e.now) < all {
+			t.Errorf("%+v: it is slow for good", c)
 		}
-	}
-}
-
-func TestAnIdleMachinesWaitsForItsHostDoNotMakeItSlow(t *testing.T) {
-	e := newEdge(0)
-	if e.Read(room.Reading{CPU: 20 * ms, Stolen: 3}, e.now.Add(room.ReadEvery)); e.Slowing() > 0 {
-		t.Errorf("it lacks %.2f", e.Slowing())
 	}
 }

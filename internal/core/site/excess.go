@@ -7,7 +7,7 @@ import "slices"
 func (s *Site) announceExcess(v, before *view) {
 	const oneIn = 5
 	failing := slices.DeleteFunc(slices.Clone(v.members), func(m Member) bool { return m.Excess <= 0 })
-	sound := v.self.Movers && !v.self.Late && v.self.Slow < slow && v.self.Open >= losing/2
+	sound := v.self.Movers && !v.self.Late && v.self.Open >= losing/2
 	if s.cfg.OnExcess == nil || !sound || v.shortage == OfAll || len(failing) > max(len(v.members)/oneIn, 1) {
 		return
 	}

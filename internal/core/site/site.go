@@ -44,7 +44,6 @@ type Member struct {
 	Viewers int    `json:"viewers,omitempty"`
 	Load    int    `json:"load,omitempty"` // thousandths of its room that are in use
 	Open    int    `json:"open,omitempty"` // and of its room for newcomers that are not; negative if it is over full
-	Slow    int    `json:"slow,omitempty"` // thousandths of its speed that it may lack
 
 	// PortNeeded is the kbit/s of a port that its viewers need, and PortFree what its own has left for movers, or 0 if that is unknown.
 	// They follow Load, and so cause no report themselves.
@@ -231,7 +230,7 @@ func (s *Site) Tick(now time.Time, self Member, links map[string]time.Duration, 
 func differs(a, b Member) bool {
 	far := func(x, y int) bool { return max(x-y, y-x) > 20+max(x, y, -x, -y)/50 }
 	return a.Name != b.Name || a.Address != b.Address || a.Public != b.Public || a.Links != b.Links || far(a.Viewers, b.Viewers) || far(a.Load, b.Load) ||
-		far(a.Open, b.Open) || far(a.Slow, b.Slow) || far(a.Excess, b.Excess) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Cramped != b.Cramped || a.Reserves != b.Reserves || a.Life != b.Life ||
+		far(a.Open, b.Open) || far(a.Excess, b.Excess) || far(a.Intake, b.Intake) || far(a.Parking, b.Parking) || a.FewFiles != b.FewFiles || a.Busy != b.Busy || a.Late != b.Late || a.Cramped != b.Cramped || a.Reserves != b.Reserves || a.Life != b.Life ||
 		a.Newcomers != b.Newcomers || a.Movers != b.Movers || a.Spares != b.Spares || a.MoverFiles != b.MoverFiles || a.SpareFiles != b.SpareFiles
 }
 

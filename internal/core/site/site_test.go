@@ -399,17 +399,3 @@ func TestNeighboursWithLittleRoomRelieveOnlyARelayThatIsFarWorseOff(t *testing.T
 		}
 	}
 }
-
-func TestLoadIsNotEvenedOntoASlowRelayUnlessAllAreSlow(t *testing.T) {
-	for own, want := range map[int]bool{0: false, 400: true} {
-		m := newMesh(t, "a")
-		for _, state := range m.states {
-			state.Slow = 400
-		}
-		m.fill("a", 10_000)
-		m.states["a"].Slow = own
-		if moves := m.shed(5 * time.Second); moves > 0 != want {
-			t.Errorf("a relay that lacks %d sent %d viewers away", own, moves)
-		}
-	}
-}

@@ -64,10 +64,9 @@ func (in *intake) read(cores, runnable int) {
 }
 
 // Open is Room as the relay's neighbours should see it, which is negative if they should take some of its viewers.
-// slowing is room.Room.Slowing.
-func (g *Gate) Open() (open, slowing float64) {
-	g.Meter.Locked(func(r *room.Room, now time.Time) { open, slowing = 1-r.Strain(now), r.Slowing() })
-	return min(open, max(g.memory.left(false), 0)), slowing
+func (g *Gate) Open() (open float64) {
+	g.Meter.Locked(func(r *room.Room, now time.Time) { open = 1 - r.Strain(now) })
+	return min(open, max(g.memory.left(false), 0))
 }
 
 // Seats is room.Room.Seats, as far as there is the memory for them.

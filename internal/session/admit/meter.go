@@ -103,7 +103,7 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 		reading.ToPlayers = 8 * float64(m.toPlayers.Swap(0))
 		reading.Awaited = 8 * float64(m.awaited.Swap(0))
 		if cfg.Stolen != nil {
-			reading.Stolen = cfg.Stolen()
+			reading.Stolen, reading.Withheld = cfg.Stolen()
 		}
 		m.Locked(func(r *room.Room, now time.Time) { r.Read(reading, now) })
 	}
