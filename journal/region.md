@@ -23,6 +23,7 @@
 15. Does a site of three relays with full ports keep its promises at real bitrates, on lossy lines? On one machine, all lines share a forwarder that is too slow for that.
 16. Does the last build pass three times of three, and do twelve relays recover from overload? The same machines run the six sweeps.
 17. With [one fixed age](fixed-age.md) and a core for each 1,000 viewers, who still freezes? One machine holds a twelfth of that load. How many of a crashed relay's closes are resets, and how many are dropped?
+18. With one queue, one test of admission and [a site that settles](settling.md), does the load stay even on real hosts? The world's hosts can't withhold time that costs nothing.
 
 ## Runs
 
@@ -58,7 +59,7 @@
 | AG | The same; six of twelve relays pause | 193,700 played meanwhile, and 299,846 within 10 to 12 s of the waking. |
 | AH, AI | c47ae07b; all 316 s, twice | 566 and 1,810 froze, and 348 and 2,215 groups were skipped, nine tenths of them on [stalled load machines](stalled-load.md). P2 and P4 were breached in both, and P1 and P3 in AI. |
 | AJ | With a trial of one release time; the same machines | 475 froze, and 371 groups were skipped. P2 to P4 were breached. |
-| AK | c964820f, with [one fixed age](fixed-age.md); 47 load machines of 6 or 8 cores, after 8 of 71 had failed `drill machine` | Valid, with 1.7% set aside, which hid 1 freeze. **358 froze, and 56 groups were skipped. P2 was breached 231 times, and P4 twice.** No load process had over 11 of those harms. |
+| AK | c964820f, with [one fixed age](fixed-age.md); 47 load machines of 6 or 8 cores, after 8 of 71 had failed `drill machine` | Valid, with 1.7% set aside, which hid 1 freeze. **358 froze, and 56 groups were skipped. P2 was breached 231 times, and P4 twice.** No load process had over 11 of those harms; [the causes](settling.md#run-ak). |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores. From AC on, transmit queues held 5,000 packets in place of 2,000.
 
