@@ -47,7 +47,7 @@ And it still had its share of the site's spares: in run L, each of one relay's f
 
 The old hand-over began at 85% of the cores, or when goroutines queued for them, and took 5% a second with no end. A slow host's idle relay waits for its cores as much as a full one, so that could not tell how many had to go.
 
-`Room.Strain` replaces it. The port is taken to be as slow as in the table's worst tenth, and only the excess is handed over. The slowest fifth of a site, at most, are nobody's successors.
+`Room.Strain` replaces it. The port is taken to be as slow as in the table's worst tenth, and only the excess is handed over. The slowest fifth of a site, at most, were nobody's successors. [Both have changed since](settling.md).
 
 `slow-host.yaml` in the world takes 60% of one machine of twelve over 32 s, and then crashes another. Before, 70 viewers froze, 213 groups were skipped, and the slow relay's stock viewers never played again.
 With the hand-over that seed harmed nobody; of three others, two froze one viewer, and one froze five and skipped a group. With all the changes below, three seeds harmed nobody.

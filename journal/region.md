@@ -60,6 +60,7 @@
 | AH, AI | c47ae07b; all 316 s, twice | 566 and 1,810 froze, and 348 and 2,215 groups were skipped, nine tenths of them on [stalled load machines](stalled-load.md). P2 and P4 were breached in both, and P1 and P3 in AI. |
 | AJ | With a trial of one release time; the same machines | 475 froze, and 371 groups were skipped. P2 to P4 were breached. |
 | AK | c964820f, with [one fixed age](fixed-age.md); 47 load machines of 6 or 8 cores, after 8 of 71 had failed `drill machine` | Valid, with 1.7% set aside, which hid 1 freeze. **358 froze, and 56 groups were skipped. P2 was breached 231 times, and P4 twice.** No load process had over 11 of those harms; [the causes](settling.md#run-ak). |
+| AL | With one queue, one test of admission and a site that settles; 33 load machines of 6 cores, which is 1,500 viewers a core | Valid, with 1.0% set aside. **88 froze, 176 groups were skipped, and P2 was breached 172 times.** With nothing set aside there were 769 freezes and 1,863 skips, of which one load machine had 700 and 1,835. [The rest](settling.md#run-al). |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores. From AC on, transmit queues held 5,000 packets in place of 2,000.
 

@@ -62,6 +62,28 @@ The plan was to delete calling and stolen time too, and both were wrong guesses.
 So on sound hosts there was little to gain: two moves for each displaced viewer, of which one refills the relay. The 4.4 dials are near their floor too.
 A dead relay had about 2.1 connections for each of its viewers. Each is replaced at once, so that a second fault finds spares, and again when the relay returns.
 
+## Run AL
+
+It had these changes, but also [one queue](one-queue.md), the new admission and other machines, whose hosts withheld less from the relays. So it does not show what each gains.
+
+| From the first fault on | AK | AL |
+|---|---|---|
+| Moves | 448,000 | 336,000 |
+| Dials, and those that failed | 992,000; 84,000 | 591,000; 15,000 |
+| The fullest edge | 36,450 | 30,700 |
+| Edges' spares, 40 s after the drain | 460 to 42,000 | 16,700 at the one that drained, and 30,000 to 33,000 at the rest |
+
+About 115,000 of AL's moves refilled a relay, which leaves 1.5 for each displaced viewer.
+
+| Harm in AL, with nothing set aside | Freezes | Skips |
+|---|---|---|
+| One load machine. It had measured well, and then lost up to 76% of its cores. | 700 | 1,835 |
+| An edge whose host took 55%, and whose burst took 1.5 s | 61 | 25 |
+| Stock viewers after the edge's pause, when bursts took up to 1.4 s | 5 | 0 |
+| Not traced: three at the gateway's crash, and one stock viewer at 227 s | 3 | 3 |
+
+Still open: within 4 s of the edge's crash its neighbours ranged from 26,400 to 30,700, though their spares had been even. Probably relays whose first burst was long all handed over to the same few.
+
 ## A viewer's own deadline
 
 A viewer gives its relay up 0.6 s after its usual time, though its player could wait longer. Waiting for its own deadline instead was tried in the policy's model, and not kept.

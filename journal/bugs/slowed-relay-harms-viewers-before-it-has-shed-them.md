@@ -21,3 +21,4 @@ If a host takes half of the machine at once, [neighbours call most viewers away]
 **P4.** Its breaches of P4 had [a cause of their own](relay-blames-the-line-for-its-own-drops.md).
 
 **Since.** [Four faults in the call](slow-relay-is-left-late-and-loudly.md) caused most of the skips.
+Stolen time now counts [only past a third of the machine](../settling.md), since it had emptied sound relays.

@@ -23,6 +23,8 @@ To show the link, a process with 9,000 sockets, 450 of them with unread bytes, w
 | 20,000 packets | 0 | 0 |
 | 1.5 MB (`bfifo`), which is 1,000 full packets | 0 | 0 |
 
+In the region's next run, a queue of 25,000 dropped nothing at its relay's crash, and one of 5,000 dropped 5,648. No stock viewer missed a crash in either run.
+
 The packages do not set it. They don't know the device, and where the device itself drops, a longer queue delays the relay's [brake](../port-stalls.md).
 
 **Why no relay can mend it.** The dead process sends nothing, and the new one does not know the connection. It can't keep its sockets read at the moment of a crash. The libraries notice a silent relay by themselves.
