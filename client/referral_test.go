@@ -104,7 +104,10 @@ func TestAReferralThatIsNoAddressIsIgnored(t *testing.T) {
 // orders is what site.Site.Successors might return.
 func orders(n int, order lite.Referral, from string) iter.Seq2[lite.Referral, string] {
 	return func(yield func(lite.Referral, string) bool) {
-		for i := 0; i < n && yield(order, from); i++ {
+		for range n {
+			if !yield(order, from) {
+				return
+			}
 		}
 	}
 }
