@@ -75,6 +75,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [channel-cost](channel-cost.md) | That server with few viewers a channel, its longest gap under loss, and the garbage of status reports |
 | [quic-packets](quic-packets.md) | The packets of a move, a close and a spare, on QUIC and TLS |
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
+| [settling](settling.md) | A relay states one number of seats, and spares are spread evenly and stay |
 | [half-alive](half-alive.md) | Neighbours call away the viewers of a relay that has suddenly slowed |
 | [leaving](leaving.md) | Drains run between bursts, and a relay on a slow host hands over its excess early |
 | [short-of-cpu](short-of-cpu.md) | A relay that loses cores spends the rest on groups; what a thin group costs |
