@@ -118,3 +118,8 @@ Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 na
 | Viewers under `failback: manual` | `TestViewersStayOnTheStandbyUnderManualFailback` gives random meshes one death, and demands that nobody goes back. | It holds in the stories of 2,100 seeds. With any kind of fault, 11 of 2,000 went back. Seven of those were a move, a drain or a new price, which are no failovers. The others were a one-way cut that left a dearer path, the edge's own pause, a link of half the bitrate and a source that left out a track for 0.7 s. They have since been [traced](bugs/manual-failover-after-a-cut-fails-back.md). |
 | The HLS auditor accepts any end that has a successor | It accepts one only after a new count. | All pass, but for the test of a source that sends nonsense, whose groups change their length. That one keeps the old rule. |
 | `cutShort` forgives a whole burst | Tried: no time for the port. | Not kept. It owed a stock viewer a group that was still in its dead relay's port, and P2 binds only while that relay lives. |
+
+## A site of three
+
+`TestAPauseInASiteOfThreeFillsTheOtherPorts` demanded that all 48 viewers play. Since [one test of admission](one-test.md) they are at the site's very limit, so it now lets one be refused.
+Everybody who was seated must still play at the end. The bounds on harm are the same, and a second seed seats all 48. [settling.md](settling.md) has the counts, and a stricter form that failed.
