@@ -59,7 +59,17 @@ These are from a machine with three times as much work as cores, and a warm page
 A request's memory grows with its playlist, and is freed with it. What stays is a cache of at most 2,048 listings.
 
 `bench/record/run.sh` records 100 channels to a folder with `GOMAXPROCS=1`, over WebSocket without TLS. Ten have 12 Mbit/s and the rest 2.
-At 320 Mbit/s it took 0.19 of a core and 232 MB, and every playlist was whole.
+In three runs of 316 to 320 Mbit/s it took 0.18 to 0.19 of a core and 232 to 281 MB, and every video playlist was whole.
+
+## Faults on real processes
+
+Each of these ran once, and left no gap.
+
+- Under that load, two recorders of one folder were killed in turn.
+- A lone recorder's main source was killed, its relay was killed, its next relay was paused, and it was itself paused for 8 s.
+- SeaweedFS was paused for 20 s.
+
+A power loss and a full disk are modelled in the tests, and were not tried on a real disk.
 
 ## S3
 

@@ -36,6 +36,7 @@ func TestRecordRefusesBadInputAndAnOpenDoor(t *testing.T) {
 	} {
 		d.run(command+args, 2, want)
 	}
+	d.run(command+"--to . --keep 1h relays", 1, `it is no recording, and has the folder "relays"`)
 	d.run(command+"--to mesh.yaml news", 1, "not a directory")
 	d.run(command+"--to kept --listen 127.0.0.1:0 --config mesh.yaml --name c news", 1, `no relay "c"`)
 }

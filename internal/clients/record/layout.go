@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -43,6 +44,15 @@ func adopt(ctx context.Context, s store.Store) error {
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	// A sweep could take somebody's folders for its own.
+	items, err := s.List(ctx, "")
+	if err != nil {
+		return err
+	}
+	foreign := slices.IndexFunc(items, func(i store.Item) bool { return i.Folder && i.Name != "lost+found" && i.Name[0] != '.' })
+	if foreign >= 0 && !slices.ContainsFunc(items, func(i store.Item) bool { return i.Name == formatKey }) {
+		return fmt.Errorf("it is no recording, and has the folder %q; give a new or empty place", items[foreign].Name)
 	}
 	// The second must fail, or two recorders could not agree on runs.
 	for range 2 {

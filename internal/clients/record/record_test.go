@@ -113,7 +113,11 @@ func TestAChangeOfCountOrFormatIsOneDiscontinuity(t *testing.T) {
 
 // A player reloads a window from either recorder in turn, while they restart, and the source stops and counts anew.
 func TestAWindowSlidesAndNeverChangesWhatItListed(t *testing.T) {
-	for seed := range uint64(8) {
+	seeds := uint64(8)
+	if testing.Short() {
+		seeds = 1
+	}
+	for seed := range seeds {
 		story(t, time.Minute, func(t *testing.T, m *memory, first *rig, src *source, _ time.Time) {
 			random, rigs := rand.New(rand.NewPCG(seed, 0)), []*rig{first, start(t, m, time.Minute)}
 			src.play(t, 20*s, rigs...)
@@ -197,6 +201,7 @@ func TestATornFileIsAGapAndAChangedOneIsNotServed(t *testing.T) {
 	story(t, 0, func(t *testing.T, m *memory, r *rig, src *source, began time.Time) {
 		src.play(t, 10*s, r)
 		all := settled(began)
+		m.Lock()
 		for key, data := range m.objects {
 			if bytes.Contains(data, []byte(stamp(began.Add(2*s)))) {
 				m.objects[key] = data[:len(data)/2]
@@ -204,6 +209,7 @@ func TestATornFileIsAGapAndAChangedOneIsNotServed(t *testing.T) {
 				data[len(data)/2]++
 			}
 		}
+		m.Unlock()
 		items := r.list("video", all)
 		if shape, status := r.shape(items[:4]), r.ask(items[4].link).Code; shape != "m.mm" || status != http.StatusNotFound {
 			t.Errorf("the list is %s, and the changed file gives %d", shape, status)
