@@ -82,3 +82,31 @@ Setting `public-cert` took away the certificate that sources with `--ca ca.crt` 
 | Choose by the server name | Sources and browsers usually use the same one. |
 | Show sources the mesh's certificate | Sources without `--ca` rely on the public one. |
 | **The client names its authority** | It is exact. TLS's `certificate_authorities` extension is for this, but Go doesn't expose it, so it goes in an ALPN token. |
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Credentials**
+
+- `copied.json`: Each of `relays/NAME`: Lists what `hitless certs` last copied there. No relay reads it.
+
+`hitless certs` carries each change in the mesh's `ca.crt` and `token-keys.json` over to the copies in `relays/NAME`. It keeps what you added or edited in a copy, and prints a line for that and for each removal. If both sides edited one key, it fails until they agree.
+In a directory with no `copied.json`, it takes keys and authorities in the form that hitless makes for the mesh's, and all others for yours.
+
+It issues a certificate to each relay that could not start with the one that it has. A renewal keeps `relay.key`.
+`hitless init` refuses a directory that holds any credentials. If either command is interrupted, run it again.
+
+**Tokens**
+
+- `seats`: `--seats`: How many subscriptions its holders may have at each relay, not counting catalogs and HLS. A player needs four to change channel. When all are taken, a holder that is silent for 1.5 s loses its own, or for 3 s behind a TCP balancer.
+
+**Backup and restore**
+
+Relays need no backup. To replace one, [install it again](../docs/deployment.md#starting-a-mesh) under its old name, and it learns routes and takes from its peers.
+Give it today's files, never those of an old disk image. With old ones it raises `HitlessMeshFilesDiffer`, and still refuses what any relay in its reach has retired, or revoked under `defaults`.
+It may link to a removed relay, whose sources and takes the others ignore. If it has obeyed such a take, make your own again.
+
+**Restoring the mesh's directory**
+
+Work in an empty directory. The backup may lack later revocations, keys and certificates, so first copy every running relay's `/etc/hitless` into `../current`, and let those files win. Name a relay that has had every change, here `lon`. The mesh gets back the authorities and token keys that were last copied to it. What you added or edited at one relay stays there.

@@ -186,3 +186,11 @@ reports how late the new count can be at most. [counts.md](counts.md#two-counts-
 Each splicer kept a ledger of its sources beside routing's record of losses. The ledger is gone. A track keeps one flag, that the last source
 to stop said it had finished, and asks routing about the rest. The first version let `ended` through a minute after a loss, when routing
 forgets a channel without sources, so a loss now clears the flag.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Age**
+
+An edge that has watched both sources of a pair with a period remembers which was earlier, and by how much. It tells their ingresses, which pass that on to later edges for as long as the source stays connected and anybody watches. Otherwise a missing partner may have been up to 500 ms earlier, so the edge subtracts that from the budget. It assumes a partner if routing has seen one or the line-up lists one. Outside the line-up, a cost above 0 or `paired=1` also implies one. The same 500 ms counts against a newcomer's first group, if that ended before any edge watched the pair.

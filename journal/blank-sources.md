@@ -79,3 +79,17 @@ kept by the ingress: under `prefer` a splicer would return at once, and every ed
 the splicer had obeyed that preference once already. Each change in who is outshone now counts as a new one.
 
 An outside monitor speaks to the ingress, the one writer of a source's health. Flooding its word from any relay would have needed a new kind of record.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Blank sources**
+
+Nobody moves if the programme is blank at both, or if the other source states nothing, as stock and c47ae07b publishers don't. Edges of c47ae07b stay where they are.
+
+The source returns [as after any failure](../docs/failover.md), so under `failback: manual` it waits for a take. A [take](../docs/runbook.md#taking-a-source) keeps a blank source on the air. If one source is black and the other silent, viewers get the picture.
+
+**What operators see**
+
+The [risk](../docs/runbook.md#sources-health) `blank` names each such source, whether or not viewers have moved. It is not raised for a still picture unless its partner moves, or the source is alone and had been moving, nor for the pauses of audio description. A source that viewers leave has the health `blank`, and the switch has that cause.

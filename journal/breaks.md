@@ -33,3 +33,19 @@ Two cases are left. A source that missed every announcement publishes the cancel
 ## Cost
 
 Groups restate up to 32 cues, where they restated 8. A break with no end is restated for seven groups longer, so that a relay which joins then lists it as the others do.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Cues**
+
+On the track `scte35`, a cue is known by what it says and by its splice time, to within 0.1 s. An immediate cue is a repeat if it comes again within 10 s. A cue that either source has is delivered, unless that source has another feed than the video that plays.
+
+Take the splice time from the frame's timestamp, since its number may have been raised. A joiner gets every cue that is within its budget.
+
+A publisher keeps an announced cue at its picture through a step in the timestamps, and through its sender's reconnect. It leaves out one whose picture passed over 2 s before the input returned.
+
+**Media format**
+
+A cancellation has the time of the splice that it calls off. If one source missed it, you may get that cue as well, so ignore an event that is cancelled at its own time. Where the feed's section has another time, the publisher adds one with just the cancellation.

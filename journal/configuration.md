@@ -41,3 +41,16 @@ raised that counter by up to 8 at a relay, so the alert would have fired on ever
 A link logs that it is up before it tells the core. With standard error on a full pipe no link came up, and with a closed one the relay died of
 SIGPIPE at its next line. Ctrl-C on `hitless relay 2>&1 | tee log` ends `tee` first, so that line was "draining". Moving each call out of the way
 would last until the next one is added, so the log has one bounded queue, and counts what it drops. The price is that a crash can lose the last lines.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Checking and reloading**
+
+A relay rereads the file and its credentials within two seconds of a change, or on SIGHUP. If anything is wrong, it keeps its current settings, logs why, and sets `hitless_reload_failed`. It never gives up a valid certificate for one that has expired, and it takes one that starts later when that time comes.
+
+**Pools**
+
+A pool's relay only serves viewers. It refuses sources and takes, and no other relay's path leads through it. Nobody misses it when it goes, so it raises no alarm and never holds back `ended`. Let Prometheus discover such relays, or `HitlessRelayDown` will fire for them.
+To shut one out, list it under `revoked-relays` in `defaults`. Do that too when you remove a named relay that a pool matches. Upgrade every relay before you add a pool.

@@ -23,3 +23,11 @@ Asking whether that copy had more frames as soon as it carried, and not after th
 **Stepping.** A third of a splicer's step went on dating, most of it on how far each source trails. That is now worked out once a step: 5.3 to 6.3 s of CPU for the simulator's seeds, against 7.1 to 8.0, in three alternate runs.
 
 **What could not go.** Twelve of dating's rules were switched off in turn. Nine broke a saved scenario or a test of the core. The other three (`meanPeriod`, `caughtUp` and the agreed counts) broke none of those, and were kept, as nothing showed that their causes had gone.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Which copies are delivered**
+
+When the source changes, the edge passes over any group whose timestamps overlap the last one delivered, so no frame is shown twice. If a group looks truncated and the partner's copy is longer, it delivers the partner's.

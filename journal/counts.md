@@ -43,3 +43,11 @@ track of every channel, watched or not, would part them.
 
 The same holds for a lead that was never seen. A source that is already 500 ms behind its usual time when it is first watched looks like one with that skew, so a
 group can be over the budget by as much, against where that source used to be.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Whose numbers count**
+
+A source whose numbers are far from those being delivered is *misaligned*. It raises an alarm, and is not used while an aligned source works. If only misaligned sources remain, viewers skip ahead to one that leads slightly, or else get `renumbered`. An edge that has just begun to serve the channel waits 1.5 s for an aligned source, or 5 s if a viewer has come from another relay with its numbers.

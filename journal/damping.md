@@ -44,3 +44,11 @@ The table counts runs, of 40, in which the source changed more than twice during
 The simulator's `starve` fault did not reproduce the trouble, since it never waits over 250 ms. The change has not run on real machines.
 
 With 220 ms, the trial in `barely-too-late-for-a-failback` began a group later and passed. So that source, 0.8 s late and with no clock, is kept out partly by timing.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Flapping sources**
+
+A source that is lost three times in 40 s is advertised as unstable, and its updates are rate-limited until it has stayed up for 20 s. A clean finish does not count. This works by name, so give each source a fixed `--source`.

@@ -105,3 +105,36 @@ Three runs of each build in turn, on a quiet 32-core machine; the worst hit of e
 | A source pauses or stalls | 225-228 | 219-224 |
 | A source runs at half speed | 461-473 | 429-439 |
 | `faults/slow-links.yaml` | 242-428 groups skipped, P2 and P4 breached | 721-738, nothing skipped, nobody froze |
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Clocks**
+
+- Events: `events=` in the URL, `kind: events` in the line-up, or a media catalog that omits a track with no period: On arrival, less the source's lag. After a pause, by its timestamp
+
+The frame that arrived soonest anchors the clock, and any later arrival counts as lag. So a backlog is old, however fast it is sent. An encoder's clock may run 0.1% slow.
+
+A stock source may answer a subscription with old groups. The ingress therefore holds or drops its groups until they stop arriving faster than real time. It allows a minute for that with media time, and 10 s with only a period. A picture or sound that is already whole is dropped unless another frame soon follows.
+
+**A track with no clock**
+
+A secured mesh refuses video or audio that has no clock. It closes the session after 3 s, with a message that says what to add. It also refuses a stock source's group numbers from 2^53 up, which browsers cannot represent.
+
+With `timing: guess` or `--dev`, the relay estimates the timing from arrivals instead. That can [serve stale groups or lose fresh ones](../docs/known-issues.md#sources-with-no-clock).
+
+A track is video or audio if the catalog or the line-up says so, or if its name begins with `video` or `audio`. Any other is treated as events, provided that its source has some track with a clock.
+
+**In a stock publisher's URL**
+
+A group counts as truncated if it has fewer than `frames`, or if it ends well before its period and nothing follows. Edges then take it from the standby or skip it.
+
+Without a period, numbers may rise in steps, such as Unix seconds. HLS then lists the missing numbers as gaps.
+
+**When the frames disagree**
+
+The ingress ignores a declaration while the groups contradict it. The track then uses its next clock or an estimate, and a wrong period or frame count raises the `contradicted` alarm.
+A period may be out by 5% plus a frame, so `2s` is fine for 2.002 s. Timestamps may step back, wrap or jump.
+
+Timestamps with the wrong timescale are ignored too, and raise that alarm. With a period, that takes a few groups. Without one, it takes over a minute if they run fast, and slow ones pass for a lagging source unless they imply over 250 pictures a second.

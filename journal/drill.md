@@ -112,3 +112,26 @@ of 4 cores, and the hit was 662 ms: a load machine needs cores for the moves, no
 
 A relay's wall clock cannot be stepped: a static Go binary reads it through the vDSO, so preloaded libraries don't reach it, and time
 namespaces don't cover it. The scenario declares the step and leaves it to the operator.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Drills**
+
+It exits with 0 if every promise held, 1 if one was breached, a relay crashed or the drill could not start, and 3 if the run was inconclusive: incomplete, or late. Missed targets don't change the exit code. Use an idle machine, because relays that are short of CPU breach promises.
+
+The report lists [hits](../docs/guarantees.md#targets) for each fault and class of viewer. `RAW` is the worst lateness with no allowance for bandwidth, and `GAP` is the longest time between deliveries. An HLS viewer is judged [by its playhead](../docs/drills.md#hls-viewers). Any other *froze* if a group came over 1 s later than its best so far.
+
+**When a run is incomplete**
+
+A run is `VOID` if any of these is so:
+
+- No viewer got a group, or a fault did not strike before the end.
+- A take, or a fault of a relay or link, began or ended 1 s late. For a shorter fault the limit is its length, and at least 250 ms.
+- A record of viewers, sources or relays is missing. A drill of a running mesh has none of relays, so it can't use `flat`, takes, or faults of relays or links that aren't `outside`.
+- A relay started over 3 s late, or did not answer on its admin port for that long, and no fault explains that.
+- The machine could not carry the packets of the viewers' lines as fast as they came, for 2 s.
+
+
+If the drill's own sources or viewers fall 250 ms behind, or are held up for a third of a second in which a host withheld a third of their machine's cores, results near that time are `SET ASIDE`. The report also gives the skips and freezes with nothing set aside. The run is inconclusive if that hides any harm, and `VOID` if it covers over 2% of viewing time or 10% of one fault's hits.

@@ -1,6 +1,6 @@
 # Earlier sweeps of the simulator
 
-Each was on a range that no fix had seen. [simulator.md](../docs/simulator.md#results) has the latest.
+Each was on a range that no fix had seen. [failing-seeds](failing-seeds.md) has the latest.
 
 | `go run ./bench/sim` | Failed |
 |---|---|

@@ -54,3 +54,15 @@ The recorded check had no breach in five runs with the new library, or in three 
 - **A standby that words its captions otherwise, has no timestamps in common and sends them seconds late** looks like one that counts lower. Time now wins, so a few of its captions can be repeats. Numbers used to win.
 - A late caption comes after later ones.
 - An edge hashes every source's events, and keeps a minute of them, up to 1,024. With a pair that sends 25 a second, three simulated relays spend 0.2 ms on each, against 0.3 to 0.5 before. At 100 or 1,000 a second it is 0.4 to 0.5 ms, against 0.1 to 0.4 (one run each, on a busy machine).
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Events**
+
+- **Identity.** An event is known by its time and content, so two sources may word and count it differently. Give both copies the same timestamp if you can.
+- **Numbers.** An event keeps its source's number, unless that has been passed. It then takes the next, so numbers always rise, but two relays may differ. Stock clients should subscribe with no start group.
+- **Order.** A publisher states the order by opening the events' streams in turn. One that is held up still comes, after later ones, while it is within the budget.
+- **Failover.** Every route carries events. The lead's are delivered at once, or after 150 ms if a number is missing before them. One that the lead lacks comes from the standby 150 ms after it was due. A second captioner who divides the speech differently is heard only once the lead has been silent for 2 s.
+- **Reconnects.** The Go library resends events of up to 16 KiB for 4 s, with their ages.

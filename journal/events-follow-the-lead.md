@@ -35,3 +35,22 @@ One of those, `retired-route-is-asked-over-a-slow-link`, also fails on 4 of 30 o
 | Any other source's state waits for its route's news | 0 of 700 plain, 0 of 700 crowded, and [4 of 700](bugs/tracks-pass-for-state-while-a-take-waits.md) with takes |
 | The same, on more seeds | 15 of 18,000 plain, crowded and with takes, for events or state |
 | [Ingresses confirm state](bugs/state-goes-back-at-a-take-behind-a-slow-link.md), events [follow the pictures' path](bugs/cues-stay-behind-a-slow-link.md), and the judge excuses [overtaken captions](bugs/caption-beyond-a-cut-is-overtaken.md), which were 5 of those 15 | 0 of 7,500 such, and [2 of 2,500](bugs/two-rare-seeds-lose-a-caption.md) with mixed sources |
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Events, cues and state**
+
+Captions, SCTE-35 cues and state tracks may be silent for hours, so their silence says nothing about a source. They follow the channel's pictures instead. [Timing](../docs/timing.md) says which tracks count as events.
+
+
+At each edge, the *lead* is the source that supplies the channel's video, or else its sound. If nobody there watches those, it is the best source whose media flows. If the pictures take a detour, or a library moves them from a failing relay, events and state go too.
+
+A source whose media is [misaligned](../docs/live-edge.md) supplies no events. A track of events is `unavailable` while no source's media flows. A source with no media of its own may rest while the channel plays at that edge.
+
+**State**
+
+No edge or library goes back to an earlier value of the same hitless publisher. Another source's or a stock source's value that may be older waits 1.5 s after the last change at a failover, and 4 s at a move, or longer behind a slow link. It is then in force. If every source is lost, viewers get the value of the one that got furthest.
+
+When a channel that has `ended` starts again, the last programme's state is dropped.

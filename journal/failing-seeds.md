@@ -2,7 +2,7 @@
 
 **Problem.** Under the merged judge, five known seeds failed with aligned sources that declare. Two further rounds of sweeps found eleven more:
 7 in 200,000 seeds from 300,000,000 and 301,000,000, and 4 in about 90,000 from 320,000,000 and 321,000,000. None was about dates.
-[The simulator's page](../docs/simulator.md#results) has the last round.
+The last section has the last round.
 
 ## Faults of the relay
 
@@ -114,3 +114,21 @@ Deleting mesh protocol 5 joined a link's first two adverts into one. That moved 
 | `unstamped-whole-groups-outlast-jitter` | 6 | 8 |
 
 In the first, the round trip is 1.3 s, and a joiner's first group reaches its edge at an age of 3.8 s and is not served. `TestAFirstViewerBehindASlowLinkGetsItsFirstGroupWhateverTheJitter` is marked. The second has guessed timing, which is frozen.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Results**
+
+These are at 30b9a990, with `-first 8860000000`. [The journal](failing-seeds.md#the-sweep-at-30b9a990) has the failures, and larger sweeps of older builds.
+
+| `go run ./bench/sim` | Seeds that failed |
+|---|---|
+| Plain, `-crowded` and `-sources mixed`, each with and without `-lineup` | 2 of 12,000 |
+| `-narrow` | [25 of 6,000](bugs/failover-on-a-narrow-link-resumes-late.md), of which no mesh could pass 5 |
+| `-floor` | 1 of 2,000 |
+| `-lossy` | 2 of 1,000 |
+| `-events`, `-shared`, `-operated` and `-takes` | None of 1,000 each |
+
+100,000 seeds take about an hour of CPU.

@@ -63,3 +63,17 @@ When those libraries go, so do `cursor/hold.go` and `send/held.go` but for the s
 - The relay is not told an application's earlier age, and admission takes no account of the lower age of short groups.
 - A viewer gives its relay up 0.6 s after its usual arrival, whatever its deadline. `announceSecondCopy` can go once `move` knows that.
 - A hiccup of over 0.1 s at the hand-over makes a group more than 1 s late, which `test/promises` counts.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**When groups are handed over**
+
+The libraries and `hitless watch` keep each whole group until it is 2.9 s old. A player with 1 s of margin then runs 3.9 s behind its source, and no failover or move changes its timing. A group that arrives later is handed over at once. So are the first group, one that follows a gap, early frames, events and state, so take a player's timing from the second group.
+
+| To cut the delay | The age is then |
+|---|---|
+| Use a shorter budget | At most the budget less 1.1 s |
+| Use groups under 1.5 s | 1.9 s for groups of 1 s, and 1.4 s for those of 0.5 s |
+| Set `age`, `--age`, or `Age` in Go | What you say, or none. A failover at a busy relay can then freeze the player. |

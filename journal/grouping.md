@@ -71,3 +71,11 @@ a lost packet makes two, and a lossy feed's second keyframe must not pass for it
 
 A picture that stands still for seconds and has B-frames still loses the group after the still: ffmpeg stretches its keyframe, exactly as over a hole in a feed.
 Such an encoder is seconds late anyway, so the manual says to repeat frames.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**hitless publish**
+
+A wrong keyframe interval ends the command only at the start. Once a track has made three groups in a row, missing keyframes are logged, and it resumes when they return.

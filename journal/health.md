@@ -72,3 +72,18 @@ Meshes of old and new relays played in both orders. Joins were quick wherever th
 - A relay whose next hop has no records *yet* must not be treated like one whose next hop is old. Dropping records in both cases would make every restart
   resend them to a whole subtree, so only an old hop blocks.
 - `groups_skipped_total` missed whole outages. It counted a gap when a viewer was sent the group after it, and `unavailable` ends that viewer's subscription.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**A frame, from source to viewer**
+
+An ingress receives its sources even when nobody watches. It can therefore report their health, and has recent groups ready for the first viewer.
+
+**Sources' health**
+
+- `off_air`: No source sends the video (or any track, on a channel without video), or a track that the line-up lists; or this relay's viewers get nothing. The channel stays listed for an hour. One that the line-up names exactly, with `sources`, is off the air whenever it has none, except for an hour after they all finished. So match a part-time channel by a pattern.
+
+In `hitless routes`, a route is `active`, `standby`, `failed`, `misaligned`, `unstable` (flapping) or `idle` (no viewers here).
+A source is `working`, `stalled`, `blank`, or `unknown` until each track has delivered a group. With 2 s groups, `stalled` shows 5 to 7 s after an encoder hangs.

@@ -62,3 +62,13 @@ On real processes, one run each of all but the last two gave the same verdicts. 
 The fault came 0.3 s before the players' next reload. A stall of that length put a page or its model on the other side of the fault, with a segment more or less. A slow start also stays in a player's delay, and only stalls after the fault were counted. This is read from the timing of four runs that passed; the failure itself was not seen again.
 
 The fault now comes 0.45 s from either edge of the time in which no player asks. The test measures where it fell for each, and how long each took to start. A difference that those explain voids the run, and the limits are the same.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**HLS viewers**
+
+An HLS viewer makes the requests of hls.js or Shaka, and keeps a playhead. It follows steering if the mesh is `public`. Its channel has one track, or a picture and then `audio`.
+
+It *froze* if its playhead stood still, and *skipped* if that passed a group, where a perfect mesh would have spared it. The report gives each fault's least buffer and longest freeze, and the players' delay. Playlists may only grow, and a URL has one body (P1). A relay must list groups again, and a freeze must end, within 3 s (P2). P3 does not apply.

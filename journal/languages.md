@@ -24,3 +24,19 @@ Records are decoded only when they change, and only for channels that have a lab
 
 **Limits, outside the line-up.** Relays can disagree if two mismatched sources start within a link's delay of each other while the channel is watched, or if every ingress of the channel restarts at once.
 A stock source has no header in its groups, so frames that it sends before its new catalog has reached the edge go by the old one.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Languages**
+
+An audio track's name belongs to one language and role: the line-up's, or else the first that was published under it. If two sources start within a second of each other, the one with the lower `cost` counts as the first. Every relay gives a name the same meaning.
+
+The edge finds that language in each source, whatever the source calls it. If none has it, the track is `unavailable`. Audio with no language tag stands in for any language under its own name, unless the source has an exact match.
+
+A name is freed when the channel ends, or after a minute in which no source has its language. A lost main source holds its names while the standby plays. If a cut had a first source on each side, the older one's names win at the heal.
+
+A subscription keeps the language that it began with until the channel ends, even if its name changes meaning. The libraries and HLS players also keep it when they move to another relay. For that, the libraries need the header that `hitless publish` puts in each group. A stock client that reconnects gets what the name means by then, unless it [names the language](../docs/moq-lite.md#media-format).
+
+Players start with the *main audio*, and `hitless watch` puts it first. That is the first audio track without a role in the line-up, or else in the first source. While its source is lost, they play the picture alone, and another language only on request. If the sources have dropped it, and the line-up does not list it, new viewers start with the first audio that is left.

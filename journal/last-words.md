@@ -57,3 +57,27 @@ Every simulated run now ends with all sources finishing, some after quick restar
 
 Each relay keeps a word for each source, and for an hour after a channel's last. Health records in words take at most 16 MiB.
 The closing story makes the simulator slower: in three alternating runs on a busy machine, 100 seeds took 6.9, 8.3 and 7.6 s of CPU, against 5.1, 5.2 and 6.3 s before.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**When a channel has ended**
+
+Each ingress tells the mesh its sources' *last words*: live, lost or finished. Relays exchange them whenever a link opens, so one that was paused, cut off or restarted gives the same answer as the rest.
+
+| What holds back the end | Until |
+|---|---|
+| A lost source, which disconnected without finishing | It returns under its name at any relay, or is taken out of the line-up. Without a line-up, a new source also replaces it. So does any source that starts after the channel has had none for a minute. |
+| A source whose ingress is unreachable | It returns under its name. The other ways count once that relay is back, or is out of the mesh file. |
+| An unreachable relay that the [line-up](../docs/line-up.md) lists for one of the sources | It returns, or is taken out of the line-up. |
+| Any relay that is missing or has drained, if no line-up lists the channel's sources | It returns, or is taken out of the mesh file. With no mesh file, an hour at most. |
+| A source at a relay that this one's mesh file lacks | It finishes, or that relay goes out of reach. |
+| A partner that a hitless publisher remembers, after every relay has restarted | The partner returns. |
+| A listed source that has never connected | The viewer's relay has run for 45 s. |
+
+A name may be connected at two relays. A hitless publisher's finish stands for all of its own connections, and any finish for one that has been silent for 2 s. Any other's loss holds back the end.
+
+To clear a lost source by hand, publish under its name and exit cleanly.
+
+A viewer who subscribes more than 4 s after the end, or after a relay has gone missing, is waiting for the next programme, and gets `unavailable`. One who had been watching, and was away over the end, gets `ended` for an hour. The libraries say which they are, and when they last had a group, so that an earlier programme's end is not taken for theirs. [Other clients can too](../docs/moq-lite.md#viewers).

@@ -70,3 +70,11 @@ Stock viewers can't be handed over, and in run T nearly all skips on healthy rel
 
 In run H a relay of 25,000 viewers collected every 50 to 80 s, for 0.4 to 0.75 s, just after a burst. The send window in the next two periods was at most 0.1 s longer than before. The one exception probably had groups that had just stopped being cut.
 With 3,000 viewers of 140 channels, about half of the garbage came from describing channels for the events and a drill's scrapes, and a tenth from sends. Nothing was changed.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Restarting and upgrading**
+
+On SIGTERM a relay *drains*: it fails `/readyz`, moves its traffic, sources and viewers to other relays, and exits. It takes new connections only from named sources that have nowhere else. Clients that are still there at `drain-timeout` are disconnected. A second signal stops it at once.

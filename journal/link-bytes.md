@@ -23,3 +23,23 @@ The aim had been under 2 ms a hop for everything, but at 1 ms the result sat on 
 end a group or tell of a fault. Whole groups arrive no later. Small frames streamed to a viewer can be 10 ms a hop later.
 
 An idle link costs about 1.2 KB/s in heartbeats, both ways together, so a mesh with very few thin channels is over the limit whatever the frames cost.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Mesh feeds**
+
+A mesh feed always sends a progress report for each group, and for each frame that its publisher holds back. It sends frames only on request, starting from any cached group. The nearest relay that has the group answers, which keeps a failover to one round trip.
+
+**Sending order**
+
+1. A track's first copy goes before any second copy that a failover has requested.
+2. Live groups go before those that are catching up.
+3. Small writes are corked for up to 10 ms. The end of a group and news of a fault go at once.
+
+Written bytes cannot be taken back, so a slow link limits how far it writes ahead. The rest waits in a bounded queue, where it can be reordered or dropped.
+
+
+Much of a congested link's queue is in sockets and routers, where the sender cannot see it. The receiver therefore measures the delay from timestamps among the frames, and reports it downstream.
+If the backlog lasts, it asks the sender to leave out groups that would arrive stale, so that the others stay fresh.

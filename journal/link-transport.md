@@ -81,3 +81,25 @@ would often be wrong. The limit is 300 ms for all connections together, and four
 path, idle or lightly loaded, for five minutes each, gave one false quiet and no false down.
 
 Each end says that it is deaf, instead of the other timing echoes. An echo takes losses both ways, and needs a second timer.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Links**
+
+Two relays have at most one link, which works in both directions. It consists of several TCP connections, called *lanes*, so that control messages and small frames don't wait behind large ones.
+
+| Lane | Carries |
+|---|---|
+| 0 | Heartbeats, [route adverts](../docs/routing.md) and requests |
+| 1 | Mesh feeds whose frames are small |
+| 2 to 5 | All other mesh feeds |
+
+Each lane uses mutual TLS 1.3, with the ALPN token `hitless-mesh`. A second token, made from the mesh's token keys, keeps a peer from waiting behind strangers who offer the first. A relay's name is its certificate's common name, and its links close when that certificate expires or its authority is removed. After a reload, a `Certificate` message proves the relay's present one. A malformed or oversized message closes only its own link.
+
+
+Each end sends a heartbeat every 100 ms. After 300 ms of silence the link is *quiet*, and edges also fetch from standbys. After 1 s it is down. An end that hears nothing says so in its heartbeats, so both ends see a one-way failure.
+
+
+Times are on the sender's monotonic clock. The receiver converts them with an offset measured from heartbeats, so a group's age includes its time in every queue. On an asymmetric path, the error is half the difference between the two directions.

@@ -67,3 +67,16 @@ Single runs, on a machine of 32 cores with a load average of 30.
 | The same with 800 watched channels, `--dev`, the furthest relay 80 ms away and back | Median 115 ms of 15, worst 129 |
 | With a relay of ae1f77f5 in the mesh | 2 s, the wait for its receipt. Viewers don't wait for that. |
 | `scenarios/scale/mass-take.yaml`: 800 takes at once, 1,600 viewers | All within two groups, no skip; hit p99 15 ms, worst 25 |
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Choosing the source**
+
+With `failback: auto`, the default, viewers return to that source once it has [proved itself](../docs/failover.md#taking-over). With `failback: manual`, they stay on the standby until you run `hitless take`. Who stays depends on what failed:
+
+- **The source.** If its own relay sees it leave or stall while another source works, every relay stays on the standby. So do they if it starts more than a group and 3 s after the standby, unless you have taken it. A taken source also keeps its place through an outage of both.
+- **A relay or a link.** Only the relays that failed over stay. Even they return to a source that you have taken, because the standby may show the wrong thing.
+
+A stall that both sources share changes nothing. `hitless status` says what keeps a channel on its standby.

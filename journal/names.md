@@ -58,3 +58,11 @@ Never being ready without a link would keep a first relay, and a restarted survi
 - A server that gives only one of several addresses at a time offers one relay at a time. An answer replaces the last, even if it has lost a family to a timeout.
 - Two names of one relay count as two relays, as before.
 - A browser has no way to look a name up, or to dial one address of it.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**The admin port**
+
+- `/readyz`: 200 once the relay has caught up with the mesh, or has found no other relay for 3 s (6 s if one hangs). That time starts once a name server has answered for every peer. It fails during a drain.

@@ -84,3 +84,15 @@ On real processes the builds ran alternately, on a machine that other work kept 
 | `faults/starved-gateway.yaml`, at loads of 87 to 190: groups skipped | 3,959; 4,571 (void); 0 | 5,050 (void); 0, but it broke P2; 5,207 (void) |
 | The same, on a quieter machine | 0; 2,324 | 0; 0, and nobody froze |
 | `faults/tight-links.yaml`, quieter: changes of source | 103 | 94 |
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Narrow links**
+
+| Link bandwidth, in multiples of the bitrate | Effect |
+|---|---|
+| Under 2 | A failover takes as long as the standby's group needs to cross the link. A failback takes up to 90 s: after two trials have found no room, the track moves without one. |
+| Under 1.5 | A failover can take over 3 s, and skip groups. A source that sends whole groups at once needs 2, or 4 if it lags by 500 ms. |
+| Under 1 | The link drops whole groups to keep the rest fresh. Viewers and sources are told to try another relay. |

@@ -99,3 +99,16 @@ A second trial found that the recipe left teletext out, and that ffmpeg moves it
 
 Fuzzing found two panics on NAL units of one byte. One was in the reading of parameter sets that MP4 input and `hitless watch` share.
 Field pictures were tested on a stream written by the test, since x264 makes none. No hardware encoder, and no HE-AAC, was at hand.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**What is carried**
+
+A stream that starts late is added, and one that changes PID keeps its track. Audio-only channels work.
+Surround AAC should have a standard layout, so give ffmpeg `-af aformat=channel_layouts=5.1` when it encodes 5.1. Another layout, such as `5.1(side)`, is carried from ADTS and RTMP once the feed has stated it, which ffmpeg does only at its start. Chromium and ffmpeg play that, and other decoders may fail on it.
+
+**Packet loss**
+
+A group with such silence is *in doubt*. So is one that may have lost video: it has a gap in its timestamps, or the feed lost other packets just then. Viewers get the partner's copy of it if that is better, unless the source is taken or failback is manual. That takes a live partner with the same timestamps, and makes the group wait for the later source. A doubt about video that comes in four groups in a row is taken for the feed's own way.

@@ -45,3 +45,35 @@ The rule that the higher shift wins has since given way to [ranks](who-gives-way
 - ffmpeg turns a step back into frames whose times stand still, garbles B-frames' offsets, and treats sound otherwise. That is not undone.
 - A relay remembers only what it has seen. A feed with times of its own that goes back is a new count if its publisher comes to a relay that has started since. At first only an ingress remembered, and a publisher that came back at another relay ended every HLS playlist.
 - If only one of two encoders restarts, it goes on by the clock, and may be out of step with the other by part of a group.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Group numbers**
+
+A publisher numbers each group by its keyframe's timestamp, divided by `--group`. Where keyframes have moved, numbers drift from that, and a publisher that starts takes the drift from its partner or its relay.
+
+Numbers must never go back, and must keep to the clock. Where a feed's timestamps would not, the publisher adds an offset to them.
+
+| Event | What the publisher does |
+|---|---|
+| Timestamps step back or jump, at a splice, a loop or an encoder restart | It adjusts the offset, and loses at most the group that was cut. Behind an ffmpeg that writes MP4, which hides a step back, it exits and continues when restarted. |
+| A sender returns with timestamps that have skipped less time than it was away | It adjusts the offset, once the feed keeps pace. A sender that resumes exactly where it stopped is [late](../docs/live-edge.md#age). So is a receiver whose partner's feed lost no time. |
+| The feed loses a little, and then comes later | It keeps its offset, and calls the feed live once that keeps pace. Beside a partner that gets the feed sooner, it is late. |
+| Keyframes move, as at an advert break or a loop | It makes one group short or long, and loses nothing. Timestamps stay as they are. Pictures after a keyframe within a group can wait for its end, until the feed has shown whether such keyframes restart the interval. |
+| It starts while a source of the same feed is live | It adopts that source's offset. |
+| It starts while a source of another feed is live | It takes that source's numbers to within half a group, and relays raise `misaligned`. Viewers fail back to it only if it is taken or preferred, or has a lower `--cost`. |
+| Its encoder restarts while [a slate](../docs/slate.md) is on the air | It adjusts the offset, so that its first keyframe is on the slate's next boundary. |
+| It starts alone | It continues from the channel's last timestamp, if any relay saw that within 10 minutes. Otherwise it begins a new count, and a feed that counts from 0 is moved to Unix time. |
+
+Unless [the line-up](../docs/line-up.md#two-encoders) says otherwise, two feeds whose timestamps are within 30 s are taken for one, which one receiver gets late. They are not if both count from their own start, and began with different bytes.
+
+
+Two receivers of one feed can have different offsets for a few seconds, or for as long as a partition lasts. When they hear of each other, the first of these rules that applies picks the one that keeps its offset.
+
+1. The one whose count began first, by the publishers' clocks. That also holds if it has died.
+2. The one that has been on the air longer since it started, or since its feed stepped during a gap or a loss.
+3. If those times are within 1.5 s, the one with the higher offset.
+
+The other adopts that offset. If that takes it down by more than 0.5 s, it connects again, and viewers who had only its numbers get `renumbered`.

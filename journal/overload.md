@@ -103,3 +103,13 @@ Arrivals are left out of the measure of the cores, at the price that they have o
 | And its refusals | 24,999 and 25,000 | 52,000 and 18,000 |
 
 The first two rows are one run each. A higher price for every refusal would hide a fifth of a small relay's real load when viewers on TLS ask again, and was not tried.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**What connections hold**
+
+Connections that are not watching or publishing share a bounded part of the relay's memory. Past it, those that have held the most for the longest are closed as `overloaded`. Each GiB allows about 2,400 HLS requests in progress.
+
+As open files run out, a relay closes idle connections, but not those of viewers whose channel is down. It then refuses spare connections first, new viewers next, and sources last.

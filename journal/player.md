@@ -62,3 +62,15 @@ moq's browser publisher does not connect, and the driven browser does not block 
 - A new token restarts the player, since the library can't change one.
 - The ladder follows the line, but not a slow decoder or the element's size.
 - Safari, phones, hardware decoders, H.265's decoding and a real sound card are untried. The edges were half full by their ports, not their cores.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**The web player**
+
+In `web/src/player`, `core` makes the decisions, `media` parses catalogs and containers, and `page` uses the browser's APIs. The demo and the live page embed a committed bundle, so run `npm run embed -w web` after a change.
+
+**Attributes**
+
+- `language`: A code such as `de` or `deu`, or an audio track's name. The default is the main audio. If that can't be played, other languages play only on request. Once the chosen language has played, the player is silent while no source has it.

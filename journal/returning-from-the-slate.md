@@ -35,3 +35,12 @@ I tried to spread that, by letting a slate's group go once viewers had waited 2.
 ## Players of parts
 
 These are runs in Chromium on a busy machine, through a crash, the slate and a restarted encoder. Shaka at first [failed to load](bugs/shaka-fails-on-a-short-playlist-of-parts.md), which was not the slate's doing. It then played through all five. With its defaults hls.js waited twice in each of its four. In the one that was timed, that was 0.45 s as the slate began and 25 ms as it ended. With its preset it did not wait, in one run. A shorter wait for the slate would spare it, but would cost real groups in a failover, so none was tried.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Limits**
+
+- An encoder that restarts is put on the slate's next boundary. That moves the channel's times up to a group ahead, and a player may skip to catch up.
+- The return to a source that is late can hold the picture for as long as it is late.

@@ -87,3 +87,26 @@ replaced one lost since, and said `ended`.
 
 Version 2 was checked against the first release with real processes: six relays with that release's credentials, rolled forwards and back twice, under 8 sources and 32 viewers of both
 builds (the viewers on all four transports). No group was skipped, and the longest gap between 2 s groups was 2.03 s.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Routing**
+
+Every relay has a route to every live source, watched or not. Relays compute routes from two kinds of advert, in `internal/core/route`:
+
+| Advert | Contents | Sent |
+|---|---|---|
+| Links | A relay's neighbours and their costs | By flooding |
+| Source records | The channel, name and cost of each source at an ingress | Down that ingress's shortest-path tree |
+
+A relay's death therefore costs the same with 8 channels or 8,000. Its neighbours withdraw their links, and every relay drops the sources that it can no longer reach.
+
+A restarted relay counts as a new node, so its old adverts cannot return. It is ready once it has everything that its neighbours know. Two live relays with one name both keep working, and raise an alarm.
+
+**Choosing routes**
+
+A [taken or preferred](../docs/line-up.md#choosing-the-source) source ranks first. Routes through a draining relay and routes to flapping sources rank last. Otherwise the lowest cost wins: the source's own plus its links'. Hop count and then a hash break ties, which spreads channels over equal paths.
+
+An edge receives frames over the best route. For each other source, it prepares the path that overlaps least with that route.

@@ -49,3 +49,13 @@ frames, which had expired meanwhile. A frame now carries its group's expiry into
 6 s of the pause, and no group after it was skipped.
 
 Jumping to a feed's newest group would clear a backlog faster still. It was not built: in a failover over a slow link it would skip groups that can still be delivered.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Concurrency**
+
+Channels are hashed over *shards*, one per core up to 16, each with its own lock. Nothing blocks, copies media or touches a socket under that lock. The router has its own goroutine and publishes snapshots, so no shard waits for it or for another shard.
+
+A viewer's subscription has no goroutine. When its track changes, it joins a queue ordered by deadline, and one sender per core serves that queue.

@@ -46,3 +46,13 @@ Stock sources ran only in virtual time, in `internal/core/shared_name_test.go`.
 ## Cost
 
 A second deliberate replacement within 2 minutes waits until the holder stops. Senders that wait over 2 minutes between attempts still take turns, at that pace. An undeclared stock source that nobody watches sends nothing, so it keeps a contested name for only 10 s.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Two senders with one name**
+
+A newer sender replaces an older one with its name at the same relay or ingest, and a replaced `hitless publish` exits. If the older was still sending, the newer keeps the name for as long as it sends. Further senders are refused, and the log says "two senders share this source's name". That lasts 2 minutes, or until 10 minutes after the last refusal. A refused publisher keeps asking, and takes over about a second after the other stops.
+
+At different relays both stay on the air, and the first one's relay logs a warning.

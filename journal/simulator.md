@@ -186,3 +186,17 @@ dropped.
 
 Random faults also say little about routing's repair rules: with any one of five removed, the property test still passed,
 as a link that comes back resynchronises everything. Each rule now has a test that fails without it.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**What is checked**
+
+The judge is stricter here. Once a source and its path have been healthy for 3 s, nothing may be skipped. The simulator also checks that routes never loop, that they settle on the shortest paths, that every viewer gets `ended` once all sources have finished, and that no state outlives its clients. Stalls that players can wait out may change the source at most four times in five minutes. With `-operated`, takes meet cuts, pauses and restarts, and viewers must end up with the operator's last word. [Unavoidable breaches](../docs/guarantees.md#known-breaches) are counted separately.
+
+With `-events`, or `events: true` in a scenario, each channel also has cues, captions and a state track. They are judged by payload: each event comes once, within its budget, if its pictures came on time, and state never goes back or sticks.
+
+With `-blanks`, or `do: blank` on sources, one source or the whole programme goes [blank](../docs/blank.md). That excuses no skip. Viewers must leave a blank source within two groups of its time, unless both are blank.
+
+With `-slate`, or `slates: [RELAY]`, each channel has a slate. Viewers must get it in an outage, and a group that it takes from a real source counts as skipped.

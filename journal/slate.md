@@ -67,3 +67,19 @@ What followed is in [Returning from the slate](returning-from-the-slate.md).
 - A catalog rests, so its slate was fetched only once it was `unavailable`. Viewers of a receiver that was waiting for its encoder were told so for a moment.
 - After a relay's pause, a slate's group that had been waiting went on although it was stale.
 - The count of a catalog began again when a channel ended, and went back.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**When viewers get it**
+
+A group that is 0.7 s overdue is replaced by the slate's, or after 0.9 s if its source stalled within it, or 1 s if a standby is still bringing it. Viewers return at the first whole live group. The slate has the channel's numbers and timestamps, so players don't stop. Nothing of it is made or sent until it is needed, so 400 channels take about a quarter of a core, and as much at their relay.
+
+- It is no standby. `no_standby` and `off_air` are raised as before, and `hitless status` lists the source `slate` as `active` or `idle`.
+- A channel whose sources have all finished shows no slate for an hour, even while `ended` is [held back](../docs/routing.md#when-a-channel-has-ended).
+- Sound alone never goes to the slate while its picture is live, but can go one group sooner. Cues and captions on tracks of their own are `unavailable`.
+- `hitless take CHANNEL slate` puts it on the air until `--auto`, or until it fails. Those cues and captions go on meanwhile.
+- A library's group has the source `slate`, and the player fires `sourcechange`.
+
+Before a channel has had a source, the slate has Unix time, groups of `--group`, and the tracks `video` and `audio`. It never sets a source's numbers. So viewers get `renumbered` if a source arrives on another count, or is over two groups late for good.

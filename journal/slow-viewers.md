@@ -116,3 +116,11 @@ The round trip that had spaced out a backlog for its sake is gone.
 
 On QUIC a write returned only after the last packet had left, so the FIN took another; small groups are now queued whole. The rest was stream credit after
 every group, and keep-alives between groups. WebTransport's stream header left alone unless the first write was small enough to join it.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Viewers**
+
+A subscription starts at the newest whole group, or at the first fresh one from its start group. On QUIC it waits for the next if the newest has under 5/8 of a period left of its budget.

@@ -127,3 +127,44 @@ each got a turn. So a second late route is not asked.
 | `viewers.yaml` | 8 of 192 freeze | They ask for `delivery=stream` on a line of 1.3 times the bitrate. A 2 s group takes 1.54 s on it, and no byte of the dead source's copy can be used (P1). So a fault at time *p* in a group makes it *p* + 0.05 + 1.54 - 2 s late, over the player's second from *p* = 1.41 s. The four channels have *p* = 0.5, 1.0, 1.5 and 2.0 s, with four such viewers each: 1.09 and 1.59 s late, as measured. Skipping the group is worse, and holding every group back by 0.6 s is what a player's margin is for. See [whole or stream](whole-or-stream.md). |
 | `last-resort.yaml` | Gray hit 906 | The only path is 900 ms longer. |
 | The same, as it recovers | Planned hit 666 | A link keeps its order. Bytes sent just before it recovers still take 900 ms, so a group that ends *x* ms later is 900 - *x* late. |
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Failover**
+
+An edge must replace a failed source or path before the player's buffer runs out, without receiving every channel twice. Each watched track has a *splicer* for this, in `internal/core/splice`. Its invariant is that each group is delivered whole, from one source.
+
+The splicer keeps a route to every source, in one of four states:
+
+```mermaid
+stateDiagram-v2
+    Watching --> Hedging: the active route is in trouble
+    Hedging --> Watching: the group has been delivered
+    Hedging --> Active: its copy wins, or the active route is gone
+    Watching --> OnTrial: it ranks higher, and has been healthy for a while
+    OnTrial --> Watching: it falls behind
+    OnTrial --> Active: at a group boundary
+    Active --> Watching: another route takes over
+```
+
+In `Watching`, a route sends only a progress report for each group. In the other states it also sends frames.
+
+**Hedging**
+
+At the first sign of trouble, the edge *hedges*: it requests a second copy of the current group, and keeps the first. A false alarm therefore costs only bandwidth.
+
+The edge also watches a second path to the active source, called the *witness*. If the source looks healthy there, the path is at fault, and the group continues over the witness from the next frame. Otherwise the edge asks the standby for the whole group, and then tries other paths. If nothing works, it tells its viewers to [move](../docs/moves.md).
+
+Links send second copies [at lower priority](../docs/protocol.md#sending-order). Hedges and failbacks draw on token buckets, so a mass failure cannot overload the mesh. As a result, 800 tracks take about 50 s to fail back.
+
+**Taking over**
+
+A route that is known to be dead is replaced at once. A source that is only late gets a grace period of a few hundred milliseconds, so that jitter doesn't change the source. The grace ends in time for a player with a 1 s buffer. A source whose pace shows that it will miss the grace is left at once, which leaves a busy relay time for second copies. After two stalls of under a second have changed the source within five minutes, every source gets all of that time, 800 ms, for ten minutes, unless it has been silent for a second or a viewer's budget can't spare that. A source that is taken, or whose failback is manual, gets as long while its other tracks are on time, if every budget can spare that. If a source fails on one track, the channel's other tracks leave it too. A rendition that it has never had doesn't count, while it supplies another of that kind.
+
+Planned changes happen at a group boundary, on all tracks together. They skip nothing, unless the sources have [different clocks](../docs/numbering.md). Before a failback, the better route must be healthy for 3 s, and then deliver two groups on time. The wait doubles with each recent failure that another path did not mend, up to five minutes. A source that stalls again within two minutes of a failback must be on time for two minutes.
+
+A [taken](../docs/runbook.md#taking-a-source) source has no such wait: viewers return at the first boundary after it works. Only if it fails within 6 s of that, twice in a row, must it first be on time for 6 s. A path that was too narrow for it needs a trial.
+
+When both sources start together, a viewer waits up to half a second for the better one's first group, and after an outage for the taken one's.

@@ -58,3 +58,23 @@ That is longer than the slowest flap that [routing damps](damping.md) works. Wit
 Reports don't show that a link has room, so a path that was too narrow keeps its hold and trial. Under manual failback a source that failed alone is about to lose its place, so viewers don't hurry back to it.
 
 For the first group after an outage we first held the track back, and changed the active route by hand. The ordinary rules undid that, since a source that has just returned looks late beside the last group delivered. Leaving the other source's groups out for that time is shorter, and works.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**Taking a source**
+
+You can also choose the channel on the [live page](../docs/runbook.md#the-admin-port) and paste the token, to get a preview and a button for each source. The one that this relay plays, or would play, is outlined.
+
+Viewers switch within two groups, and skip nothing if the sources share a clock. If the source is behind the other, they wait that much longer for its first group. The command fails, and takes nothing, if the source is not sending, has other group numbers, or is more than 1 s late (0.7 s with groups of 3 s). A taken source still fails over, and viewers return as soon as it works.
+
+A take survives partitions and restarts. Of two takes the later wins, by the clocks of the machines where the operators made them, so keep those clocks right. The command warns of any relay that has not confirmed or saved the take.
+
+`hitless status` marks each take in force with `*`, among the channels that its `--limit` lets it show. No alert tells of one that was forgotten.
+
+**The file of takes**
+
+Each relay saves the mesh's takes, and the failovers that `failback: manual` keeps, in `takes-NAME.json`. The file is in `/var/lib/hitless` with the package or the container, so give a container a volume there. Otherwise it is in `$STATE_DIRECTORY`, or else in the relay's credentials directory. A relay under `--dev` saves nothing.
+
+The file needs no backup, since a relay learns every take from its peers, and an old file never beats a later take. A relay ignores a file that is damaged or comes from another certificate authority, and logs that. If the disk is full or read-only, takes still apply, and the relay logs the error and keeps trying. Don't edit the file: end a take with `--auto`.

@@ -24,3 +24,11 @@ A track that doesn't fit, and is [added seconds later](bugs/late-misfit-takes-th
 
 A source's route appears when its catalog has come, which is two round trips after its announcement. A publisher whose encoder has not started is shown as missing, not as waiting.
 Each shard holds at most 32 MiB for sources on trial. Past that, a track is asked for again once its source has passed.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**What it enforces**
+
+Where formats are listed, a source has no route and replaces nobody until its catalog has been checked. So one that is refused harms no other, and one whose encoder has yet to start counts as missing. A source that sends no catalog is admitted after its first group. A wrong track that it adds over 3 s after it was admitted only raises `mismatched`.

@@ -102,3 +102,13 @@ edges use that copy. On a line with no room it is dropped after a second, and tr
 - **A window for every primary byte.** A busy relay's late answers look like a queue, and the window would shrink to nothing. An open group that is primary has none.
 - **Sending the newest group first.** It would measure the line for free, but how edges take groups out of order was not looked into.
 - **Asking the edges what they lack.** Their requests reach the new relay a route's advertisement and a round trip after the publisher has begun.
+
+## The details at 85d7d45d
+
+The manual gives only the outline of these.
+
+**A narrow uplink**
+
+Give a source an uplink of more than twice its bitrate. A publisher sends a second copy to another relay during a drain, a partition, or congestion behind its own relay.
+
+With 1.5 times the bitrate, or twice for a source that sends whole groups at once, a drain still loses nothing. But a relay crash may cost a group, and only one side of a partition is served. The publisher prefers the side with no other source, and then the side with viewers.
