@@ -563,6 +563,44 @@ Not checked: **loss, delay or a cut on a QUIC client's line**, since the recorde
 | The tests of Initial packets, and of quic-go's private send state | Gone with their subjects. The new server has tests and a fuzzer for first packets. |
 | The flood tests' largest source declares its period | The **workload changed**, and the assertions did not. That test no longer has a source with no clock. |
 
+## Blank sources, the slate, parts and pools
+
+Another model, which wrote none of this code, checked b72df7b9 to cd9d2099 as they landed.
+
+**Random faults under load.** Of 36 fresh seeds of [the recorded check](broadcast-check.md), with its rules unchanged, 33 were clean, the last 24 among them. Only nine ran at or after e45894a7.
+The other three raised `blank` for a lone still picture whose publisher had a second connection, which that commit mends. They were not run again.
+One of them also cut two groups with no fault, as the checker's own load stalled the machine. That check has no slate, parts or pool.
+
+**As an operator.** Nine runs of one to two minutes had four secured relays, one of them a pool's edge or of c47ae07b, three channels from x264, and one or two slates, with no crowd.
+Feeds were lost, blanked and restarted; publishers, relays and slates were paused and killed; and the slate was taken. The record had library viewers, every HLS part and segment, and MPEG-TS out, whose decoded pictures were matched to the feed's.
+No live picture came twice or out of its place, no `ended` was false, and viewers left blank sources as the manual says. None of 9,753 URLs had two bodies. Parts added up to their segment, and that to the library's group.
+Sessions, the monitor's word, slates and the pool refused all that they should. Browsers, cues, captions and the recorder were not tried.
+
+| Finding | Now |
+|---|---|
+| Sound can go to the slate a group before its picture. | In the manual |
+| A source that returned with other keyframe times overlapped the slate's last group by 0.5 s. | Not seen in one run after 5910e096 |
+| An HLS player that began on a slate, before any source, gets `EXT-X-ENDLIST` once its edge restarts. | A known issue |
+| Sources that finish while `ended` is held back leave no slate. | In the manual |
+| Once, a failback moved the sound a group before the picture. | Not traced |
+
+**Changed tests,** from 245f251c to cd9d2099. Those that are not listed are as strict or stricter, or went with their mechanism.
+
+| Check | Verdict |
+|---|---|
+| `TestAPortOfFifteenMegabitsIsBelieved` | **Eased, with no reason given.** The port may now be taken for twice its rate, and is taken for 24.8 Mbit/s. Only its count of viewers still guards it. |
+| `TestHalfASitesPauseLeavesTheOtherHalfPlaying` | **Eased** from 150 breaches of P2 to 250, and stricter in that three quarters must play, up from half. |
+| `TestAPauseInASiteOfThreeFillsTheOtherPorts` | **[Eased](eased-checks.md#a-site-of-three)** by one viewer. `over_capacity` also lets refusals pass as such, but the count at the end guards that. |
+| The floors for the new test of admission | Justified. Most fell with the port's share, from 79% to 62%, and none lets a relay admit almost nobody. Tests of sending keep their load, as movers. One mark for a stall at the last frame moved to an edge that movers fill, with the same bounds. |
+| `misdated` | Justified, but **wide**: hiccups of 0.5 s in all void any later lateness, however great, for the source's life. It needs a short budget and a source with no clock. |
+| `WatchStalls` in the broadcast test | Justified, but **wide**: a stall of 100 ms at any time voids the verdict on the take. Other failures still count. |
+| The void rule of the HLS model's browser test | Justified, but **wider** by the start's delay, and by 2 s if the fault misses its place. It then skips, and never passes. |
+| Stolen time in drills | Stricter: the process must be held up too. |
+| `Channel.Steers` | The same without blank spells. With one, as with a take, relapses and restlessness go unjudged. |
+| The simulator's slate | New. None is owed anywhere in a scenario that renumbers, so only `test/feeds` checks that. |
+| `lastPicture`; the two narrowed marks | Stricter. |
+| The tests of names in short runs | They still run, but **no longer under the race detector**. |
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,
