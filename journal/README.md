@@ -84,6 +84,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [thin-viewers](thin-viewers.md) | The garbage and packets of a crowd on thin channels, and of its handshakes |
 | [junk-tracks](junk-tracks.md) | The most suspect request gives way |
 | [hls-viewers](hls-viewers.md) | A model of hls.js and Shaka for drills, and what it found |
+| [hls-sessions](hls-sessions.md) | A session that outlasts a short token, and reports of freezes |
+| [pools](pools.md) | Edges that join by a pattern, and are routed as if unlisted |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
 | [keeping-admission](keeping-admission.md) | Admission is tested again after it was given |
 | [hls-parts](hls-parts.md) | Whole groups are listed as parts, at their own pace |

@@ -123,3 +123,13 @@ Each of the first nine was switched off in turn, over 1,500 crowded and 1,500 na
 
 `TestAPauseInASiteOfThreeFillsTheOtherPorts` demanded that all 48 viewers play. Since [one test of admission](one-test.md) they are at the site's very limit, so it now lets one be refused.
 Everybody who was seated must still play at the end. The bounds on harm are the same, and a second seed seats all 48. [settling.md](settling.md) has the counts, and a stricter form that failed.
+
+## With one test of admission
+
+- `TestAPortOfFifteenMegabitsIsBelieved` keeps its limit, and is marked: without `egress`, such a port is now taken for 24.8 Mbit/s. The relay seats two viewers there, so it is not overfilled.
+- `TestHalfASitesPauseLeavesTheOtherHalfPlaying` allows 250 breaches of P2, not 150, and demands that three quarters play, not half. More movers are seated, and more of those resume late.
+
+## Stalls of the machine
+
+- In `test/promises`, hiccups since a source with no clock started void a breach for a budget of 3 s, if they add up to that budget's slack. Under planted stalls, such a source was dated 0.6 s early for the rest of its life, and only those viewers lost groups.
+- The broadcast's check of a take is void after a stall of 0.1 s, since an edge rightly leaves a taken source that is silent. Its checks of pictures and cues are not.

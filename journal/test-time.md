@@ -22,4 +22,8 @@ Among those that compute, the simulator's, the core's and the cutter's packages 
 **Result.** One run of everything took 17.5 minutes: 5 to compute, and 12 in the lanes. It found two things:
 
 - Under the race detector, the new tests of names crashed in Go's runtime (`timer.maybeRunChan`, in a synctest bubble). They now run only without it.
-- With three lanes at work, this host withheld 37 to 49% of the cores for seconds, though no timer was over 73 ms late. [The rule on withheld cores](stalled-load.md) then voided five drills, which were skipped. That rule is too eager on a machine that is mostly idle. It should probably also need late timers.
+- With three lanes at work, this host withheld 37 to 49% of the cores for seconds, though no timer was over 73 ms late. [The rule on withheld cores](stalled-load.md) then voided five drills, which were skipped. That rule now also needs the process to have been held up.
+
+**Three lanes were too many.** Of the next two runs, one failed three tests and the other seven. One fault test had 71 hiccups and 767 void findings, where it has none alone.
+Planted stalls of 0.2 s on its cores gave the same kinds of failure. Two of the others were real bugs, [held pictures](bugs/held-pictures-pass-for-a-silent-source.md) among them.
+So there are now two lanes, and the fault tests run afterwards, alone.
