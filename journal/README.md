@@ -158,6 +158,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [one-machine](one-machine.md) | The reference mesh on one machine, beside the last release and `baseline`, and what got worse |
 | [moq-relay](moq-relay.md) | Failover beside the nearest peer |
 | [baseline](baseline.md), [earlier-figures](earlier-figures.md), [third-release-figures](third-release-figures.md), [earlier-sweeps](earlier-sweeps.md), [seen-once](seen-once.md), [cost-of-the-fixes](cost-of-the-fixes.md), [figures-between-releases](figures-between-releases.md), [release-figures](release-figures.md) | The builds that later ones are measured against |
+| [measurements](measurements.md) | The builds, methods and runs behind the manual's figures |
 | [eased-checks](eased-checks.md) | Which changed tests are as strict as before |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Viewers a core and joins, beside dcde4000 |
 | [slots-for-a-peak](slots-for-a-peak.md) | Pacing for a bitrate that may rise |
@@ -166,7 +167,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 ## Bugs
 
 One entry for each: who found it, how it showed, its cause, the fix, its test and its cost. The finders are all models.
-Those that are still open are under [known issues](../docs/known-issues.md).
+Those that are still open are in [the full list of known issues](known-issues.md).
 
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
 - [A QUIC client's stateless reset is ignored](bugs/quic-clients-reset-is-ignored.md)

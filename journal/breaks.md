@@ -49,3 +49,8 @@ A publisher keeps an announced cue at its picture through a step in the timestam
 **Media format**
 
 A cancellation has the time of the splice that it calls off. If one source missed it, you may get that cue as well, so ignore an event that is cancelled at its own time. Where the feed's section has another time, the publisher adds one with just the cancellation.
+
+**Advert cues**
+
+A break's two tags share an `ID`, and breaks may nest or overlap. An end belongs to the start with the same event id and segmentation type. A `splice_insert` whose id matches no start ends the latest `splice_insert` break.
+A start stays listed until its end, 10 s past its planned duration, or for 15 minutes if it has none. A break that is cancelled before it begins is not listed.

@@ -122,7 +122,7 @@ A stock source may answer a subscription with old groups. The ingress therefore 
 
 A secured mesh refuses video or audio that has no clock. It closes the session after 3 s, with a message that says what to add. It also refuses a stock source's group numbers from 2^53 up, which browsers cannot represent.
 
-With `timing: guess` or `--dev`, the relay estimates the timing from arrivals instead. That can [serve stale groups or lose fresh ones](../docs/known-issues.md#sources-with-no-clock).
+With `timing: guess` or `--dev`, the relay estimates the timing from arrivals instead. That can [serve stale groups or lose fresh ones](known-issues.md#sources-with-no-clock).
 
 A track is video or audio if the catalog or the line-up says so, or if its name begins with `video` or `audio`. Any other is treated as events, provided that its source has some track with a clock.
 

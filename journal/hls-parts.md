@@ -96,3 +96,19 @@ The targets, 2,300 with whole segments and 1,300 with parts, came from adding up
 No player froze. The relay's figure includes the ingest of its two channels. On an idle machine with 400 players nginx gave 796-1,107 and 585-690, so the load here explains little. There the relay, before parts too, refused some of the 400, who came within 6 s.
 
 A profile with parts has a third in writing bodies, and 3% in blocking. The rest is spread over `net/http`, and nothing was optimized.
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**Low delay**
+
+With `hls: {delay: low}` in the [line-up](../docs/line-up.md), the index leads to Low-Latency HLS, which [halves the delay](../docs/performance.md#results). The relay still waits for a whole group, and then lists it in parts of 0.5 s, at their own pace. No part is ever withdrawn, so failovers stay hidden. Apple's players are untested, and want HTTP/2, which the [packaged cache](../docs/hls.md#behind-a-cdn) offers.
+
+- A player that changes relay within a group can join two sources' copies, and show a damaged picture until the next keyframe. That takes relays that are on different sources. Groups of 0.5 s avoid it.
+- hls.js has about 1 s in hand, and Shaka 0.5 s. It freezes once if a lone source or a busy edge is later than that, or if a track is lost at both sources.
+- It makes four times the requests.
+
+**Limits**
+
+- Playlists [depart from the specification](bugs/hls-playlists-bend-four-rules.md) in four ways. A relay's first can have under six segments, a format change has no `EXT-X-DISCONTINUITY`, an update can be 4 s late, and a segment with no declared period can exceed the target duration. With [parts](hls-parts.md), a blocked reload is answered after 1.2 s at most, and a player's first playlist states durations 20 µs short.

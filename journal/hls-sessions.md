@@ -20,3 +20,12 @@ A relay checks each session once, with two signatures.
 
 CMCD's `bs` is counted on any request that is allowed, so `access` serves as the place for reports, and `<hitless-player>` needs no message of its own on the wire. It reports when its next group comes, to the relay that sent that.
 A freeze that never ends is therefore not reported, and one at a dead relay counts at its successor. Any viewer can inflate its own channel's count.
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**Short tokens**
+
+A token's expiry stops its player, unless it was issued with a session: `hitless token --watch sport/one --expires 1m --hls-session 4h`. An index that is asked for with `?jwt=` then has the session in its links, and every relay takes that for 4 hours, for that channel alone. [Revoking](../docs/runbook.md#revoking) the token or its key ends the session, and so does removing the relay that issued it.
+An app or CDN that sends `Authorization` finds the session in the header `Hitless-Session` of `access`, and uses it as the token from then on. The packaged cache does so. A session has about 1,100 bytes.

@@ -292,3 +292,56 @@ Each part of a token is now a match of its own. Side by side, in three and five 
 | Eight header fields, so that their map doesn't grow; shared values | 47-53, then 40-51 | 58-65, then 53-63 |
 
 nginx took 24-29, and a handler of `net/http` that only writes 270 bytes 27-33. What is left above that is spread over the header fields, deadlines and the count of what a client holds.
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**HLS**
+
+Every CMAF channel is served as HLS, including all channels from `hitless publish` and `hitless ingest`. A segment is one group, and its media sequence is the group's number. Relays therefore list the same segments under the same numbers, with the [exceptions](../docs/hls.md#where-relays-differ) below.
+`EXT-X-PROGRAM-DATE-TIME` comes from the timestamps if they are Unix time, and otherwise from the publisher's clock.
+
+- `TRACK.list.m3u8`: The last six target durations, or more in an outage. Keep the query that the index adds to its URL.
+- `TRACK.init-ID.mp4`: An initialization segment. `TRACK.init.mp4` is the latest.
+- `TRACK.NUMBER.m4s`: A media segment (with `-PART`, a part), or a [redirect](../docs/hls.md#where-relays-differ) to it. Keep its query too. MP2 and MP3 are packed audio, in `.mp3`.
+- `TRACK.NAME.subtitles.m3u8`: Teletext subtitles as WebVTT.
+
+**What a player gets**
+
+- Audio is missing: Silence, for AAC, MP2 and stereo Opus.
+- A standby has another audio codec: Silence too until the failback, or gaps for AC-3 and for a channel with no video. A page that reloads the index gets the standby's audio.
+- The only audio is AC-3 or E-AC-3: Chrome and Firefox, known by `User-Agent`, are offered the video alone.
+- The device can decode only other languages: It starts on a rendition named `silence`, and the viewer can choose a language.
+- One video rendition is missing: The nearest rendition in the same codec.
+- An outage: `EXT-X-GAP`. The playlist keeps its start for 900 groups. Shaka stops at a longer outage, unless its `streaming.failureCallback` is `() => player.retryStreaming(1)`.
+- It joins in an outage or just after: Its playlists begin after those gaps, once the outage is over. Shaka can fail to load until then.
+- A new resolution, profile or sample rate: A new initialization segment, which ffmpeg 5.1 ignores.
+- A source returns with another group length, or counts its groups again: The playlist goes on, with the new media cut and numbered to fit it. Some segments may then begin without a keyframe.
+- A source other than `hitless publish` or `hitless ingest` has counted again, and the player comes to a relay that missed that: `EXT-X-ENDLIST`. The page must reload the index.
+- Every source has finished: `EXT-X-ENDLIST`.
+- The channel restarts after its end, or a source changes its own audio codec: `EXT-X-ENDLIST`. The page must reload the index, which names new playlists.
+- No such channel: 503, after up to 6 s.
+- The relay is full: 503 for the index, unless the request has a `Via` or `CDN-Loop` header.
+- The tracks are not CMAF: 501.
+
+**Behind a CDN**
+
+Whatever needed a token is `private`, so a cache can't leak it. A `public` channel's files are `public`, but for an index that was asked for with a valid `?jwt=`, whose links keep the token.
+Nothing is cacheable past its token's expiry, and errors are `no-store`. When a channel ceases to be public, the media that had been listed to a player with a token stays public for up to 10 s.
+
+**When the player's relay goes**
+
+A relay that starts serving a track has its last 14 to 16 s. It has less if the track's ingress has just restarted, or its first moq-lite viewer has just come. A draining relay serves HLS for up to 15 s more.
+
+A player that uses a relay's `public-address` is given up to two neighbours as content steering pathways. hls.js 1.7 and Shaka 5.3 then play through that relay's crash or drain. To leave a silent relay before the buffer runs out, they need the presets in the [browser package](../web/README.md):
+
+hls.js leaves a pathway for 5 minutes after a failure or a gap, so the index lists each relay at least twice, except for the players of Apple and Android. The later pathways list no outage: their playlists end in one `EXT-X-PART` with `GAP=YES`, and begin anew after it.
+
+**Where relays differ**
+
+- Two relays may have one group from different sources. Either copy plays, and no URL gives both: the listed one serves the line-up's first source, or without a line-up the source named `main`. For any other it redirects, which costs a round trip.
+- A relay that was cut off lists gaps for that time. It still serves such a group if that comes later.
+- A relay that has just started serving a track may list fewer segments, and has none from before a new count or group length. A player that joins there is listed no older ones elsewhere.
+- In an outage, a relay that was not serving the channel answers 503. It answers 304 to a browser that has seen the gaps, and with one gap on the last steering pathway.
+- Only a relay that saw a source count again can go on with the playlists from before.

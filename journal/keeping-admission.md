@@ -100,3 +100,20 @@ In virtual time, a pair of edges for 74 each admits 79 in all with sources in st
 |---|---|---|
 | TLS | 1,679, 1,940, 1,927 | 1,847, 1,889, 1,901 |
 | QUIC | 978, 1,163, 1,097 | 1,038, 1,059, 1,153 |
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**After admission**
+
+| What changes | What the relay does |
+|---|---|
+| A viewer changes channel | It keeps the viewer's room for up to 10 s. Over a tenth more bitrate is a newcomer's request. |
+| A channel is off the air | Its viewers keep their seats. |
+| It is over the newcomers' limit | It hands library viewers to neighbours that have room. |
+| Bitrates rise far beyond that for 10 s, or fill the network | It dismisses its newest viewers, first on the channels that rose. They move, or get `unavailable`. |
+
+HLS counts by what was sent in the last 12 s. A new player must fit at the channel's best rendition, and none is dismissed.
+
+Under overload, links come first, and current viewers next. Handshakes get a bounded share.

@@ -66,3 +66,7 @@ The manual gives only the outline of these.
 **The admin port**
 
 - `/readyz`: 200 once the relay has caught up with the mesh, or has found no other relay for 3 s (6 s if one hangs). That time starts once a name server has answered for every peer. It fails during a drain.
+
+**Names**
+
+The Go library and the commands treat each address of a name as a relay, whose certificate must have that name. IPv4 and IPv6 addresses are taken to be the same relays. Names are looked up at the start, at least once a minute, and when a relay fails. The last answer is kept while name servers are down.

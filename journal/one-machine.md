@@ -4,7 +4,7 @@
 in place of 1.5 million. That checks routing, splicing and hedging at their real size. It says nothing about crowded relays, ports or real links.
 
 `scenarios/scale/one-machine.yaml` leaves out `public`, so that 80e6d1b reads it too; viewers therefore follow no referrals. Each build ran under its own drill, in turn, on a 32-core
-AMD EPYC virtual machine that ran nothing else. So a difference may also come from the load or the judge. The hits are in [docs/performance.md](../docs/performance.md#60-relays-800-channels).
+AMD EPYC virtual machine that ran nothing else. So a difference may also come from the load or the judge. The hits are in [docs/performance.md](measurements.md#60-relays-800-channels).
 Every run is listed here, in order. None was void, nothing was set aside, P1-P5 held in all, and nobody skipped.
 
 ## Against the last release

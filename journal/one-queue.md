@@ -69,3 +69,11 @@ The turns pace the port, and not the cores. On a relay whose cores are the limit
 - A turn keeps the deadline that it was queued with, even if its group becomes whole or is cut meanwhile.
 - Held ends remain, for c47ae07b's libraries and for slow lines with long budgets. So do those libraries' stated paces.
 - `crowdsOutNext` still skips a second copy for the next group's sake. Deleting it was tried: on a port that movers have filled to 70%, 2 viewers then resumed after 3 s.
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**Deliveries**
+
+Writes wait in one queue, and the earliest deadline goes first. Libraries [keep each group until a fixed age](../docs/playing.md#when-groups-are-handed-over). For those of c47ae07b the relay holds its end for 750 ms instead.

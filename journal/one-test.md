@@ -58,3 +58,27 @@ With 200 movers, a quarter more, the old limit admitted 652 and 709 unharmed (a 
 - **Packets.** A relay has no figure for them. Probes find a limit on packets as a lower rate if the crowd comes over 30 s. If 700 come in 4 s, a machine of 2,000 packets a second collapses, before and after. A set `egress` has no slow start in which to learn it. The brake on drops stays.
 - **A price for movers' handshakes.** It could only refuse viewers for whom spares work. In the runs above no mover without a spare froze, at a tenth of a core's viewers.
 - **Dismissing on the movers' test alone.** A reading that is too low would cost seats, so only growth is still taken back.
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**When a relay is full**
+
+With groups of T seconds, newcomers may fill the least of these shares of the network, and at most 83%. The deadline is 3.9 s, or the budget less 0.1 s.
+
+| The source fails | Share |
+|---|---|
+| Late in a group | (deadline - T - the standby's lead - 0.37) / T |
+| As a group begins | (2.9 - T - the standby's lag) / T, for what is sent after the group's end |
+| Once the standby has ended the group | 2.5 / 2T, unless the standby lags |
+
+So make the earlier encoder the main one, or use groups of 1.5 s. Round trips of 80 ms to viewers cost up to six points. A source that is down counts with its last skew for 15 minutes, or with 500 ms if the relay never saw it. Channels of 64 kbit/s or less count a twentieth more, and may be sent whole.
+
+Movers from a failed relay need only fit with no further fault.
+
+With `egress` set, a relay also keeps room for its fullest neighbour's viewers, at their highest bitrate of the last 15 minutes. So a site of two fills about 37% of each network, and one of three 51%. A gateway keeps room for another's traffic. In a rush, newcomers may wait a few seconds.
+
+**Bandwidth**
+
+Without `egress`, the relay finds the rate by trial. A crowd then takes up to 6 s longer to join, and can overfill a network of 100 Mbit/s or less for 10 to 30 s, until the excess is dismissed.

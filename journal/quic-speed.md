@@ -11,7 +11,7 @@ Those figures took patched builds of both relays and of quic-go.
 `limit-quic` is the roofline: it only seals, sends 45 packets a call, and opens acknowledgements. It takes 1.5 µs a packet, of which 40% is the cipher and 45% the kernel.
 An earlier bare loop did 4,400-5,400 viewers a core, but on another machine, flat out, and to three sockets.
 
-The medians are in [docs/performance.md](../docs/performance.md#fan-out). These are all the runs of 85115216, in turn with ae1f77f5, four at a time on a machine that ran nothing else. The builds differ in much besides the server.
+The medians are in [docs/performance.md](measurements.md#fan-out). These are all the runs of 85115216, in turn with ae1f77f5, four at a time on a machine that ran nothing else. The builds differ in much besides the server.
 
 | Viewers a busy core | ae1f77f5 | Ours | Ratio in each pair |
 |---|---|---|---|

@@ -136,4 +136,4 @@ The host withheld at most 2%. The baseline, 410d6b3, ran during ae1f77f5's turns
 The QUIC server had to serve twice as many as ae1f77f5. By the medians it serves 2.6 times on one channel. On 20 it serves 2.18 times on QUIC and **1.92 on WebTransport**, where ae1f77f5 left some groups unserved in four runs of six.
 `lossy-move` is worse than at 80fb27ac, where one viewer froze in each run and the hit was 823-842.
 
-`one-machine` ran once, at a0d9eab6 alone, with 5% withheld. [The manual](../docs/performance.md#60-relays-800-channels) has it.
+`one-machine` ran once, at a0d9eab6 alone, with 5% withheld. [The manual](measurements.md#60-relays-800-channels) has it.

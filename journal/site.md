@@ -74,3 +74,11 @@ at 9298f4c with and without the fetch in `Hub.Expect`:
 It is kept. At full density the neighbours carry nearly everything already. Six runs on a busy machine ranged from 370 to 1,190 ms and showed nothing.
 
 On that VM `faults/site-moves.yaml`, whose 4,000 viewers know one address, met every target in its one run. The pause's hit was 260 ms, with spares and their alarm.
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**A site**
+
+Relays also hand viewers to their neighbours to balance the load, so an empty relay catches up in about a minute, to within 100 viewers or a tenth. They do so faster when they are overloaded or draining. A viewer that had to leave its site returns within about two minutes.

@@ -95,3 +95,33 @@ A viewer now tells its spare of the new relay, in a question for the clock. It s
 After a fault it sends no such question. `TestASpareRaisesTheAlarmForTheRelayThatItsViewerWasShedTo` holds this.
 
 The 17 who froze at the edge's pause are not explained. The one story that was kept asked its successor 1.1 s after the pause, and alarms are paced over about 0.25 s. Its alarm may have been lost, or have told it to wait.
+
+## The details at 4b03ebaa
+
+The manual gives only the outline of these.
+
+**Successors**
+
+A relay gives each viewer a *successor*: a neighbour with room, where the viewer keeps an idle spare connection. When nobody in the site can hear a relay, the successors tell its viewers and prefetch its popular tracks. The move then takes two round trips. Each relay's viewers are spread evenly over its successors, and keep them through a move that balances load.
+
+A spare connection costs about 20 KB, and one open file on TCP. A relay keeps up to 7,500 per core, or 1,500 on WebTransport, and closes them when it needs the room. After a fault, a large audience takes about 15 s to open new ones.
+
+If the successor is short of files, the Go library uses QUIC for the spare, even with a `tls://` URL. `WatcherConfig.Spare` and `NoSpare` force spare connections on or off.
+
+
+| Its relay | The viewer moves |
+|---|---|
+| Closes the connection | At once |
+| Is crowded, and suddenly loses much of its speed | When the successor says so, about a second into the first slow burst |
+| Goes silent | When the successor says so, after about 0.35 s; or else once its frames stop or a group is overdue |
+| Answers, but sends no group | Within a second after the group was due |
+| Is cut off, starved of CPU, or behind a slow link | When the relay says so |
+| Drains, or is balancing load | Just after the next group |
+
+
+Without a working successor, the viewer tries a nearby relay and then the rest of its list, including other sites. Where a site's relays have 500 viewers or more, those who list other sites in order begin at different relays of them, one more for each 500. Retries back off according to the size of the audience. A viewer retries every 0.5 s in a small one, and slows to every 25 s in one of 25,000. A refusal says when to come back.
+
+A viewer asks at most seven other relays for a channel that is `unavailable`.
+
+
+When most of a site is full or failing, moving would only add load. Relays then tell their viewers to stay, and one refusal counts for the whole site. Viewers keep their connections, so a relay that pauses for under 30 s serves them again without new handshakes.

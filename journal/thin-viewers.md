@@ -5,7 +5,7 @@
 At full size a relay has 25,000 viewers of 5 KB groups, a third on QUIC. There a collection cost about 2.5 CPU-seconds and came every 6 s, and the load's own collections
 coincided with its stalls. The machines carry about 50,000 packets a second, and a dead neighbour brings 2,300 handshakes at once. Thin viewers also cost 6-12% more CPU than in the last release.
 
-`bench/thin` is one such edge at a quarter of the size. Its figures are in [docs/performance.md](../docs/performance.md#capacity).
+`bench/thin` is one such edge at a quarter of the size. Its figures are in [docs/performance.md](measurements.md#capacity).
 
 ## Garbage
 

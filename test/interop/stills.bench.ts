@@ -1,4 +1,4 @@
-// What a low-latency player shows through faults. docs/performance.md has the method.
+// What a low-latency player shows through faults. journal/measurements.md has the method.
 // Run it with: ONLY=PATTERN test/interop/run.sh test/interop/stills.bench.ts
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";

@@ -37,7 +37,7 @@ type Finding struct {
 	Who     string
 	What    string
 	Void    bool // it is about time, and the recorder itself ran late just then
-	Known   bool // it is a late resumption that docs/known-issues.md lists
+	Known   bool // it is a late resumption that journal/known-issues.md lists
 }
 
 // Judge checks a record against every promise.

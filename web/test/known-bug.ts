@@ -4,7 +4,7 @@ import type { TestContext } from "node:test";
 type Body = (t: TestContext) => void | Promise<void>;
 
 /**
- * Marks a test's body as expected to fail, because it shows a bug that docs/known-issues.md lists.
+ * Marks a test's body as expected to fail, because it shows a bug that journal/known-issues.md lists.
  * It must throw an error that matches `reason`. To pass is an error too, unless the bug shows only `sometimes`.
  * With HITLESS_KNOWN_BUGS=show the mark does nothing.
  */

@@ -1,5 +1,5 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug
-// that docs/known-issues.md lists.
+// that journal/known-issues.md lists.
 //
 // A testing.T cannot take back a failure, so the marked test runs in a process
 // of its own, and is skipped if it fails there for the expected reason. With

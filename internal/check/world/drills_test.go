@@ -39,7 +39,7 @@ func (known miss) expectNone(t *testing.T, r *judge.Report) {
 	}
 }
 
-// knownBreaches are in docs/known-issues.md.
+// knownBreaches are in journal/known-issues.md.
 var knownBreaches = map[string]string{
 	"faults/slow-links": `(?s)viewers froze and 0 skipped.*slow links +gray[^\n]*MISSED.*Promises held|over its target.*slow links +gray[^\n]*MISSED.*Promises held`,
 	"lines/early-fault": stockResumesLate, "lines/lossy": stockResumesLate,

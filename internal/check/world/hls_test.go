@@ -12,7 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/check/world"
 )
 
-// harmToHLS bounds what some drills with HLS viewers are known to do. docs/known-issues.md has the causes.
+// harmToHLS bounds what some drills with HLS viewers are known to do. journal/known-issues.md has the causes.
 var harmToHLS = map[string]harm{
 	"outage":                {glitches: 8},
 	"edge-silence-defaults": {breaches{p2: 64, p4: 128}, 24, 110},

@@ -1,0 +1,255 @@
+# Every known issue
+
+[The manual](../docs/known-issues.md) has the short list. These bugs are open, worst first within each part. A named test is expected to fail, and `HITLESS_KNOWN_BUGS=show` shows how. Search [journal/](README.md) for its name to find the details.
+"Not reproduced" means that the bug was seen, but has no test. Not all of those have been tried again.
+
+## Feeds and numbering
+
+| What happens | What to do | Test |
+|---|---|---|
+| A lone source's group that has lost a frame can be delivered as whole: if raw UDP loses a multiple of 16 packets, or the loss is upstream of RTMP, or of an ffmpeg that re-encodes or lacks `hitless mend`. In a pair that happens only if the loss leaves no trace, strikes four groups in a row, or the two have different timestamps. It also does under a take or manual failback. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup`, `TestTheRecipesPublishNoGroupThatLostSixteenPackets` |
+| Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. | Set `encoders: separate`. | None: locked encoders, or a late receiver, give the same input |
+| Between encoders with keyframes of their own, an HLS player that changes relay can get up to 1 s twice. If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | None |
+| If one receiver's loss [hides a step](bugs/loss-at-a-splice-within-a-group-misplaces-a-cue.md) of under a second in the timestamps, sound can be 0.5 s out of step, come twice, or lack a group. | | `TestALossThatHidesASpliceKeepsTheSoundInStep` |
+| An encoder that restarts [within four pictures after the timestamp at which it stopped](bugs/restart-at-the-timestamp-where-it-stopped-is-dark.md), or within 0.5 s and on its old keyframes, passes for late. The channel is then dark for 20 s. | | None: `TestAnEncoderThatResumesWhereItStoppedIsLate` demands that of the same input |
+| A lone stock source's truncated group passes for whole if it declares no `period`, and then crashes or is held up. Without `frames`, so does a group that lacks one frame. | Declare `period` and `frames`. | `TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes`, `TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`, `TestALoneSourcesGroupThatLacksOneFrameIsSkipped` |
+| [AAC with a layout of its own](bugs/aac-with-a-layout-of-its-own-is-dropped.md), such as ffmpeg's `5.1(side)`, is left out with a warning if it has seven channels, or is in ADTS and the receiver missed the feed's start. Where it is carried, only Chromium's and ffmpeg's decoders are known to play it. | Give ffmpeg `-af aformat=channel_layouts=5.1`. | `TestAACWithSevenChannelsIsCarried`, `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` |
+| [Keyframes that move](moved-keyframes.md) can still cost a group: from MP4, at the first move or if one is put off; in a feed with scene cuts, at its first restart of the interval with no cue; or if a source dies within seconds of its partner's start. A failover to another feed just after a move can take 5 s. | Use MPEG-TS or RTMP, and keep the regular keyframes on the clock. | `TestTheFirstOddKeyframeInFragmentsOfAGOPCostsNothing` |
+| If a lone source whose keyframes have moved restarts with all the relays, its numbers can go back. Library viewers then wait for up to 30 s. | | None |
+| Just after keyframes move, a library can hand groups over [up to 0.5 s early](broadcast-check.md#what-it-found), which a player's margin then pays for. | | None: it was seen on real processes |
+| An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |
+| A source other than `hitless publish` that restarts its numbering may be served only after 20 s. If its relays restart too, and it goes back by under 30 s, library viewers wait until it catches up. | Number groups by the clock. | `TestASourceThatRestartsALittleLowerIsServedAtOnce`, `TestALowerNumberAfterASignalIsANewCountIfItIsNewer` |
+| Without `rests`, a stock source's groups that are short on purpose, or fall to one frame, are lost. | Declare `rests`. | `TestTheFirstGroupsThatAreMeantToBeShortAreDelivered`, `TestAFallToOneFrameAGroupLosesNoGroup` |
+| A stock source that sends one group of an unlisted track and disconnects at once can lose it. | List the track in the line-up. | `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce` |
+| With no `period`, single-frame groups whose numbers rise in small steps take 6 s to fail over. | Declare `period`. | `TestSingleFramesWhoseNumbersRiseByAFewFailOver` |
+| At 29.97 fps with `--group 2s`, two receivers can be one number apart until they hear of each other. One then leaves out a number, which may cost a group. | Give `--group 2.002s`. | Not reproduced |
+| An ingest [takes more SRT feeds than its cores can carry](bugs/overloaded-ingest-drops-groups.md), and then drops groups. | Spread feeds over machines with idle cores. | None: `bench/ingest -feeds 200` shows it on four cores |
+
+## Endings, languages and failback
+
+| What happens | What to do | Test |
+|---|---|---|
+| A programme starts at a cut-off relay, and crashes with it. If its numbers began lower, or under two groups higher, a stock viewer that names a start group gets [the earlier programme's `ended`](bugs/earlier-finish-ends-a-programme-that-crashed.md). | Number groups by the clock. | None: its request is that of the earlier one's viewer |
+| If two encoders that share no clock restart within 0.5 s, viewers can get [two groups of the source that is not taken](bugs/taken-source-waits-minutes-to-return.md). | | `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` |
+| After an outage, a web player's picture and sound can [stay at two relays](bugs/players-tracks-stay-at-two-relays.md), which both count it. | | "the player is back at one relay" in `test/interop/page-outage.test.ts` |
+| A taken stock source that returns with other group numbers than its partner's [is not played](bugs/taken-source-waits-minutes-to-return.md). | Stop the partner. | `TestATakenSourceThatReturnsWithAnotherCountIsPlayed` |
+| A take of a source that lags by just under 1 s can leave [just over 3 s between two groups](bugs/four-seeds-of-the-sweep-with-events.md) (P2). | | `TestATakeOfASourceThatLagsByASecondLeavesNoLongWait` |
+| A stock source that changes a track's language before it sends a new catalog is heard in the wrong language meanwhile. | Send the catalog first, or use a new track name. | `TestAStockSourceThatChangesItsLanguageBeforeItsCatalog` |
+| A finished channel is `unavailable`, not `ended`, while a relay listed for its sources is down. Without a line-up, any relay counts. | Bring it back, or take it out of the mesh file. | `TestAChannelEndsWhileARelayIsDead` |
+| The same happens after a source with no fixed name has crashed and returned at another relay. | Give each source a `--source`. | `TestASourceThatIsBackElsewhereUnderANewNameBeforeItIsMissedEndsTheChannel` |
+| If a removed relay is still on the path, and has a source of a listed source's name, that one's [last word can be missed](bugs/old-mesh-file-undoes-a-revocation.md), which holds back `ended`. | Stop a relay that you remove. | `TestARemovedRelayHidesNoLastWordOfAListedSource` |
+| A stock publisher whose relay is cut off serves only that side. | Use a hitless publisher with several relays, or a standby. | `TestAStockSourceLeavesAnIngressThatIsCutOff` |
+| Without a mesh file, a lone source serves only its own side if every relay there started during the partition. | Use a mesh file. | `TestRelaysThatAllStartDuringACutWithNoMeshFileKnowOfIt` |
+| In a handover to an unlisted standby that started beyond a partition, groups of one frame [come up to 1.7 s late](bugs/handover-beyond-a-cut-skips-a-group.md). A group can be skipped if the standby has no catalog or declarations, and its relay has not served the channel for an hour. | List it in the line-up. | `TestSequences/hands-over-to-a-standby-beyond-a-cut` |
+| At full size, 713 viewers once changed source four times with no fault (P5). The likeliest cause is fixed, but that run has not been repeated. | Give ingresses spare CPU. | Not reproduced |
+| On links that lose 0.5% of packets or more, the source can change in mid-group, with no fault or at a failback (P5). Only viewers of early frames see it. | | `TestLostPacketsCutNoGroup` |
+| Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | Not reproduced |
+| With groups of over 7 s, a failover can bring a passing `unavailable`. From 10 s, so can any group. | Use shorter groups. | `TestALongGroupThatAFailoverDelaysBringsNoSignal` |
+
+## Cues, captions and state
+
+| What happens | What to do | Test |
+|---|---|---|
+| A cue that comes just before the first picture after a step of under 12 s [can be out by that step](bugs/cue-at-a-step-lands-on-another-picture.md), if the step is a whole number of pictures, and the cue is no repeat and has a notice that the feed has not lately given. | | `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` |
+| If a source's media has no clock and it returns late, its captions pass for fresh. | Declare a period. | `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` |
+| If a standby words its captions differently, with other timestamps, and sends them seconds late, [a few can come twice](events-by-content.md#what-it-costs). | Give both copies one timestamp. | None: it is like a standby that counts lower |
+| On a full core with 200 channels, `bench/capacity` [breaches P1 and skips groups](link-reads.md#a-full-core). The breaches that were read are of a caption that came under the next number. | | None: the cause is not known |
+| If a source's media has no clock, up to five captions are lost after it reconnects. | Declare a period. | `TestCaptionsGoOnWhenTheirSourceReturns` |
+| Evenly spaced captions that nothing declares are dated an interval too old, so a budget of 1 s gets none. | List them as events, or publish a catalog. | `TestEvenCaptionsCoverNoTimeWithoutACatalog` |
+| If a standby counts its captions lower, one that only it has [can be lost](bugs/captions-of-a-standby-with-its-own-count-are-lost.md) until the two have sent one in common. | Number captions alike at both sources. | None: it arrives as a late copy would |
+| A stock source that changes relay and restarts its numbers within seconds can [lose 10 s of cues](events-by-content.md#results). | Use `hitless publish`. | `TestCuesComeFromAStockSourceThatMovesAndRestartsItsCountTwice` |
+| An event that is waiting for a standby [is lost](bugs/caption-beyond-a-cut-is-overtaken.md) if its edge pauses for the whole budget. | | `TestACaptionComesWithItsPicturesThoughItsEdgeThenPauses` |
+| If a library viewer's events are at another relay than its video, a partition lies between the two, and the events' source stalls, [up to 4 s of them are lost](bugs/captions-stay-at-a-relay-that-the-video-has-left.md). | | None: seen once, before events followed a failover's move |
+| Sound with no period can stop with no signal while the picture flows. | Declare its period. | `TestSoundWithNoPeriodThatStopsBesideItsPictureGetsASignal` |
+| Captions from a source that has no media are `unavailable` after each 6 s of rest, if the video comes from a stock source with no catalog and nobody at that edge watches it. | List the track as events in the line-up. | `TestEventsFromASourceOfTheirOwnMayRest` |
+| A change of teletext that comes just after its group's last picture shows from the next group, up to a second late. | | `TestASubtitleThatComesJustAfterItsGroupsLastPictureIsInThatGroup` |
+| Teletext in [other alphabets than Western ones](bugs/teletext-in-another-alphabet-is-misread.md) is left out with a warning. It is misread if neither its language nor its packets show that. A cue [loses its pre-roll](bugs/cue-loses-its-pre-roll.md), and comes 0.5 s before its picture. | | None: by design |
+| Seen once each under random faults: a standby whose input had a gap over a step sent two cues again, and a restarted receiver's sound was `unavailable` for 50 s. | | Not reproduced |
+
+## Stale groups
+
+| What happens | What to do | Test |
+|---|---|---|
+| A lone source that is late from its first frame, or a stock source that is late when it is first asked for a track, [is served as live](bugs/lag-that-no-frame-shows.md). | Run a standby | `TestALoneSourceThatIsLateFromItsFirstFrameIsNotServedAtOnce`, `TestTheFirstViewerOfASourceWithNoPeriodStartsWell` |
+| A stock source's [opening backlog](bugs/opening-backlog-is-dated-before-its-end.md) passes for live if it comes at under 1.1 times real time, or takes over a minute without a line-up period. With a period and no media time, the limit is 10 s, and it also passes if its first group is served before the period is contradicted. | Use `hitless publish`, or declare media time and a line-up period | `TestABacklogThatOpensAListedTrackIsOld` |
+| If both sources were always late and one restarts on time, [the late one stays the live edge](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md). | Restart the other when `misaligned` shows | `TestASourceThatRestartsOnTimeShowsThatItsPairWasAlwaysLate` |
+| When a source that had become the live edge catches up, [the first group of its burst](bugs/backlog-of-a-forgiven-source-is-replayed.md) is still served. With no clock, several are. | | `TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed` |
+| After the earlier source has gone, a late group can be [0.5 s over the budget](bugs/survivor-loses-groups-within-the-budget.md) if no relay knows of that source. So it can with a budget under a group plus 1 s, unless they have periods and the channel has been watched since both ran. | List both sources in the line-up | `TestAShortBudgetHoldsLongAfterTheEarlierSourceHasGone` |
+| If an unwatched pair's earlier source returns slightly late, its groups are dated up to 0.5 s too young, so a late one, or one on a short budget, can be [that much over the budget](bugs/earlier-source-that-returns-late-hides-its-lead.md). | | `TestAnEarlierSourceThatReturnsJustBehindItsPartnerKeepsItsLead` |
+| If a stock source's timestamps are times of sending, [its lag goes unnoticed](bugs/payloads-that-keep-no-time-darken-video.md). | Set `timestamps=none` and a period | `TestASourceThatMistakesItsTimesOfSendingForCaptureIsSeenToBeLate` |
+| With no period, a leap in the timestamps of a group that also stalled [hides that much lag](bugs/leap-hides-an-undeclared-sources-lateness.md). | | `TestALeapInTheTimestampsDoesNotHideAStallInItsGroup` |
+
+## Sources that are not served
+
+| What happens | What to do | Test |
+|---|---|---|
+| A first standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
+| A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
+| Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
+| While its partner is missing, a source's groups are [dropped once they are 1.5 s late](bugs/survivor-loses-groups-within-the-budget.md), unless they have periods and the channel has been watched since both ran. | Raise the budget | `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` |
+| An HLS feed that ffmpeg reads without `-re` [is `unavailable` for 20 s](bugs/hls-feed-without-re-misses-the-budget.md) after its start or a stall. If a segment holds several groups, most are lost for as long as it runs. | Add `-re` | `TestAFeedOfSegmentsMeetsTheDefaultBudget` |
+| A viewer whose budget is shorter than others' [gets nothing from a standby that lags too far for it](bugs/short-budget-among-longer-ones-stays-dark.md). | Allow for the skew in its budget | `TestAShortBudgetAmongLongerOnesIsServedAsSoonAsMainIsBack` |
+| With no period, a source whose [timestamps run evenly slow](bugs/payloads-that-keep-no-time-darken-video.md) is `unavailable`. One whose timestamps run fast can be dark for over a minute each time it connects. | Correct the timescale, or declare a period | `TestASourceWithTheWrongTimescalePlays` |
+| A source of whole groups with no period [loses its first](bugs/source-of-whole-groups-loses-its-first.md) if it answers no pings. | List the track in its catalog | `TestAHealthySourceOfWholeGroupsIsServedFromItsFirst` |
+| Over a round trip of about 1 s, the first viewer of an unlisted track with no period [starts a group late](bugs/first-viewer-of-a-source-with-no-period.md). | List the track, or declare a period | `TestTheFirstViewerOfASourceWithNoPeriodStartsWell` |
+
+## Access and operation
+
+| What happens | What to do | Test |
+|---|---|---|
+| A relay that is [restored with old files](bugs/old-mesh-file-undoes-a-revocation.md) accepts retired keys and revoked tokens while it is cut off. A removed relay's take that it obeyed can spread once it has today's files. | Give it today's files, and take again. | None |
+| At a start or SIGHUP, a relay [loads a half-copied mesh file](bugs/half-a-mesh-file-is-obeyed.md). Any reload takes a half that lacks only minor settings, or a PEM file cut between two blocks. | Keep the first and last lines that `hitless init` writes, and rename files into place. | `TestARelayDoesNotStartWithHalfAFileThatPromisesNoEndMarker` |
+| An HLS client can keep others out, by [fetching segments in a loop](bugs/one-hls-client-takes-all-the-room.md) (P2) or [reconnecting for the index](bugs/index-requests-keep-players-out.md). It arrives as a crowd behind a balancer does. On many connections, a loop can fill the network and cost other viewers groups. | Let only a cache reach `/hls/`. | `TestASegmentThatIsFetchedInALoopTakesLittleRoom`, `TestAClientThatReconnectsForTheIndexIsNoCrowd` |
+| Clients can keep newcomers out by [subscribing repeatedly and reading nothing](bugs/session-that-reads-nothing-takes-every-seat.md). | Limit tokens' `seats`. | `TestSessionsThatKeepComingAndReadNothingKeepNobodyOut` |
+| Over about 5,000 forged first packets a second per core [keep newcomers on QUIC out](quic-gate.md#what-stays-open). | Let clients fall back to TCP. | `TestForgedAddressesCannotKeepOthersOut` |
+| A flood of authorized HLS clients can get [a cache's new connection closed](bugs/a-flood-closes-a-caches-connection.md). | | `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame` |
+| SRT stream ids and plain RTMP carry a token or stream key in the clear. | Use RTMPS, or a stream key with an SRT passphrase. | None: those protocols do so |
+| Forged packets with a live QUIC connection ID each cost a decryption (under 1 µs), at any rate. | | `TestABurstOfForgedPacketsIsNotAllDecrypted` |
+| Two running relays with one name, key and listening address give out each other's QUIC reset tokens. | Give each relay its own name. | `TestATwinOnAnotherMachineGivesOutNoResetToken` |
+| A relay once exited with 1 as it started, and its log was not kept. | | Not reproduced in 500 starts |
+
+## Crowds
+
+| What happens | What to do | Test |
+|---|---|---|
+| A stock viewer on TCP that loses packets just as a group's budget runs out can be [disconnected](bugs/slow-host-gives-stock-viewers-stale-groups.md). If it has several tracks, and that is its first loss for a group's time, it can instead get the group up to a round trip over its budget (P3). One was once 0.9 s over, on a host that had lost two thirds of its speed. The likely cause of that is fixed. | | `TestALossAtTheEndOfItsBudgetGivesAStockViewerNoStaleGroup` and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, on some seeds |
+| A relay that is dropping packets can put a group [up to 1.3 s over its budget](bugs/slow-host-gives-stock-viewers-stale-groups.md) on a library's TCP connection. The library drops it, but a drill's judge counts a breach of P3. | | `TestARelayThatDropsPacketsPutsNoStaleGroupOnALibrarysWire` |
+| Without `egress`, a crowd that comes within 2 s can [overfill a network of 100 Mbit/s or less](bugs/small-port-is-overfilled.md). So can a slower crowd, on 20 to 30 Mbit/s behind a token bucket. Most viewers then lose groups for 10 to 30 s, until the relay [has dismissed the excess](bugs/overfilled-port-never-recovers.md), and a few for longer. | Set `egress`. | `TestASuddenCrowdDoesNotOverfillASmallPort`, `TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` |
+| Without `egress`, a network of 15 Mbit/s that fills slowly is taken for about 25. | Set `egress`. | `TestAPortOfFifteenMegabitsIsBelieved` |
+| A bitrate that rises above any of the last 15 minutes can [use up the room that a site keeps for a dead relay's viewers](bugs/a-waiting-crowd-takes-the-whole-reserve.md). After such a rise of 70% in a full pair, a third of the viewers stay dark when one edge dies (P2). | Size for the peak bitrate. | `TestARisenBitrateLeavesRoomForANeighboursViewers` |
+| Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
+| A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
+| [Full size](measurements.md#full-size) is not met. At 25,000 viewers per relay, faults [freeze tens to hundreds](bugs/dense-site-freezes-when-a-relay-fails.md), and one relay can freeze over 1,000. Some skip, or resume late (P2), as 123 did when a transit relay crashed. 876 froze when 400 sources died. This was last measured before the present limits on admission. | Size below the [table](../docs/performance.md#sizing). | Not reproduced: it needs many machines |
+| When a whole dense site is lost, a few in a hundred of its viewers [freeze or resume late](bugs/a-lost-sites-crowd-resumes-late.md) (P2). | List several relays of other sites. | `TestASiteThatIsCutOffMovesToTheOthers` |
+| In a full site, over 1,000 newcomers a second per relay can [make viewers skip](bugs/a-flood-of-newcomers-harms-a-weak-relay.md) on a slow machine, and can stop it altogether. | Limit the rate of new connections in front of the site. | `TestTwiceWhatFitsDoesNotDarkenASite` |
+| Refusing a browser or a stock client [costs a whole handshake](bugs/refused-newcomers-make-admitted-viewers-skip.md). On QUIC, 2,000 of them per core make some current viewers freeze or skip, and 6,000 do that to most. | Steer them away from full relays. | `TestAFullRelayPacesItsRefusalsOfOtherClients` |
+| A crowded relay that loses half of its speed [makes some viewers freeze, skip or resume late](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md) (P2) before it can hand them over. | Use cores that are not shared. | `TestARelayWhoseHostSlowsDownHarmsNobody`, `TestARelayWhoseHostSuddenlyHalvesItHarmsNobody` |
+| Viewers with no spare connection [skip or resume late](bugs/crowded-relays-pause-breaks-the-three-seconds.md) (P2) if over 500 per core move at once, or 200 on QUIC. Nothing limits how many such viewers a relay admits. A viewer has no spare for 2 to 10 s after a move, and for up to 35 s after the other relay of a pair returns. | Leave spares on, and wait a minute between restarts in a site. | `TestACrowdWithoutSparesMovesInTime` |
+| When half of a site pauses, viewers freeze, skip or resume late (P2), and the healthy relays' own [can be among them](bugs/survivors-of-half-a-site-take-too-many-movers.md). Meanwhile a newcomer can [get a seat that a mover is refused](bugs/half-full-edge-refuses-movers-who-fit.md). | | `TestACrowdWithoutSparesMovesInTime`, `TestHalfASitesPauseLeavesTheOtherHalfPlaying`, `TestRecoveryFromOverload` |
+| When all of a small site paused, about 20 of 3,600 viewers [stayed out for over 30 s](recovery.md). One cause is fixed. | | Not reproduced |
+| A stock viewer [cannot leave a relay](bugs/a-stock-viewer-stays-at-a-relay-that-is-cut-off.md) that is starved or cut off. | Have the player reconnect to another relay on `unavailable`. | `TestAStockViewerOutlastsItsRelaysBeingCutOff` |
+| A stock viewer whose relay restarts or pauses [comes back as a newcomer](bugs/viewers-who-left-during-a-pause-keep-their-seats.md). A site at its limit can refuse it until others leave. After a pause, seats of QUIC viewers who have gone can also keep it out for about 14 s. | Keep a site a tenth below its limit. | `TestAFullSiteTakesItsStockViewersBack` |
+| With ports 70% full and lossy lines, a few viewers [skip or resume late](bugs/full-ports-on-lossy-lines-skip.md) (P2) when a source or a relay fails. | | `TestAPauseInASiteOfThreeFillsTheOtherPorts` |
+| Without `egress`, and with viewers of 5 Mbit/s on mixed lines, a few freeze, skip or resume late when a source or an edge fails, even at 40% of the network's rate. | Set `egress`, which lessens it. | `TestNobodyFreezesAtABusySite` |
+| An edge that movers or a risen bitrate have filled above 62% can make viewers [skip a group or resume 0.2 s late](bugs/a-full-edge-is-late-with-its-second-copies.md) (P2) if a source then fails at a group's last frame. | | `TestAnEdgeThatMoversHaveFilledOutlastsAFaultAtTheLastFrame` |
+| Without `egress`, an edge can [fill before it has found its network's rate](bugs/a-full-edge-is-late-with-its-second-copies.md), and so before it allows for skew. So can any edge that has served a channel for 15 minutes without seeing its second source. A failover with 450 ms of skew then makes up to a third skip or resume late (P2). | Set `egress`, and [size for the skew](../docs/performance.md#sizing). | `TestAFullEdgeOutlastsEveryFaultOfASource` |
+| A viewer with a budget under 2.8 s can [skip a group](bugs/a-full-edge-is-late-with-its-second-copies.md) at a failover. | Use the default budget. | `TestAFullEdgeHarmsNobodyWhomItHasAdmitted` |
+| At a full edge, a low-latency viewer's second copy [goes last](low-latency.md#second-copies), so it can freeze or skip at a failover. | | Not reproduced |
+| A standby that leads [sets the pace of stock players](bugs/leading-standby-sets-the-pace-at-a-busy-edge.md). After a failback they have that much less margin, and can freeze at the next fault. | Align the sources. | None: the lost margin was seen on real processes |
+| When a full site refuses thousands of movers at each relay, they [ask again only after up to 7 s](bugs/refused-movers-ask-again-late.md) (P2, P4). Slow hosts can leave a site that full. | | `TestAMoverWhomAFullSiteRefusesAsksAgainInTime` |
+| A crowd of browsers, or a dense one, can take 30 s to [return to a restarted relay](bugs/crowd-is-slow-to-find-a-relay-that-returns.md) (P4). | | `TestACrowdOfBrowsersFindsARelayThatWakes` |
+| A relay that is out of files [drops stock viewers' handshakes](bugs/stock-viewers-are-cut-off-without-a-refusal.md) without saying `overloaded` (P4). | Raise the limit on open files. | `TestARelayThatIsOutOfFilesTellsEveryStockViewerSo` |
+| Aligned channels of 32 kbit/s or less (2 kbit/s with `egress`) [can use only 45% of the bandwidth](bugs/small-groups-fill-half-a-port.md), so a dead neighbour's viewers can be refused. | Set `egress`. | `TestARelayWithoutEgressHasRoomForItsTwinsViewersOfGroupsOfAFewPackets` |
+| Without `egress`, a slow line that a relay's whole audience shares can be [taken for its network](bugs/slow-lines-are-taken-for-a-full-port.md) while that audience stays, and afterwards until a viewer comes from another network. Newcomers on other lines are then refused for a time, if the audience just fits its line, or if they share its /24 or a balancer's address. Viewers are also [dismissed](bugs/overfilled-port-never-recovers.md) if the network is too slow for them all from when they join, though it recovers later. | Set `egress`. | `TestALineThatAnAudienceSharedKeepsNoLaterCrowdOfItsNetworkOut`, `TestASharedLineWhoseBytesAreCountedHarmsNobodyElse` |
+| When hundreds of sources reconnect to one relay beyond a partition, its viewers [resume late](bugs/a-crash-sends-every-source-to-its-other-relays-at-once.md), by about 1 s per 1,000 sources. | | `TestThousandsOfSourcesLookBeyondADoubtfulCutInTime` |
+| 4 viewers froze in the drill `scale/one-machine` when their site was cut off, and one in `scale/region-tiny`, just after a drain. | | Not reproduced |
+| On real machines, a drain's [worst hit reached 495 ms](successors.md), against a target of 250. Some movers waited 0.55 s at their successor, and 17 froze at an edge's pause. | | Not reproduced |
+| When sources stalled, 12 of 124 library viewers [changed relay needlessly](recorded-check.md). | | Not reproduced |
+| Each seen once: 50 viewers [resumed just after 3 s](independent-check.md#successors-takes-and-previews) when their successor and then their relay failed, and [2 of 200](recorded-check.md) when a port fell to 60% of their need. 3 froze behind [a starved gateway](second-copies.md). In one seed of `successors/real-bitrate`, 1% of groups [came up to 0.5 s late](world.md) with no fault. | | Not reproduced |
+
+## Viewers and their lines
+
+Speeds are in multiples of the channel's bitrate.
+
+| What happens | What to do | Test |
+|---|---|---|
+| When a relay's network suddenly congests, a stock viewer on QUIC can get a group [a round trip over the budget](bugs/dropping-port-delivers-old-groups.md). | | `TestAQueueThatFormsBehindTheFramesMakesNoFinLate` |
+| If a stock viewer's TCP line slows just at a failover, the group can be [over the budget](bugs/unconfirmed-second-copy-is-over-the-budget.md). | | `TestAStockViewerWhoseLineCollapsesInAFailoverGetsNoOldGroup` |
+| A viewer that shares a line of 3× with a download on BBR [loses some groups](bugs/quic-viewer-goes-dark-beside-a-download.md). With a queue of about two round trips it loses most, on QUIC and TCP alike. | Use a lower rendition. | `TestGroupsKeepTimeBesideADownloadThatHeedsNoLoss` |
+| A stock viewer [gets no group](bugs/line-that-is-just-too-slow-brings-nothing.md) on a line under 1.1×, or with a budget of 2.6 s and a round trip of 300 ms or more. | Use a lower rendition, the default budget, or a library. | `TestAShortBudgetOnALongLineBringsMostGroups` |
+| On a long or tight line, two packets lost in turn at a group's end can [cost a stock viewer on TCP the group](bugs/one-lost-packet-costs-a-stock-viewer-a-group.md), or its connection. That is about one group in 2,500 at 1.6×, 200 ms and 0.1% loss. | Use a library. | `TestALostPacketCostsAStockViewerNoLaterGroup` and `TestLossAloneCostsNoGroupOnTheWorstLineOfTheTargets`, on about one seed in 40 |
+| On a line of 4× or less, a stock viewer's failover can [take 3 to 4 s](bugs/stock-viewer-on-a-slow-line-resumes-late.md), and freezes it. | Use a library. | `TestAStockViewerOnASlowLineResumesWithinThreeSecondsAndDoesNotFreeze`, `TestALossThatDoublesTheLinesTimeDoesNotBreakThePromiseToResume` |
+| On a line of 1.3×, a stock viewer on TCP [skips a group](bugs/stock-joiner-on-a-tight-line-skips.md) now and then, when the kernel's BBR pauses. | Use a library. | None: the virtual network has no such pause |
+| On a line of 1.3×, a library viewer's failover can [skip a group and take nearly 4 s](bugs/second-copy-just-misses-on-a-tight-line.md). | | `TestASecondCopyThatJustMissesDoesNotBreakThePromiseToResume` |
+| On a line of 3× at a busy relay, a library viewer of several tracks [can skip just after joining](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md). | | Not reproduced |
+| On a line of 4× with 80 ms RTT and 1% loss, stream delivery [has been seen to skip](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md) if the relay or source goes silent late in a group. Some [froze at a move](bugs/viewer-skips-at-a-move-on-a-lossy-line.md) even on 10×. | | Not reproduced |
+| At low latency, the bridge [does not cover a source that dies within about 0.3 s of a failback](bugs/bridge-is-late-after-a-failback.md). With no bridge, any failover [can freeze](../docs/player.md#low-latency). | | "the bridge covers a source that fails at once after a failback" |
+| If its rendition dies, and is the lowest or has no sound beside it, the web player [freezes for 2 to 6 s](bugs/player-freezes-when-its-rendition-dies.md). | Run a standby. | "leave a rendition that dies in time, with no sound" |
+| Browsers [lose groups numbered from 2^53](bugs/browsers-cannot-read-negative-timestamps.md), and stock players lose those with negative timestamps. | Use `hitless publish`, which sends neither. | "whose group numbers are over 2^53" |
+| If a stock viewer's line collapses, a group is reset part-way, or arrives over the budget. | Use a library, or show a group only once it has finished. | `TestAStockViewerWhoseLineCollapsesGetsOnlyWholeFreshGroups` (the reset) |
+| On QUIC, a stock application that reads late [gets stale groups](bugs/lagging-stock-application-on-quic-reads-old-groups.md). | Check ages in the application. | `TestAnApplicationThatLagsReadsNoGroupAfterItsDeadline` |
+| On WebTransport, Firefox 157 [shows no code](bugs/firefox-shows-no-code-for-a-reset.md) for a refusal. | Read the notices. | None: the fault is Firefox's |
+| On a 300 kbit/s line that queues three packets, a QUIC viewer of 64 kbit/s once skipped a group. Its first three groups still come 0.3 to 0.7 s late. | Use TCP there. | Not reproduced (the skip) |
+| After a skipped group, the stock player's sound can [stay a second or two out of step](bugs/stock-players-sound-is-out-of-step-after-a-skip.md). | Reload the page. | "moq-watch keeps its sound in step after a skipped group" |
+| If a crashed relay's reset is lost, a stock viewer on TCP [learns of the crash only from its own keep-alive](bugs/stock-viewer-learns-of-a-crash-late.md), after 15 s with Go's defaults. | Give the relay [a transmit queue](../docs/deployment.md#kernel-settings) that holds every close, and reconnect when groups stop. | None: only the client can act |
+| If all of a viewer's listed relays fail and one returns, a viewer from a crowd of thousands can take [a minute or more to find it](bugs/long-list-of-silent-relays-is-searched-late.md#crowds) (P2). With no crowd, about one such outage in 500 takes 3 to 7 s. | | `TestACrowdFindsTheFirstOfManySilentRelaysToWakeWithinThreeSeconds`, for a crowd |
+| Behind a NAT that [forgets a flow](bugs/a-forgetful-nat-loses-the-spare.md) in under 8 s, a move from a silent relay takes about 0.4 s longer. From 2,000 viewers a relay that limit rises, to 25 s at 6,250. | | `TestAViewerBehindAForgetfulNATMovesAsFastAsAnother` |
+| On busy cores, a viewer with a budget of 3 s can [skip a group and resume after up to 3.5 s](bugs/judge-accepts-a-late-resumption.md) (P2) when a source that leads by 400 ms stalls. | Use the default budget. | Any run of `test/promises`, now and then |
+| When a second fault follows within a second, a viewer can [resume over 3 s after the first](bugs/judge-accepts-a-late-resumption.md) (P2). | | `TestSequences/second-fault`, `TestPromises/three-at-once`, now and then |
+| [Seen once each under random faults](recorded-check.md#twenty-seeds-on-7eec8a9d): resumptions up to 1.3 s late, an edge that stayed on a standby, and a route that outlived its source by over 10 s. | | Not reproduced |
+| With a line-up too, single frames of sound once came 1.4 s late as viewers moved to a standby beyond a cut. | | `TestSequences/hands-over-to-a-listed-standby-beyond-a-cut`, now and then |
+
+## Slow links
+
+| What happens | What to do | Test |
+|---|---|---|
+| On a link of under 1.5×, a failover can [take over 3 s and skip three groups](bugs/failover-on-a-narrow-link-resumes-late.md). A source that sends whole groups at once needs 2×. At those limits, about [one simulated run in 3,000](narrow-kinds.md#a-later-sorting) resumes late. | Give links 2.5× | `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` |
+| On a lone source's uplink of 1.5×, a partition makes the far side [resume after 3 to 5 s](bugs/publisher-fills-its-uplink-with-its-own-copies.md), and only one side is served. | Widen the uplink, or run a standby | `TestNoSingleFaultOnANarrowUplinkBreaksAPromise` |
+| On a link of 1.33×, a viewer with a budget of 3 s [skipped one more group](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md) after a lone source's stall, at 2 phases of 8. | Use the default budget | Not reproduced |
+| If a link of a lone source's ingress falls under 1×, and its uplink has no room for a second copy, the source [stays for the sake of that relay's other viewers](bugs/source-stays-behind-a-slow-link.md). Those behind the link get `unavailable`. | Run a standby elsewhere | None: `TestThatCopyCostsANarrowLineNothing` demands that it stays |
+| If an edge's only link stays under 1×, [a joiner's second track can take 19 s to start](bugs/overfull-link-changes-source-or-wastes-room.md), and the source can change once a minute. | Add a link | `TestAJoinersSecondTrackStartsOnAnOverfullLink` |
+| An edge's link that falls to 0.4× late in a group can [freeze its viewers briefly](bugs/slow-link-that-drops-packets.md). | | `TestDrills/faults-slow-links-0` |
+| [Overlapping faults](bugs/two-overlaps-resume-just-late.md) can resume just after 3 s: a cut behind a slowed link, a standby dying as a group goes missing, or a new source and its link slowing together. | | `TestASilentCutAfterACutGroupOnASlowedLinkIsMendedInTime`, `TestFaultsThatLeaveNoTimeToSpareBreakNoPromise` |
+| [Four faults at once, on a starved edge,](bugs/four-seeds-of-the-sweep-with-events.md) can make viewers of sources with no clock resume late (P2). | | `TestFourFaultsAtOnceOnSourcesWithNoClockAreMendedInTime` |
+| Two edges behind a link of under 2× can [take a source each](bugs/two-edges-fill-a-link-with-two-sources.md), and skip groups. | Give links 2.5× | `TestTwoEdgesBehindANarrowLinkDoNotFillItWithTwoSources` |
+| If the channel's own count is held up for 1.5 s as an edge gets its first newcomer, that edge [stays on a misaligned source](bugs/cold-edge-starts-on-a-stray-count.md). Viewers who move to or from it get `renumbered` or `unavailable`. | Restart that source when `misaligned` shows | `TestANewcomerDoesNotLeaveItsEdgeOnAStrayCount` |
+| If the cached groups take over 1 s to arrive, a relay's first viewer [starts behind live](bugs/first-viewer-starts-behind-on-a-slow-backlog.md). | | `TestATracksFirstViewerStartsAtTheEndOfASlowBacklog`, `TestAFirstViewerBehindASlowLinkGetsItsFirstGroupWhateverTheJitter` |
+| An edge that wakes just as its only ingress pauses [sends over 150 requests in a second](bugs/two-rare-seeds-of-overlapping-faults.md). | | `TestAnEdgeThatWakesLaterAsksLittleToo` |
+| Seen once each [on an overloaded machine](bugs/track-stops-on-an-overloaded-machine.md): a signal 0.3 s late, a join 0.14 s late, a starved stock viewer's last group cut short, and a muted track that never returned. | | Not reproduced |
+| If an only gateway is starved, viewers [move in vain](long-shots.md) to neighbours behind it. With most of its links slow, a few once froze in simulation. | | None: `faults/starved-gateway.yaml` showed the moves. The freezes are not reproduced. |
+| [Seen once each in older builds](seen-once.md): 12 groups of sound skipped at a switch, groups out of order on WebTransport, a restarted relay that kept losing its links, and every channel stopping at an ingress. | | Not reproduced |
+
+## HLS
+
+| What happens | What to do | Test |
+|---|---|---|
+| With their default timeouts, players [freeze for up to 10 s](hls-viewers.md#what-it-found) when their relay goes silent (P2, P4), and Shaka can stop. | [Use the presets](../docs/hls.md#when-the-players-relay-goes), or put a cache in front. | `TestDrillsWithHLSViewers/edge-silence-defaults` |
+| A player of parts that changes relay within a group can [join two sources' copies](bugs/parts-of-two-copies.md) (P1). | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
+| At a busy edge, players of parts [can freeze for 0.2 s](hls-parts.md#the-drills-viewers), most often Shaka. | Use the presets, or a cache. | `TestNoPlayerOfPartsFreezesAtABusyEdge` |
+| When its relay crashes, Shaka with its defaults [now and then freezes for a moment](hls-viewers.md#what-it-found). | [Have it start further back](../docs/hls.md#when-the-players-relay-goes). | `TestNoShakaFreezesAtItsRelaysCrash` |
+| Shaka [stays at a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) (P2, P4). | Put a cache in front. | `TestDrillsWithHLSViewers/edge-cut-off` |
+| After an outage hls.js can freeze once more, for up to 1 s. | | `TestDrillsWithHLSViewers/outage` |
+| With its defaults, Shaka [stops for good](bugs/shaka-stops-at-a-long-outage.md) at an outage of over 900 groups, or 30 minutes of usual ones. | Set its [`failureCallback`](../docs/hls.md#what-a-player-gets). | `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` |
+| Shaka that [joins a few groups into an outage](bugs/shaka-that-joins-in-an-outage-never-starts.md) fails to load, with error 1001. | Load it again until that succeeds. | "Shaka that joins in an outage plays after it" |
+| Without steering or a balancer, hls.js [stops when its relay dies](bugs/hls-js-gives-up-at-a-refused-connection.md), since it does not retry a refused connection. | Set `public-address`, or put a cache in front. | "hls.js with no steering plays on when its relay restarts" |
+| In an outage, a relay that was not serving the channel [answers 503](bugs/steered-hls-js-stops-at-an-outage.md), and a player that is kept there gives up. Steered players are spared, and so are browsers with no cache in front that have seen a gap. | Keep a player on one relay, or use steering. | `TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage` |
+| If a source other than `hitless publish` restarts its numbering, or a channel's first source takes over from [a slate](../docs/slate.md) with other numbers, the playlist ends at a relay that missed that. | Reload the index. | `TestAPlayerGoesOnAtARelayThatMissedANewCount` |
+| After a failover to a standby with another codec of sound, players [get silence](bugs/hls-js-stops-at-a-new-sound-codec.md) until the failback. They get gaps if their sound is AC-3 or there is no picture. AC-3 also gets 404 at a relay that has seen only a standby without it. | Name the codec in the line-up. Reload the index. | `TestAStandbysSoundThatSilenceCannotReplaceIsGapsUntilTheFailback` |
+| A relay that starts [serves an ended playlist's URL as live](bugs/ended-playlist-is-live-at-a-relay-that-starts.md), once the channel is back. | | `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` |
+| A relay that is cut off just after a channel ends refuses the index. But for two target durations it [gives that end](bugs/cut-off-edge-repeats-ended.md) to a new player that has the index from elsewhere, though the channel may be back. | Reload the index. | None: it arrives as a reload does, which is owed the end |
+| A relay that starts serving a channel [lacks recent groups](bugs/starting-relay-lacks-the-other-sources-past.md) that only the other source has. | | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
+| For 12 s after a track's first moq-lite viewer came or its ingress restarted, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). A player that moves there gets 404 for them: hls.js skips, and Shaka can stop. After a crash, Shaka can skip a group at a neighbour that lacked the channel (P2). | Leave 15 s between restarts. | `TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted`, `TestNoShakaSkipsAtANeighbourThatLackedItsChannel` |
+| If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
+| Playlists bend four rules: an update can be 4 s late, a new size or codec has no discontinuity, a segment can exceed the target duration if it has no declared period or a keyframe came late, and the first playlist can have under six segments. On the later steering pathways, which native players are not given, they also stand still in an outage. Apple's players are untested. | | `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity`, `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` |
+
+## Sources with no clock
+
+Only `timing: guess` or `--dev` lets these in. [Timing](../docs/timing.md) explains what to declare.
+
+| What happens | What to do | Test |
+|---|---|---|
+| Stale sound is served if it is [truncated and late](bugs/sound-that-is-cut-and-late-passes-for-a-mute.md), [behind a video backlog](bugs/backlog-of-sound-passes-for-live-after-the-videos.md) or [on a lagging standby](bugs/uneven-sound-hides-that-a-standby-trails.md). | Declare a clock | `TestSoundThatIsCutAndFallsBehindWithItsVideoIsOld`, `TestTheBacklogOfSoundWithoutTimestampsIsOldThoughTheVideosCameFirst`, `TestSoundOfAStandbyThatFallsALittleBehindKeepsItsAge` |
+| A late source's [uneven groups](bugs/uneven-groups-without-timestamps-hide-lateness.md), [whole groups](bugs/whole-groups-without-timestamps-teach-no-pace.md) or [segments](bugs/segments-without-timestamps-never-play.md) are served stale. Segments can be lost too. | Declare a clock | `TestALateSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge`, `TestASlowSourceWithoutTimestampsWhoseGroupsGetShorterKeepsItsAge`, `TestASourceThatIsLessThanAGroupLateKeepsItsAgeAtASceneCut`, `TestALateSourceOfWholeGroupsKeepsItsAgeAfterAnUnevenStart`, `TestSegmentsWithoutTimestampsKeepTheirAgeWhenTheirSourceFallsBehind`, `TestSegmentsOfSeveralGroupsWithoutTimestampsPlay` |
+| Lag goes unnoticed in [single frames other than video](bugs/late-single-frames-pass-for-a-rest.md), in [a source's first 2 s](bugs/late-source-without-timestamps-is-served-over-the-budget.md), and in [a stalled source's last picture](bugs/stalled-source-opens-with-an-old-group.md). | Declare a clock | `TestLateSingleFramesOfSoundWithNoClockKeepTheirAge`, `TestAStalledSourcesLastSinglePictureIsNotServedAsFresh` |
+| Groups are lost for up to 20 s after [still video](bugs/groups-after-a-rest-are-lost.md), [an opening backlog](bugs/opening-backlog-is-dated-before-its-end.md) or [a backlog of whole groups](bugs/backlog-of-whole-groups-is-dated-a-group-too-young.md). | Declare a clock | `TestAnUndeclaredScreenGoesOnAfterALongStill`, `TestABacklogOfSinglePicturesWithoutTimestampsIsOld`, `TestASourceWithoutTimestampsPlaysAfterAnOpeningBacklogAtFourTimesItsPace`, `TestSourcesAreDatedRightWhateverTheirFramesAndTimestamps` |
+| Groups are dated too old, and can be lost, after [an early stall](bugs/backlog-teaches-a-young-track-its-pace.md), [a stalled start](bugs/backlog-after-a-stalled-opening-teaches-a-short-period.md), [a reconnect](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md) or [a held-up partner's crash](bugs/track-stops-on-an-overloaded-machine.md). | Declare a clock | `TestASourceWhoseFirstGroupsAreAllHurriedIsLive`, `TestLiveGroupsAreOnTimeAfterTheBacklogOfAStalledOpening`, `TestTrueTimestampsGiveTrueAgesWithAStallAndAReconnect`, `TestASurvivorIsServedAfterItsPartnerWasHeldUpAndCrashed` |
+| If its sender is held up in its first seconds, a lone source can be [dated too old](bugs/track-stops-on-an-overloaded-machine.md): a budget of 3 s skips groups, or a late source stays dark beyond its 20 s. | Declare a clock | `test/promises`, only on an overloaded machine |
+| Single-frame groups are lost when they [slow down](bugs/single-frames-that-lower-their-rate-go-dark.md) or [reconnect](bugs/single-frames-are-dark-after-a-reconnect.md), two-frame groups when they reconnect often, and a standby's when they [get longer](bugs/standby-goes-dark-when-groups-change-length.md). | Declare a clock | `TestSingleFramesThatLowerTheirRateAreDelivered`, `TestSingleFramesThatHaveOnlyComeAsABacklogAreNotLateWhenTheyReturn`, `TestASourceWithNoClockPlaysAtOnceAfterManyReconnects`, `TestAStandbyWhoseGroupsGetLongerWithNoMoreFramesPlaysOn` |
+| A source once [stayed dark](bugs/clockless-source-stays-dark-after-its-ingress-paused.md) for 7 s or more after its ingress had paused for 14 s. | Declare a clock | Not reproduced in 184 runs of `TestSequences/ends-as-an-ingress-pauses` |
+
+## The project's own checks
+
+| What happens | What to do | Test |
+|---|---|---|
+| `test/promises` skips a run whose breaches lie near three hiccups of its own timers. `hls-steering.test.ts` skips an interruption on a starved host. | Run them on an idle machine. | None |
+| Tests in real time can fail on a shared host. `TestFloodOfRequestsFromACacheIsServed` once missed its 30 s, and a stall in the relay is not ruled out. | Give them idle cores. | Not reproduced |
+| Five drills keep the promises but miss a target: `last-resort`, `narrow-link`, `tight-links`, `viewers` and `successors/pair`. `starved-edge`, `starved-failover` and `real-bitrate` may. | | `TestDrills` |
+| The published runs of the region and of full size gave relays 1 Gbit/s, while the judge allowed for 750 Mbit/s, and have not been repeated. Full size used the fastest 60 of 86 machines. | | None |
+| CI runs only some of the faults on real processes. A plain `go test` also skips the floods, the Rust client without `moq`, and cases that need idle cores. | See test/promises/README.md. | None |
+| The drill's judge lets a third change of source by, owes nothing to a line that is slower than the bitrate, and forgives a stock viewer a whole burst when its relay dies. The simulator's demands no taken source during a slow link, a starved relay or a drain. | | None |
+| The simulator makes takes that the command refuses, of a source over 1 s behind. Viewers then wait over 3 s, so about one seed in 2,500 of `-takes` fails. | | None |
+| The simulator's judge [leaves the events' bytes out](bugs/four-seeds-of-the-sweep-with-events.md) of a narrow link's load, so it can demand too many groups of a very thin channel. | | `TestALinkThatIsJustTooSlowCarriesMostGroupsBesideEvents` |
+| The recorded check is outside the tree, is looser than P2 after a heal, and had six rules changed after failing runs. It has no loss on TCP, no Firefox, and at most 740 viewers. | | None |
+| A drill's one forwarder carries under 900 Mbit/s, so `full-ports.yaml` skips groups on one machine. | Use several machines. | None |
+| On a narrow uplink in a partition, a source shows as stalled on the side that it has left. | | `TestNarrowUplinks` tolerates it. Not marked |
+| Never run: the container, the units [under systemd itself](first-runs.md), RTMP from anything but ffmpeg and GStreamer, hardware encoders, HE-AAC from a real encoder or in a browser, real teletext, Safari, Apple's players, phones, and the player's H.265 decoding. | | None |
