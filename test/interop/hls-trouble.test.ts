@@ -93,7 +93,8 @@ async function startBalancer(t: TestContext, relay: Relay): Promise<{ port: numb
   const pass = (request: IncomingMessage, response: ServerResponse): void => {
     get(`http://${relay.listen}${request.url ?? ""}`, { headers: request.headers }, (answer) => {
       statuses.push(answer.statusCode ?? 0);
-      pipeline(answer, response.writeHead(answer.statusCode ?? 0, answer.headers), () => undefined);
+      if (response.destroyed) answer.destroy(); // the player has given this request up
+      else pipeline(answer, response.writeHead(answer.statusCode ?? 0, answer.headers), () => undefined);
     }).on("error", () => t.signal.aborted || response.headersSent || setTimeout(pass, 50, request, response));
   };
   const server = createServer(pass).listen({ host: "127.0.0.1", port: 0, signal: t.signal });
