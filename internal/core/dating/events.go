@@ -22,11 +22,14 @@ func (e *Edge) Sort() {
 		e.events && !slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Steady })
 }
 
-// saysEvents is false for pictures or sound that a source merely lacks. Its ingress takes any unknown name for events.
+// saysEvents discounts an ingress that has only guessed, as it does for any name until its source has answered.
+// That counts for nothing on pictures or sound, or beside a source that keeps a pace.
 func (e *Edge) saysEvents(c *Feed) bool {
 	r := &c.Report
-	return r.Basis == media.Events && (r.Life != 0 || r.Rests || !e.track.Kind().Media())
+	return r.Basis == media.Events && (r.Life != 0 || r.Rests || !e.track.Kind().Media() && !slices.ContainsFunc(e.Feeds, keepsPace))
 }
+
+func keepsPace(c *Feed) bool { return c.Live() && c.Report.Steady }
 
 // Lateness is what a channel's media tracks have shown of its sources, beyond what their ingresses know. The zero value is ready.
 type Lateness struct{ of map[SourceID]lateness }

@@ -25,6 +25,9 @@ type events struct {
 	byOne  bool      // the last two had consecutive numbers, so that a gap shows a loss
 	floor  media.Seq // above them
 	raised media.Seq // by how much the lead's last number was
+	// While the track was not taken for one of events, it got as far as a number, by a time. The ledger saw none of that.
+	paced   media.Seq
+	pacedAt time.Time
 }
 
 // offer is a route's copy of an event. The event is nil until a frame has come.
@@ -66,6 +69,9 @@ func (s *Splicer) stepEvents(now time.Time) {
 // It returns those that viewers lack.
 func (s *Splicer) hearEvents() (offers []offer) {
 	l, floor := &s.events.ledger, s.output.Floor()
+	if floor != s.events.floor {
+		s.events.floor, s.events.paced, s.events.pacedAt = floor, floor, s.output.At
+	}
 	l.Begun = s.created
 	l.Forget(latest(s.channel.renumbers, s.condition.endedAt).Add(-s.budget))
 	for _, c := range s.candidates {
@@ -75,16 +81,17 @@ func (s *Splicer) hearEvents() (offers []offer) {
 			case g.Dead || e == nil && !l.Reaches(c.Birth(g)):
 				continue
 			case e == nil && said:
-				if e = s.describeEvent(c, g); l.Hear(e) && floor != s.events.floor && g.Seq < floor {
-					l.Give(e) // the track was not yet known for one of events
-				}
+				e = s.describeEvent(c, g)
+				l.Hear(e)
 			case said && !e.IsSettled():
 				l.Redate(e, s.bornOf(c, g), c.Birth(g))
+			}
+			if e != nil && !e.Had() && g.Seq < s.events.paced && e.Made.Before(s.events.pacedAt.Add(media.MaxSkew)) {
+				l.Give(e)
 			}
 			offers = append(offers, offer{c, g, e})
 		}
 	}
-	s.events.floor = floor
 	return slices.DeleteFunc(offers, func(o offer) bool { return o.event.Had() })
 }
 
