@@ -696,6 +696,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [Captions are lost for 10 s and more after a source reconnects (open)](bugs/captions-are-lost-after-a-reconnect.md)
 - [Captions are lost or repeated when a pair's counts overlap](bugs/captions-are-lost-or-repeated-when-counts-overlap.md)
 - [Captions are lost with no fault, or called too long](bugs/captions-are-lost-with-no-fault.md)
+- [A caption comes twice, and the next is lost, when its track changes kind](bugs/caption-is-repeated-when-its-track-changes-kind.md)
 - [Captions from a pause pass for fresh, and can end a subscription](bugs/captions-from-a-pause-pass-for-fresh.md)
 - [Captions from a source of their own are `unavailable` at each rest](bugs/captions-of-their-own-source-are-unavailable.md)
 - [Captions that have come evenly are dated an interval too old (partly open)](bugs/even-captions-are-dated-an-interval-too-old.md)

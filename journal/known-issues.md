@@ -53,7 +53,6 @@
 | A cue that comes just before the first picture after a step of under 12 s [can be out by that step](bugs/cue-at-a-step-lands-on-another-picture.md), if the step is a whole number of pictures, and the cue is no repeat and has a notice that the feed has not lately given. | | `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` |
 | If a source's media has no clock and it returns late, its captions pass for fresh. | Declare a period. | `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` |
 | If a standby words its captions differently, with other timestamps, and sends them seconds late, [a few can come twice](events-by-content.md#what-it-costs). | Give both copies one timestamp. | None: it is like a standby that counts lower |
-| On a full core with 200 channels, `bench/capacity` [breaches P1 and skips groups](link-reads.md#a-full-core). The breaches that were read are of a caption that came under the next number. | | None: the cause is not known |
 | If a source's media has no clock, up to five captions are lost after it reconnects. | Declare a period. | `TestCaptionsGoOnWhenTheirSourceReturns` |
 | Evenly spaced captions that nothing declares are dated an interval too old, so a budget of 1 s gets none. | List them as events, or publish a catalog. | `TestEvenCaptionsCoverNoTimeWithoutACatalog` |
 | If a standby counts its captions lower, one that only it has [can be lost](bugs/captions-of-a-standby-with-its-own-count-are-lost.md) until the two have sent one in common. | Number captions alike at both sources. | None: it arrives as a late copy would |
@@ -117,6 +116,7 @@
 | Without `egress`, a crowd that comes within 2 s can [overfill a network of 100 Mbit/s or less](bugs/small-port-is-overfilled.md). So can a slower crowd, on 20 to 30 Mbit/s behind a token bucket. Most viewers then lose groups for 10 to 30 s, until the relay [has dismissed the excess](bugs/overfilled-port-never-recovers.md), and a few for longer. | Set `egress`. | `TestASuddenCrowdDoesNotOverfillASmallPort`, `TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` |
 | Without `egress`, a network of 15 Mbit/s that fills slowly is taken for about 25. | Set `egress`. | `TestAPortOfFifteenMegabitsIsBelieved` |
 | A bitrate that rises above any of the last 15 minutes can [use up the room that a site keeps for a dead relay's viewers](bugs/a-waiting-crowd-takes-the-whole-reserve.md). After such a rise of 70% in a full pair, a third of the viewers stay dark when one edge dies (P2). | Size for the peak bitrate. | `TestARisenBitrateLeavesRoomForANeighboursViewers` |
+| If every source of 160 channels dies at a group's end on a full core, [up to 13 of 917 viewers on TLS skip that group](link-reads.md#a-full-core). | Set `capacity` lower. | None: it has shown only in `bench/capacity`, in two runs of six |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
 | [Full size](measurements.md#full-size) is not met. At 25,000 viewers per relay, faults [freeze tens to hundreds](bugs/dense-site-freezes-when-a-relay-fails.md), and one relay can freeze over 1,000. Some skip, or resume late (P2), as 123 did when a transit relay crashed. 876 froze when 400 sources died. This was last measured before the present limits on admission. | Size below the [table](../docs/performance.md#sizing). | Not reproduced: it needs many machines |

@@ -92,5 +92,14 @@ The ingress, on seven cores with its 200 sources on WebSocket, took 1.1-1.3 core
 | TLS | 825, 836, 990 | 84, 0, 84 | 610, 6, 58 | 0, 0, 51 |
 | QUIC | 708, 686, 823 | 30, 30, 30 | 552, 15, 15 | 24, 0, 0 |
 
-Those reports were not kept. Two smaller, void runs on a busy machine breached P1 on captions, with that relay and with a1723c06's: a caption came under the number after its own, which had been delivered.
-Whether viewers get it twice, or the judge refuses [a raised number](events-by-content.md), is not known. Nor is the cause of the skips.
+Those reports were not kept, but later runs showed two causes. The breaches were [a caption that came twice](bugs/caption-is-repeated-when-its-track-changes-kind.md). In the run that was read, 84 of them came with 42 skips.
+The other harm came when every source died, with the movers in: some channels' second copies were late. With the captions mended, two limits alternated three times:
+
+| | Admitted | Hit p99 at a crash, ms | Groups skipped | Froze |
+|---|---|---|---|---|
+| QUIC to 60% of the core | 720, 771, 819 | 1,200, 1,520, 1,375 | 0, 7, 0 | 0, 22, 0 |
+| **QUIC to 45%** | 520, 497, 544 | 740, 750, 665 | 0 | 0 |
+| TLS to 60%, in both builds | 855-1,066 | 535-1,215 | 13 and 2, in two of six | 0 |
+
+QUIC's connections send after their turn, so no deadline puts a second copy before the next group. Its work again counts for 35% more, as at c47ae07b, which costs a third of its viewers.
+The skips on TLS are open. They did not follow the number admitted, and the runs of 552 and 610 did not recur.

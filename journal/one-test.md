@@ -50,7 +50,7 @@ The last lost, since the survivors' own viewers skipped 11 groups in one seed. T
 
 **Short packets.** At 84% of a port, staggered thin channels were more packets than the machines of `tunnel-twice-too-many.yaml` carry: 22 and 28 viewers skipped, where none had at 79%. So a thin group counts for a twentieth more, and nobody was harmed in three seeds. That figure is tuned, and stands in for a limit on packets.
 
-**QUIC** now fills 60% of a core, as TLS does. `bench/capacity 1 quic 1500 75`, with 200 channels, admitted 810, 896 and 829. Three viewers froze in one run, when every source died after the movers had come. In another, captions were judged misnumbered, as they also seem to be before this change.
+**QUIC** was let fill 60% of a core, as TLS does, and is [back at 45%](link-reads.md#a-full-core). `bench/capacity 1 quic 1500 75`, with 200 channels, admitted 810, 896 and 829. Three viewers froze in one run, when every source died after the movers had come. In another, captions were judged misnumbered, as they also seem to be before this change.
 With 200 movers, a quarter more, the old limit admitted 652 and 709 unharmed (a third run was void). The new one admitted 945 to 1,013: one run was clean, 20 froze in one, and one breached P2 15 times.
 
 ## Not built
