@@ -102,4 +102,13 @@ The other harm came when every source died, with the movers in: some channels' s
 | TLS to 60%, in both builds | 855-1,066 | 535-1,215 | 13 and 2, in two of six | 0 |
 
 QUIC's connections send after their turn, so no deadline puts a second copy before the next group. Its work again counts for 35% more, as at c47ae07b, which costs a third of its viewers.
-The skips on TLS are open. They did not follow the number admitted, and the runs of 552 and 610 did not recur.
+
+**The harm on TLS is open.** Six more runs alternated with c47ae07b's relay, two at a time:
+
+| | Admitted | Groups skipped | Froze | Breaches of P2 |
+|---|---|---|---|---|
+| c47ae07b | 835-1,051 | 446 and 91, side by side on a host that withheld its cores | 0 | 13 in the first, before any fault |
+| Now | 923-1,144 | 898, 158 and 1, on a quiet host | 47 and 39 | 74 and 87 |
+
+So it is older, but seems worse now. What was skipped was the group in which every source died, and the harm did not follow the number admitted.
+A likely cause, not tested: the test of second copies gives viewers the whole core at its sprint's rate, though the links bring 160 channels' copies at that moment. Next, count those as jobs too.

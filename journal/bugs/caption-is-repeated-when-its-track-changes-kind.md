@@ -7,6 +7,6 @@ The ledger of events does not see what is delivered meanwhile, and made up for t
 
 **Fix.** A guess no longer counts beside a live source that keeps a pace. The kind can still change, if the two sources declare the track differently. So every copy that is below the number reached, and was made by then, counts as given.
 
-**Tests.** `TestACaptionComesOnceThoughItsTrackChangesKind` and `TestASourceThatHasNotAnsweredLeavesATracksKindAlone` in `internal/core`. Twelve runs of `bench/capacity` then had no breach.
+**Tests.** `TestACaptionComesOnceThoughItsTrackChangesKind` and `TestASourceThatHasNotAnsweredLeavesATracksKindAlone` in `internal/core`. Eighteen runs of `bench/capacity` then had no breach of P1.
 
 **Not covered.** By the code, a number that was rightly raised still costs a caption if the track then goes back to a period. That needs a pair that declares it differently, and was not tried.
