@@ -27,13 +27,17 @@ linters:
             - {pkg: github.com/hitless/hitless/internal/session, desc: the core and the formats do no I/O}
             - {pkg: github.com/hitless/hitless/internal/relay, desc: the core and the formats do no I/O}
             - {pkg: github.com/hitless/hitless/internal/daemon, desc: the core and the formats do no I/O}
-            - {pkg: github.com/hitless/hitless/internal/cores, desc: the core and the formats do no I/O}
+            - {pkg: github.com/hitless/hitless/internal/machine, desc: the core and the formats do no I/O}
         relay:
-          files: ["**/internal/{auth,core,cores,daemon,format,relay,session,transport}/**", "!$test"]
+          files: ["**/internal/{auth,core,daemon,format,machine,relay,session,transport}/**", "!$test"]
           deny:
             - {pkg: github.com/hitless/hitless/internal/check, desc: this does not run in a relay}
             - {pkg: github.com/hitless/hitless/internal/cli, desc: this does not run in a relay}
             - {pkg: github.com/hitless/hitless/client, desc: this does not run in a relay}
+        library:
+          files: ["**/client/**", "**/internal/policy/**", "!$test"]
+          deny:
+            - {pkg: github.com/hitless/hitless/internal/clients, desc: these are built on the library}
     errcheck:
       exclude-functions:
         - (io.Closer).Close

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -25,7 +25,7 @@ func firstBurst(t *testing.T, fault func(*relay)) {
 					for seq := range media.Seq(3) {
 						g := &media.Group{Seq: r.first + seq, Born: time.Now(), Frames: []media.Frame{caption}, Size: len(caption)}
 						r.whole = append(r.whole, g)
-						r.tell(func(s port.Sink) { replay(s, g); s.Deliver(g) })
+						r.tell(func(s contract.Sink) { replay(s, g); s.Deliver(g) })
 					}
 				})
 			})

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
@@ -54,14 +54,14 @@ func TestABriefCutOffSendsNobodyAway(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, 8, func(w *world) {
-				tell := func(c port.Condition) {
-					w.all(func(r *relay) { r.with(func() { r.tell(func(s port.Sink) { s.Signal(c, "scripted") }) }) })
+				tell := func(c contract.Condition) {
+					w.all(func(r *relay) { r.with(func() { r.tell(func(s contract.Sink) { s.Signal(c, "scripted") }) }) })
 				}
 				v := w.watch()
 				w.until(c.from)
-				tell(port.CutOff)
+				tell(contract.CutOff)
 				w.until(c.to)
-				tell(port.Flowing)
+				tell(contract.Flowing)
 				w.until(10 * time.Second)
 				v.expectLateness(50 * time.Millisecond)
 				if n := w.dialled(); n != c.dials {

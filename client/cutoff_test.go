@@ -9,7 +9,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func TestAPublisherWhoseRelayIsCutOffPublishesAtAnotherToo(t *testing.T) {
@@ -106,15 +106,15 @@ func TestAPublisherLeavesADrainingRelayForOneThatIsCutOff(t *testing.T) {
 func TestAMoverTakesNoStateFromARelayThatIsCutOff(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.relays[1].with(func() { w.relays[1].catalog = "old" })
-		w.relays[1].signal(port.CutOff)
+		w.relays[1].signal(contract.CutOff)
 		v := w.view(client.WatcherConfig{}, "catalog.json", client.SubscribeOptions{})
 		w.until(5 * time.Second)
 		w.relays[0].crash()
 		v.expect(8*time.Second, "0@a:one")
 		w.relays[1].with(func() {
-			w.relays[1].condition = port.Flowing
+			w.relays[1].condition = contract.Flowing
 			for d := range w.relays[1].sinks {
-				d.sink.Signal(port.Flowing, "")
+				d.sink.Signal(contract.Flowing, "")
 			}
 		})
 		v.expect(12*time.Second, "0@a:one, 1@b:old") // it is that relay's latest after all
@@ -124,7 +124,7 @@ func TestAMoverTakesNoStateFromARelayThatIsCutOff(t *testing.T) {
 func TestAMoverTakesNoStateFromARelayThatHasNoSource(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		w.relays[1].with(func() { w.relays[1].catalog = "old" })
-		w.relays[1].signal(port.Unavailable)
+		w.relays[1].signal(contract.Unavailable)
 		v := w.view(client.WatcherConfig{}, "catalog.json", client.SubscribeOptions{})
 		w.until(5 * time.Second)
 		w.relays[0].crash()

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func TestAViewerWithNothingToWatchHoldsUpNoDrain(t *testing.T) {
-	for word, condition := range map[string]port.Condition{"unavailable": port.Unavailable, "ended": port.Ended} {
+	for word, condition := range map[string]contract.Condition{"unavailable": contract.Unavailable, "ended": contract.Ended} {
 		for _, at := range []time.Duration{15 * time.Second, 5 * time.Minute} {
 			inWorld(t, 2, func(w *world) {
 				v := w.watch()
@@ -25,7 +25,7 @@ func TestAViewerWithNothingToWatchHoldsUpNoDrain(t *testing.T) {
 					t.Errorf("%s for %v: the drain took %v", word, at, took)
 				}
 				w.until(5*time.Minute + 9900*time.Millisecond)
-				w.all(func(r *relay) { r.signal(port.Flowing) })
+				w.all(func(r *relay) { r.signal(contract.Flowing) })
 				v.expect(5*time.Minute+13*time.Second, "100@a, 101@a, "+word+", 255@b")
 			})
 		}

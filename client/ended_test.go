@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -14,13 +14,13 @@ func TestOnlyAViewerWhoWasWatchingHearsOfAnEndThatItMissed(t *testing.T) {
 		v := w.watch()
 		w.until(3505 * time.Millisecond)
 		r := w.relays[0]
-		r.signal(port.Unavailable)
+		r.signal(contract.Unavailable)
 		finished := time.Now()
 		w.until(20 * time.Second)
 		newcomer := w.watch()
 		for at := 21 * time.Second; at < 30*time.Second; at += time.Second {
 			w.until(at)
-			r.with(func() { r.tell(func(s port.Sink) { s.(port.Concluder).Over(finished) }) })
+			r.with(func() { r.tell(func(s contract.Sink) { s.(contract.Concluder).Over(finished) }) })
 		}
 		v.expect(30*time.Second, "100@a, 101@a, unavailable, ended")
 		newcomer.expect(30*time.Second, "unavailable")
@@ -32,10 +32,10 @@ func TestAViewerIsNotToldOfAnEndFromBeforeItsLastGroup(t *testing.T) {
 		earlier, v := time.Now().Add(-10*time.Second), w.watch()
 		w.until(3505 * time.Millisecond)
 		r := w.relays[0]
-		r.signal(port.Unavailable)
+		r.signal(contract.Unavailable)
 		for at := 4 * time.Second; at < 30*time.Second; at += time.Second {
 			w.until(at)
-			r.with(func() { r.tell(func(s port.Sink) { s.(port.Concluder).Over(earlier) }) })
+			r.with(func() { r.tell(func(s contract.Sink) { s.(contract.Concluder).Over(earlier) }) })
 		}
 		v.expect(30*time.Second, "100@a, 101@a, unavailable")
 	})
@@ -60,7 +60,7 @@ func TestAStateThatWaitedInASocketHidesNoEnd(t *testing.T) {
 		w.until(8 * time.Second)
 		r.with(func() {
 			for d := range r.sinks {
-				d.sink.(port.Concluder).Over(w.start.Add(3100 * time.Millisecond))
+				d.sink.(contract.Concluder).Over(w.start.Add(3100 * time.Millisecond))
 			}
 		})
 		v.expect(9*time.Second, "0@a:one, 1@a:two, ended")

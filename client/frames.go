@@ -8,9 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/policy/move"
 )
 
 var errGroupTooLarge = errors.New("the group is over the limit of size")

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // handOvers watches until some time, and returns each group's age in tenths of a second, on arrival and at hand-over.
@@ -103,7 +103,7 @@ func TestAGroupThatIsDatedTooLateIsHeldNoLonger(t *testing.T) {
 
 func TestTheEndFollowsTheLastGroupThatIsHeld(t *testing.T) {
 	inWorld(t, 1, func(w *world) {
-		time.AfterFunc(3600*time.Millisecond, func() { w.relays[0].signal(port.Ended) })
+		time.AfterFunc(3600*time.Millisecond, func() { w.relays[0].signal(contract.Ended) })
 		if got, want := w.handOvers(client.WatcherConfig{}, client.SubscribeOptions{}, 5*time.Second), "1.5/1.5 1.5/2.9 ended"; got != want {
 			t.Errorf("the ages are %s, not %s", got, want)
 		}

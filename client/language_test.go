@@ -8,7 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -16,11 +16,11 @@ import (
 
 // dubbed is a sink whose frames are all the header of sound in one language.
 type dubbed struct {
-	port.Sink
+	contract.Sink
 	frame media.Frame
 }
 
-func dub(sink port.Sink, language string) port.Sink {
+func dub(sink contract.Sink, language string) contract.Sink {
 	track, _ := fmp4.NewTrack(fmp4.Description{ID: 1, Timescale: 48000, Codec: &codecs.Opus{ChannelCount: 2}, Language: language})
 	header, _ := fmp4.Init(track)
 	return dubbed{sink, media.AppendFrame(nil, 500, fmp4.WithInit(nil, header))}

@@ -13,17 +13,17 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // padded gives a channel named "kbit/N" that bitrate.
 type padded struct {
-	port.Sink
+	contract.Sink
 	frame media.Frame
 }
 
-func pad(channel string, sink port.Sink) port.Sink {
+func pad(channel string, sink contract.Sink) contract.Sink {
 	var kbit int
 	if _, err := fmt.Sscanf(channel, "kbit/%d", &kbit); err != nil {
 		return sink

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -21,7 +21,7 @@ func hearGroupsOf(t *testing.T, length, late time.Duration) (story []string) {
 			delay := time.Duration(n/3) * late
 			w.until(time.Second + time.Duration(n)*length + delay)
 			g := &media.Group{Seq: 200 + media.Seq(n), Born: time.Now().Add(-length - delay), Frames: []media.Frame{media.AppendFrame(nil, 0, []byte("x"))}}
-			r.with(func() { r.tell(func(s port.Sink) { replay(s, g); s.Deliver(g) }) })
+			r.with(func() { r.tell(func(s contract.Sink) { replay(s, g); s.Deliver(g) }) })
 		}
 		time.Sleep(time.Second)
 		v.mu.Lock()

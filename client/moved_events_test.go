@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -62,7 +62,7 @@ func TestACatalogDoesNotGoBackAtARelayThatHasLongLackedItsLastRevision(t *testin
 		b.with(func() {
 			b.revision = media.Revision{Process: 8}
 			for d := range b.sinks {
-				d.sink.(port.Reviser).Revise(b.revision)
+				d.sink.(contract.Reviser).Revise(b.revision)
 			}
 		})
 		v.expect(35*time.Second, "0@a:one, 2@a:two, 3@b:one")

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func TestAViewerOfManyTracksGetsThemAllBackSoonAfterAnOutage(t *testing.T) {
@@ -38,9 +38,9 @@ func TestAViewerOfManyTracksGetsThemAllBackSoonAfterAnOutage(t *testing.T) {
 			}()
 		}
 		w.until(4 * time.Second)
-		w.relays[0].signal(port.Unavailable)
+		w.relays[0].signal(contract.Unavailable)
 		w.until(back - 100*time.Millisecond)
-		w.relays[0].signal(port.Flowing)
+		w.relays[0].signal(contract.Flowing)
 		if w.until(back + 1700*time.Millisecond); playing.Load() != tracks {
 			t.Errorf("%d of %d tracks had their first group on time", playing.Load(), tracks)
 		}

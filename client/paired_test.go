@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/session"
 )
 
@@ -22,7 +22,7 @@ func TestAPublisherTellsItsNextRelayThatItHadAPartner(t *testing.T) {
 			first.crash()
 			w.until(8 * time.Second)
 			next.with(func() {
-				if len(next.lives) != 1 || next.lives[0].puller.(port.Pairer).HadPartner() != had {
+				if len(next.lives) != 1 || next.lives[0].puller.(contract.Pairer).HadPartner() != had {
 					t.Errorf("with a partner: %v; the next relay has %d sources, or was told otherwise", had, len(next.lives))
 				}
 			})

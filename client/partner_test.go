@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/session"
 )
 
 // marking is a relay that knows of a partner, which has made no group yet.
 type marking struct{ partnered }
 
-func (marking) Numbering(_, _ string) port.Numbering { return port.Numbering{} }
+func (marking) Numbering(_, _ string) contract.Numbering { return contract.Numbering{} }
 
 func TestARelaysWordOnThePartnerEndsWithAMoveToOneThatSaysNothing(t *testing.T) {
 	inWorld(t, 2, func(w *world) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func (w *world) publisher() (*client.Publisher, *client.Track) {
@@ -266,7 +266,7 @@ func TestCloseFinishesACopyWhoseRelayStaysPaused(t *testing.T) {
 		w.until(21 * time.Second)
 		w.relays[0].mu.Lock()
 		defer w.relays[0].mu.Unlock()
-		process := func(l *life) uint64 { id, _ := l.puller.(port.Identified).Process(); return id }
+		process := func(l *life) uint64 { id, _ := l.puller.(contract.Identified).Process(); return id }
 		if next := w.relays[0].lives[1]; process(other) != process(finisher) || process(other) == 0 || process(next) == process(other) {
 			w.t.Errorf("process %x finished, %x was lost, and the next publisher is %x", process(finisher), process(other), process(next))
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func TestOnlyAbortCountTellsTheRelayThatTheCountIsOver(t *testing.T) {
@@ -19,7 +19,7 @@ func TestOnlyAbortCountTellsTheRelayThatTheCountIsOver(t *testing.T) {
 			w.expectReceived(0, "0:4 1:aborted lost")
 			r := w.relays[0]
 			r.with(func() {
-				if got := r.lives[0].puller.(port.Recounter).CountOver(); got != want {
+				if got := r.lives[0].puller.(contract.Recounter).CountOver(); got != want {
 					t.Errorf("the relay takes the count for over: %v, want %v", got, want)
 				}
 			})
@@ -41,7 +41,7 @@ func TestRecountEndsTheCountAndGoesOnWithLowerNumbers(t *testing.T) {
 		w.until(10 * time.Second)
 		r := w.relays[0]
 		r.with(func() {
-			if len(r.lives) != 2 || !r.lives[0].puller.(port.Recounter).CountOver() {
+			if len(r.lives) != 2 || !r.lives[0].puller.(contract.Recounter).CountOver() {
 				t.Errorf("the relay has had %d connections, or takes the first one's count to go on", len(r.lives))
 			}
 		})

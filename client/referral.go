@@ -6,8 +6,8 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/hitless/hitless/internal/clients/move"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/policy/move"
 	"github.com/hitless/hitless/internal/transport"
 )
 

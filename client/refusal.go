@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/policy/move"
 	"github.com/hitless/hitless/internal/transport"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/session"
 )
 
@@ -43,7 +43,7 @@ func TestAKeyThatStaysUnknownIsAnError(t *testing.T) {
 // barring is a relay at which the line-up does not let the source enter.
 type barring struct{ *relay }
 
-func (barring) Attach(string, string, uint32, port.Puller) (port.Ingest, error) {
+func (barring) Attach(string, string, uint32, contract.Puller) (contract.Ingest, error) {
 	return nil, lineup.ErrWrongRelay
 }
 
@@ -67,8 +67,8 @@ func TestARelayAtWhichASourceMayNotEnterDoesNotKeepARefusedOneRunning(t *testing
 // misliking is a relay that takes a source, and refuses it once it has seen its tracks.
 type misliking struct{ *relay }
 
-func (m misliking) Attach(channel, name string, cost uint32, p port.Puller) (port.Ingest, error) {
-	time.AfterFunc(time.Second, func() { p.(port.Refuser).Refuse(errors.New("track video is in h264, but the line-up lists h265")) })
+func (m misliking) Attach(channel, name string, cost uint32, p contract.Puller) (contract.Ingest, error) {
+	time.AfterFunc(time.Second, func() { p.(contract.Refuser).Refuse(errors.New("track video is in h264, but the line-up lists h265")) })
 	return m.relay.Attach(channel, name, cost, p)
 }
 

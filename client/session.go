@@ -15,10 +15,10 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/hitless/hitless/internal/clients/move"
-	"github.com/hitless/hitless/internal/clients/supply"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/policy/move"
+	"github.com/hitless/hitless/internal/policy/supply"
 	"github.com/hitless/hitless/internal/transport"
 )
 

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/clients/move"
+	"github.com/hitless/hitless/internal/policy/move"
 )
 
 // clocks reads the monotonic clock, which stands still while the machine sleeps, and the

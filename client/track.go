@@ -10,9 +10,9 @@ import (
 
 	"github.com/quic-go/quic-go/quicvarint"
 
-	"github.com/hitless/hitless/internal/clients/supply"
 	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/policy/supply"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/hitless/hitless/internal/clients/supply"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/policy/supply"
 	"github.com/hitless/hitless/internal/transport"
 )
 

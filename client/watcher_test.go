@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // viewing is an application that reads one subscription, and checks every group
@@ -145,11 +145,11 @@ func TestOwnRelayFailingCostsNoGroupAtAnyPosition(t *testing.T) {
 	}{
 		{"crash", func(w *world) { w.relays[0].crash() }, 100 * time.Millisecond},
 		{"silence", func(w *world) { w.relays[0].freeze(time.Hour) }, 450 * time.Millisecond},
-		{"cut off", func(w *world) { w.relays[0].signal(port.CutOff) }, 100 * time.Millisecond},
+		{"cut off", func(w *world) { w.relays[0].signal(contract.CutOff) }, 100 * time.Millisecond},
 		{"drain", func(w *world) { go w.relays[0].server.Drain(w.ctx) }, 50 * time.Millisecond},
 		{"site cut off", func(w *world) {
 			for _, r := range w.relays[:5] {
-				r.signal(port.CutOff)
+				r.signal(contract.CutOff)
 			}
 		}, 350 * time.Millisecond},
 		{"site silent", func(w *world) {
@@ -277,8 +277,8 @@ func TestOtherRelaysAreTriedBeforeUnavailable(t *testing.T) {
 	inWorld(t, 3, func(w *world) {
 		v := w.watch()
 		w.until(2100 * time.Millisecond)
-		w.relays[0].signal(port.Unavailable)
-		w.relays[1].signal(port.Unavailable)
+		w.relays[0].signal(contract.Unavailable)
+		w.relays[1].signal(contract.Unavailable)
 		w.until(8 * time.Second)
 		v.mu.Lock()
 		defer v.mu.Unlock()
@@ -290,7 +290,7 @@ func TestOtherRelaysAreTriedBeforeUnavailable(t *testing.T) {
 
 func TestAJoinerLeavesARelayThatLacksTheChannel(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
-		w.relays[0].signal(port.Unavailable)
+		w.relays[0].signal(contract.Unavailable)
 		w.watch().expect(3400*time.Millisecond, "100@b")
 	})
 }
@@ -299,12 +299,12 @@ func TestAChannelThatNobodyCanServeIsSoughtSparingly(t *testing.T) {
 	inWorld(t, 20, func(w *world) {
 		v := w.watch()
 		w.until(2100 * time.Millisecond)
-		w.all(func(r *relay) { r.signal(port.Unavailable) })
+		w.all(func(r *relay) { r.signal(contract.Unavailable) })
 		v.expect(119900*time.Millisecond, "100@a, unavailable")
 		if n := w.dialled(); n > 18 {
 			t.Errorf("dialled %d times in two minutes", n)
 		}
-		w.all(func(r *relay) { r.signal(port.Flowing) })
+		w.all(func(r *relay) { r.signal(contract.Flowing) })
 		w.until(122 * time.Second)
 		v.mu.Lock()
 		defer v.mu.Unlock()
@@ -318,9 +318,9 @@ func TestEndedIsSaidOnceAndPlaybackReturns(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		v := w.watch()
 		w.until(3505 * time.Millisecond)
-		w.all(func(r *relay) { r.signal(port.Ended) })
+		w.all(func(r *relay) { r.signal(contract.Ended) })
 		v.expect(29900*time.Millisecond, "100@a, 101@a, ended")
-		w.all(func(r *relay) { r.signal(port.Flowing) })
+		w.all(func(r *relay) { r.signal(contract.Flowing) })
 		v.expect(33*time.Second, "100@a, 101@a, ended, 115@a")
 	})
 }
@@ -352,11 +352,11 @@ func TestASourceThatReturnsALittleBehindIsWaitedFor(t *testing.T) {
 		go func() {
 			r := w.relays[0]
 			w.until(5900 * time.Millisecond)
-			r.signal(port.Unavailable)
+			r.signal(contract.Unavailable)
 			w.until(15900 * time.Millisecond)
 			r.crash()
 			r.with(func() { r.first, r.whole = 92, nil }) // it comes back with group 100
-			r.signal(port.Flowing)
+			r.signal(contract.Flowing)
 			w.until(16500 * time.Millisecond)
 			r.restart()
 		}()
@@ -380,7 +380,7 @@ func TestOneRelaysRenumberingIsPutToAnother(t *testing.T) {
 	inWorld(t, 2, func(w *world) {
 		v := w.watch()
 		w.until(3600 * time.Millisecond)
-		w.relays[0].signal(port.Renumbered)
+		w.relays[0].signal(contract.Renumbered)
 		v.expect(8*time.Second, "100@a, 101@a, 102@b, 103@b")
 	})
 }
@@ -423,7 +423,7 @@ func TestAStateTrackFollowsItsChannelFromARelayThatSentItAway(t *testing.T) {
 		catalog := &viewing{w: w}
 		go catalog.read(sub, false)
 		w.until(3600 * time.Millisecond)
-		w.relays[0].signal(port.CutOff) // of the video alone
+		w.relays[0].signal(contract.CutOff) // of the video alone
 		catalog.expect(6*time.Second, "0@a:one, 1@b:two")
 		if dials, left := w.dialled(), w.relays[0].hub.Stats().Viewers; dials != 2 || left != 0 {
 			t.Errorf("dialled %d times, and the first relay has %d viewers", dials, left)

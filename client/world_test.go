@@ -17,8 +17,8 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
@@ -174,11 +174,11 @@ type relay struct {
 	guard   *tls.Config // if set, it judges them as a real relay does
 
 	sinks     map[*demand]bool
-	condition port.Condition
+	condition contract.Condition
 	stalled   bool
-	lag       time.Duration     // by which a whole group reaches the relay late
-	backlog   []func(port.Sink) // not nil while it is
-	padding   int               // bytes added to each frame
+	lag       time.Duration         // by which a whole group reaches the relay late
+	backlog   []func(contract.Sink) // not nil while it is
+	padding   int                   // bytes added to each frame
 	first     media.Seq
 	catalog   string
 	revision  media.Revision            // of that
@@ -262,7 +262,7 @@ func (r *relay) Authorize(path, token string) (auth.Grant, error) {
 
 type demand struct {
 	r     *relay
-	sink  port.Sink
+	sink  contract.Sink
 	state bool
 }
 
@@ -271,7 +271,7 @@ func (d *demand) Close()                              { d.r.with(func() { delete
 
 func (r *relay) IsState(track string) bool { return strings.HasSuffix(track, ".json") }
 
-func (r *relay) Watch(channel, track string, _ time.Duration, sink port.Sink) (port.Demand, error) {
+func (r *relay) Watch(channel, track string, _ time.Duration, sink contract.Sink) (contract.Demand, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sink = pad(channel, sink)
@@ -295,20 +295,20 @@ func (r *relay) Watch(channel, track string, _ time.Duration, sink port.Sink) (p
 	if r.open != nil && !d.state {
 		replay(sink, r.open)
 	}
-	if r.condition != port.Flowing {
+	if r.condition != contract.Flowing {
 		sink.Signal(r.condition, "scripted")
 	}
 	return d, nil
 }
 
-func replay(sink port.Sink, g *media.Group) {
+func replay(sink contract.Sink, g *media.Group) {
 	sink.Open(g.Seq, g.Born)
 	for _, f := range g.Frames {
 		sink.Append(f)
 	}
 }
 
-func (r *relay) tell(f func(port.Sink)) {
+func (r *relay) tell(f func(contract.Sink)) {
 	if r.backlog != nil {
 		r.backlog = append(r.backlog, f)
 		return
@@ -322,7 +322,7 @@ func (r *relay) tell(f func(port.Sink)) {
 
 // holdBack tells sinks nothing for d, and then everything in order: no group opens before the last is delivered.
 func (r *relay) holdBack(d time.Duration) {
-	r.backlog = []func(port.Sink){}
+	r.backlog = []func(contract.Sink){}
 	time.AfterFunc(d, func() {
 		r.with(func() {
 			held := r.backlog
@@ -335,13 +335,13 @@ func (r *relay) holdBack(d time.Duration) {
 }
 
 // signal stops the flow with a condition, or resumes it.
-func (r *relay) signal(c port.Condition) {
+func (r *relay) signal(c contract.Condition) {
 	r.with(func() {
 		if r.open != nil {
-			r.tell(port.Sink.Cut)
+			r.tell(contract.Sink.Cut)
 		}
 		r.condition, r.open = c, nil
-		r.tell(func(s port.Sink) { s.Signal(c, "scripted") })
+		r.tell(func(s contract.Sink) { s.Signal(c, "scripted") })
 	})
 }
 
@@ -349,13 +349,13 @@ func (r *relay) signal(c port.Condition) {
 func (r *relay) flow(ctx context.Context) {
 	for n := 0; ctx.Err() == nil; n++ {
 		r.with(func() {
-			if r.condition != port.Flowing || r.stalled {
+			if r.condition != contract.Flowing || r.stalled {
 				return
 			}
 			if n%groupFrames == 0 {
 				r.open = &media.Group{Seq: r.first + media.Seq(n/groupFrames), Born: time.Now(), Source: "main"}
 				opened := r.open
-				r.tell(func(s port.Sink) { s.Open(opened.Seq, opened.Born) })
+				r.tell(func(s contract.Sink) { s.Open(opened.Seq, opened.Born) })
 			}
 			g := r.open
 			if g == nil {
@@ -366,13 +366,13 @@ func (r *relay) flow(ctx context.Context) {
 				frame = media.AppendFrame(nil, int64(n)*500, fmp4.WithRun(nil, r.run))
 			}
 			g.Frames, g.Size = append(g.Frames, frame), g.Size+len(frame)
-			r.tell(func(s port.Sink) { s.Append(frame) })
+			r.tell(func(s contract.Sink) { s.Append(frame) })
 			if len(g.Frames) == groupFrames {
 				r.whole, r.open = append(r.whole[max(0, len(r.whole)-1):], g), nil
 				if r.lag != 0 {
 					r.holdBack(r.lag)
 				}
-				r.tell(func(s port.Sink) { s.Deliver(g) })
+				r.tell(func(s contract.Sink) { s.Deliver(g) })
 			}
 		})
 		time.Sleep(groupLength / groupFrames)
@@ -383,7 +383,7 @@ func (r *relay) flow(ctx context.Context) {
 type life struct {
 	r      *relay
 	name   string
-	puller port.Puller
+	puller contract.Puller
 	frames map[media.Seq]int
 	log    []string
 	births []time.Time
@@ -391,7 +391,7 @@ type life struct {
 	left   bool
 }
 
-func (r *relay) Attach(_, name string, _ uint32, p port.Puller) (port.Ingest, error) {
+func (r *relay) Attach(_, name string, _ uint32, p contract.Puller) (contract.Ingest, error) {
 	if r.unlisted {
 		time.Sleep(150 * time.Millisecond) // while it answers probes
 		return nil, lineup.ErrWrongName
@@ -402,8 +402,8 @@ func (r *relay) Attach(_, name string, _ uint32, p port.Puller) (port.Ingest, er
 		if old.name != name {
 			continue
 		}
-		if p.(port.Yielder).Yields() && !old.left {
-			return nil, port.ErrNameInUse
+		if p.(contract.Yielder).Yields() && !old.left {
+			return nil, contract.ErrNameInUse
 		}
 		old.puller.Replaced()
 	}

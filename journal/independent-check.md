@@ -68,7 +68,7 @@ The documents promise more than those five. This says where each claim is tested
 | Damping; no routing traffic at rest; two relays with one name | routing | `internal/core/route`'s tests, the simulator, `twin` in drills |
 | Peers use the newest version that both speak, and a mesh upgrades one relay at a time | deployment, protocol | The refusal of an unknown one; `TestUpgrades`, outside CI |
 | A declared source is dated rightly from its first group, and its silent track gives `unavailable` | timing | Three channels of every run; `declared-video-stalls-everywhere`. Contradictions, only in `internal/core/ingress`'s tests. |
-| A viewer needs one address; a site evens its load, and a shed viewer loses nothing | moves | The three `site-` crowds. The return to a site, only in `internal/clients/move`'s tests. |
+| A viewer needs one address; a site evens its load, and a shed viewer loses nothing | moves | The three `site-` crowds. The return to a site, only in `internal/policy/move`'s tests. |
 | A relay that is offered more refuses newcomers, and keeps those who are watching | deployment | `only-edge-is-offered-more`, by `--capacity`; a full port only in `fanout/port.yaml` |
 | Lines of 80 ms and 1% loss cost nothing | guarantees | `lib-far`, at 0.2 Mbit/s; at real bitrates, `scenarios/lines` |
 | A revoked token's sessions close; HLS plays on through outages and restarts | deployment, playing | `test/e2e`, `test/interop`. Not independently. |

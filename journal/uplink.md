@@ -8,7 +8,7 @@ The missing facts were the line's queue and rate, and what the mesh already had.
 
 ## The design
 
-`clients/supply` is a pure state machine, and `client` asks it before each write.
+`policy/supply` is a pure state machine, and `client` asks it before each write.
 
 | Fact | Where it comes from |
 |---|---|

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/internal/clients/ingest"
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 )
 
 func newIngest() *cobra.Command {
@@ -64,7 +64,7 @@ its own token, or a stream key that stands for one. The relays judge it before i
 			return usagef("a token in --relay would let in every sender; each brings its own")
 		}
 		warnOfSlowTCP(cfg.Mesh)
-		cores.Frugal()
+		machine.Frugal()
 		server, err := ingest.Listen(cfg)
 		if err != nil {
 			return err

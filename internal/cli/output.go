@@ -11,8 +11,8 @@ import (
 	"github.com/hitless/hitless/internal/clients/ingest"
 	"github.com/hitless/hitless/internal/clients/play"
 	"github.com/hitless/hitless/internal/clients/tsout"
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/daemon/config"
+	"github.com/hitless/hitless/internal/machine"
 )
 
 // outputFlags adds watch's flags for MPEG-TS. Once the player is set up, its result opens any output, and returns what to run.
@@ -39,7 +39,7 @@ func outputFlags(cmd *cobra.Command, player *play.Player) func() (func(context.C
 			cfg.Rate = int64(bits)
 		}
 		survivePipes()
-		cores.Frugal()
+		machine.Frugal()
 		to, err := tsout.Open(*output, os.Getenv("HITLESS_SRT_PASSPHRASE"), player.Log)
 		if err != nil {
 			return nil, usagef("--output: %w", err)

@@ -20,9 +20,9 @@ import (
 	"github.com/hitless/hitless/internal/clients/ingest"
 	"github.com/hitless/hitless/internal/clients/record"
 	"github.com/hitless/hitless/internal/clients/record/store"
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/daemon/config"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/session/hls"
 )
 
@@ -99,7 +99,7 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 				return fmt.Errorf("--listen: %w", err)
 			}
 		}
-		cores.Frugal()
+		machine.Frugal()
 		go warnOfExpiry(ctx, mesh.Token, log)
 		log.Info("recording", "channels", len(cfg.Channels), "to", *to)
 		return advise(mesh, recorder.Run(ctx, mesh))

@@ -6,7 +6,7 @@ import (
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/clients/slate"
 	"github.com/hitless/hitless/internal/clients/transmux"
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 )
 
 // publishSlate is publish --slate.
@@ -21,7 +21,7 @@ func publishSlate(cmd *cobra.Command, mesh client.Mesh, feed transmux.Config, pa
 		return usagef("--slate %s: %w", path, err)
 	}
 	mesh.InOrder = true
-	cores.Frugal()
+	machine.Frugal()
 	go warnOfExpiry(cmd.Context(), mesh.Token, feed.Log)
 	return advise(mesh, slate.Publish(cmd.Context(), slate.Config{Mesh: mesh, File: file, Channels: channels, Group: feed.Group}))
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -32,7 +32,7 @@ func TestAStoppedTrackDoesNotHideALiveChannel(t *testing.T) {
 			for _, track := range c.stops {
 				e.tracks[track].pulled = false
 			}
-			if m.run(10 * time.Second); s.now != port.Unavailable {
+			if m.run(10 * time.Second); s.now != contract.Unavailable {
 				t.Fatalf("signals: %v", s.signals)
 			}
 			s.watch.Close(m.now)

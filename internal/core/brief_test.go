@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -33,7 +33,7 @@ func TestAFarEdgeGetsTheGroupsOfASourceThatFinishedBeforeItCouldAsk(t *testing.T
 		e.leave(true)
 		m.run(3 * time.Second)
 		for name, s := range viewers {
-			if len(s.groups) != 3 || s.now != port.Ended {
+			if len(s.groups) != 3 || s.now != contract.Ended {
 				t.Errorf("the source stayed for %d ticks, and the %s viewer had %d groups and %v", ticks, name, len(s.groups), s.signals)
 			}
 		}
@@ -51,7 +51,7 @@ func TestAFinishedTracksLastGroupIsServedOnlyWithinTheBudget(t *testing.T) {
 			e.gone = true
 			m.run(after)
 			s := m.watch("edge", "news", "video")
-			if m.run(2 * time.Second); len(s.groups) != want || s.now != port.Ended {
+			if m.run(2 * time.Second); len(s.groups) != want || s.now != contract.Ended {
 				t.Errorf("declared %v: a viewer who came %v after the end had %d groups and %v", declared, after, len(s.groups), s.signals)
 			}
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/format/media"
@@ -137,7 +137,7 @@ func (s *Shard) announce(now time.Time, ch *channel) (final bool) {
 		}
 		switch c := w.condition(); {
 		case !w.onAir() && (!w.showsSlate() || s.IsState(w.track)):
-		case c == port.Unavailable || c == port.Ended:
+		case c == contract.Unavailable || c == contract.Ended:
 			stopped = append(stopped, w.track)
 		default:
 			playing = true

@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 func TestChannelHasRoomForItsTracksBesideAsManyGuesses(t *testing.T) {
 	n := core.New(core.Config{Name: "edge"})
 	for i := range 2*media.MaxTracks + 1 {
-		_, err := n.Watch(time.Now(), "news", fmt.Sprint(i), media.DefaultBudget, struct{ port.Sink }{})
+		_, err := n.Watch(time.Now(), "news", fmt.Sprint(i), media.DefaultBudget, struct{ contract.Sink }{})
 		if errors.Is(err, core.ErrTooMany) != (i == 2*media.MaxTracks) {
 			t.Fatalf("track %d: %v", i, err)
 		}
@@ -23,11 +23,11 @@ func TestChannelHasRoomForItsTracksBesideAsManyGuesses(t *testing.T) {
 }
 
 type signals struct {
-	port.Sink
-	last port.Condition
+	contract.Sink
+	last contract.Condition
 }
 
-func (s *signals) Signal(c port.Condition, _ string) { s.last = c }
+func (s *signals) Signal(c contract.Condition, _ string) { s.last = c }
 
 type noDirectory struct{}
 
@@ -50,7 +50,7 @@ func TestTracksKeepTheirTimersWhenOthersClose(t *testing.T) {
 		n.Settle(now)
 	}
 	for i, sink := range sinks {
-		if (sink.last == port.Unavailable) == slices.Contains(closed, i) {
+		if (sink.last == contract.Unavailable) == slices.Contains(closed, i) {
 			t.Errorf("track %d was last told %d", i, sink.last)
 		}
 	}

@@ -15,9 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/core/status"
@@ -42,7 +42,7 @@ type Config struct {
 	// Outlet, if set, takes a Node's frames instead. See feed.Config.
 	Outlet    func(peer string) feed.Outlet
 	Memory    *feed.Memory // bounds the caches, if set
-	Directory port.Directory
+	Directory contract.Directory
 	OnSwitch  func(status.Switch)
 	OnTake    func(route.Take)    // may be nil; the router calls it
 	OnFailure func(route.Failure) // likewise

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -61,7 +61,7 @@ func TestATrackThatMayRestIsUnavailableOnceItsSourceStalls(t *testing.T) {
 	if m.run(60*time.Second - m.clock()); len(s.signals) > 0 {
 		t.Fatalf("signals: %v", s.signals)
 	}
-	if m.run(9 * time.Second); s.now != port.Unavailable {
+	if m.run(9 * time.Second); s.now != contract.Unavailable {
 		t.Errorf("signals: %v", s.signals)
 	}
 }

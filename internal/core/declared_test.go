@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -311,7 +311,7 @@ func TestTimestampsThatAreWronglyCalledTheMediasServeNoOldGroup(t *testing.T) {
 				s := m.view("video", media.DefaultBudget)
 				if m.run(59*time.Second - m.clock()); c.plays || overruled {
 					s.wantUnbroken(t, 0)
-				} else if s.now == port.Flowing {
+				} else if s.now == contract.Flowing {
 					t.Errorf("there is no signal, and %d groups came", len(s.groups))
 				}
 				m.run(20 * time.Second)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // The relay t has stopped hearing from the ingress, so its last word is out of date.
@@ -26,7 +26,7 @@ func TestOldWordFromAPathThatIsHeldUpDoesNotUndoAFinish(t *testing.T) {
 		}
 		m.heldUp[[2]string{"in", "t"}] = m.now.Add(time.Minute)
 		e.leave(true)
-		if m.run(9 * time.Second); s.now != port.Ended || len(s.signals) != 1 {
+		if m.run(9 * time.Second); s.now != contract.Ended || len(s.signals) != 1 {
 			t.Errorf("finished alone first: %v; signals: %v", finishedAlone, s.signals)
 		}
 	}

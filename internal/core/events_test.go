@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/cuetest"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/scte35"
@@ -293,7 +293,7 @@ func TestATrackOfEventsIsAvailableAgainWhenItsSourceIs(t *testing.T) {
 	m := eventful(t)
 	s := m.view(catalog.CueTrack, media.DefaultBudget)
 	m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: heldUp(30*time.Second, 45*time.Second)})
-	if m.run(50*time.Second - m.clock()); !s.told("unavailable") || s.now != port.Flowing {
+	if m.run(50*time.Second - m.clock()); !s.told("unavailable") || s.now != contract.Flowing {
 		t.Errorf("signals: %v", s.signals)
 	}
 }

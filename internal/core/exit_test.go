@@ -7,13 +7,13 @@ import (
 
 	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
 // The main source finishes its commentary, and later leaves. Then the standby exits cleanly.
 func TestACrashIsNoCleanExit(t *testing.T) {
-	for clean, want := range map[bool]port.Condition{true: port.Ended, false: port.Unavailable} {
+	for clean, want := range map[bool]contract.Condition{true: contract.Ended, false: contract.Unavailable} {
 		t.Run(fmt.Sprint("clean=", clean), func(t *testing.T) {
 			m := pair(t)
 			main := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}, "commentary": {}})
@@ -56,7 +56,7 @@ func TestAFinishedTrackIsAskedForAgain(t *testing.T) {
 			m.run(9980 * time.Millisecond)
 			video.pulled = false
 			e.TrackOver(m.now, "video", true)
-			if m.run(4 * time.Second); s.now != port.Ended {
+			if m.run(4 * time.Second); s.now != contract.Ended {
 				t.Fatalf("signals: %v", s.signals)
 			}
 			groups, signals, asked := len(s.groups), len(s.signals), 0
@@ -67,7 +67,7 @@ func TestAFinishedTrackIsAskedForAgain(t *testing.T) {
 				}
 			})
 			m.run(2 * time.Minute)
-			if answer == nil && (s.now != port.Flowing || len(s.groups) < groups+58) ||
+			if answer == nil && (s.now != contract.Flowing || len(s.groups) < groups+58) ||
 				answer != nil && (len(s.groups) > groups || len(s.signals) > signals || asked < 3 || asked > 5) {
 				t.Errorf("%d more groups came, after %d answers; signals: %v", len(s.groups)-groups, asked, s.signals)
 			}
@@ -81,13 +81,13 @@ func TestASourceThatHasMovedStillEndsTheChannel(t *testing.T) {
 		second string
 		silent bool
 		after  time.Duration
-		want   port.Condition
+		want   contract.Condition
 	}{
-		"it has moved":                 {"main", true, 9 * time.Second, port.Ended},
-		"it has just moved":            {"main", true, 3 * time.Second, port.Ended},
-		"another source has stalled":   {"backup", true, 9 * time.Second, port.Unavailable},
-		"a namesake is live":           {"main", false, 9 * time.Second, port.Flowing},
-		"a namesake has come and gone": {"main", false, 1400 * time.Millisecond, port.Flowing},
+		"it has moved":                 {"main", true, 9 * time.Second, contract.Ended},
+		"it has just moved":            {"main", true, 3 * time.Second, contract.Ended},
+		"another source has stalled":   {"backup", true, 9 * time.Second, contract.Unavailable},
+		"a namesake is live":           {"main", false, 9 * time.Second, contract.Flowing},
+		"a namesake has come and gone": {"main", false, 1400 * time.Millisecond, contract.Flowing},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := pair(t)
@@ -98,7 +98,7 @@ func TestASourceThatHasMovedStillEndsTheChannel(t *testing.T) {
 			second := m.encode("in2", "news", c.second, 0, map[string]*encoded{"video": {declared: true}})
 			m.run(c.after)
 			second.leave(true)
-			if m.run(20 * time.Second); s.now != c.want || c.want == port.Flowing && len(s.signals) > 0 {
+			if m.run(20 * time.Second); s.now != c.want || c.want == contract.Flowing && len(s.signals) > 0 {
 				t.Errorf("signals: %v", s.signals)
 			}
 		})
@@ -110,11 +110,11 @@ func TestASourceThatIsRestartedQuicklyStillEndsTheChannel(t *testing.T) {
 	for name, c := range map[string]struct {
 		silent bool
 		cost   uint32
-		want   port.Condition
+		want   contract.Condition
 	}{
-		"it is restarted":                  {true, 0, port.Ended},
-		"a standby starts":                 {true, 100, port.Unavailable},
-		"it outlives the newcomer's start": {false, 0, port.Unavailable},
+		"it is restarted":                  {true, 0, contract.Ended},
+		"a standby starts":                 {true, 100, contract.Unavailable},
+		"it outlives the newcomer's start": {false, 0, contract.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := pair(t)
@@ -139,11 +139,11 @@ func TestAnEdgeThatIsAskedJustAfterTheEndSaysSo(t *testing.T) {
 	for name, c := range map[string]struct {
 		clean bool
 		after time.Duration
-		want  port.Condition
+		want  contract.Condition
 	}{
-		"a mover":                      {true, 3 * time.Second, port.Ended},
-		"a mover, after a crash":       {false, 3 * time.Second, port.Unavailable},
-		"one who waits for the return": {true, 6 * time.Second, port.Unavailable},
+		"a mover":                      {true, 3 * time.Second, contract.Ended},
+		"a mover, after a crash":       {false, 3 * time.Second, contract.Unavailable},
+		"one who waits for the return": {true, 6 * time.Second, contract.Unavailable},
 	} {
 		m := pair(t)
 		e := m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {}})

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func TestANewcomerToAnEndedTrackIsToldWhatItsFirstViewerWouldBe(t *testing.T) {
@@ -42,11 +42,11 @@ func TestANewcomerToAnEndedTrackIsToldWhatItsFirstViewerWouldBe(t *testing.T) {
 				m.flight = nil
 			}
 			m.run(c.after - time.Second)
-			if earlier.now != port.Ended || len(earlier.signals) != signals || earlier.lapsed == c.ended {
+			if earlier.now != contract.Ended || len(earlier.signals) != signals || earlier.lapsed == c.ended {
 				t.Errorf("the earlier viewer had %v, and the end has lapsed: %v", earlier.signals, earlier.lapsed)
 			}
 			first := m.watch("unwatched", "news", "video")
-			if m.run(8 * time.Second); (first.now == port.Ended) != c.ended {
+			if m.run(8 * time.Second); (first.now == contract.Ended) != c.ended {
 				t.Errorf("a first viewer had %v", first.signals)
 			}
 		})

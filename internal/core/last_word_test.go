@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -12,7 +12,7 @@ func (m *mesh) startSource(relay, name string, cost uint32) *encoder {
 	return m.encode(relay, "news", name, cost, map[string]*encoded{"video": {declared: true}})
 }
 
-func wantCondition(t *testing.T, want port.Condition, screens ...*screen) {
+func wantCondition(t *testing.T, want contract.Condition, screens ...*screen) {
 	t.Helper()
 	for i, s := range screens {
 		if s.now != want {
@@ -32,13 +32,13 @@ func TestAFinishEndsTheChannelHoweverManyRunsCameJustBefore(t *testing.T) {
 				e.exit(earlierAreClean || run == earlier)
 				m.run(time.Second)
 			}
-			wantCondition(t, port.Ended, s)
+			wantCondition(t, contract.Ended, s)
 		}
 	}
 }
 
 func TestWhatASourceDoesBeyondACutCountsAtEveryRelayOnceItHeals(t *testing.T) {
-	for want, clean := range map[port.Condition]bool{port.Ended: true, port.Unavailable: false} {
+	for want, clean := range map[contract.Condition]bool{contract.Ended: true, contract.Unavailable: false} {
 		for _, cut := range []time.Duration{2 * time.Second, 80 * time.Second} {
 			m := pair(t)
 			main, backup := m.startSource("in1", "main", 0), m.startSource("in2", "backup", 100)
@@ -73,7 +73,7 @@ func TestASourceBeyondACutIsNeverForgotten(t *testing.T) {
 	m.run(6 * time.Second)
 	backup.exit(true)
 	m.run(10 * time.Second)
-	if wantCondition(t, port.Unavailable, s); !m.at("edge").Routes.Lost("news") {
+	if wantCondition(t, contract.Unavailable, s); !m.at("edge").Routes.Lost("news") {
 		t.Error("no source counts as lost")
 	}
 }
@@ -90,9 +90,9 @@ func TestAChannelWaitsForAPartnerThatOnlyItsSourceRemembers(t *testing.T) {
 		m.run(10 * time.Second)
 	}
 	finish("main")
-	wantCondition(t, port.Unavailable, s)
+	wantCondition(t, contract.Unavailable, s)
 	finish("backup")
-	wantCondition(t, port.Ended, s)
+	wantCondition(t, contract.Ended, s)
 }
 
 func TestARelayKnowsOfAnEndThatItMissedForViewersWhoReturn(t *testing.T) {
@@ -138,17 +138,17 @@ func TestAGroupThatIsLostWhileItWaitsDoesNotHoldBackTheEnd(t *testing.T) {
 	e.leave(true)
 	m.now = m.now.Add(5 * time.Second) // the relays are paused
 	m.run(3 * time.Second)
-	wantCondition(t, port.Ended, s)
+	wantCondition(t, contract.Ended, s)
 }
 
 func TestOnlyAnEditOfTheLineupRetiresALostSource(t *testing.T) {
 	for name, c := range map[string]struct {
 		before, after []string // the relays that get a file without the standby, before and after its crash
-		want          port.Condition
+		want          contract.Condition
 	}{
-		"it crashes first":        {after: []string{"in1"}, want: port.Ended},
-		"it is taken out first":   {before: []string{"in2"}, want: port.Ended},
-		"an edge's file is older": {before: []string{"edge"}, after: []string{"edge"}, want: port.Unavailable},
+		"it crashes first":        {after: []string{"in1"}, want: contract.Ended},
+		"it is taken out first":   {before: []string{"in2"}, want: contract.Ended},
+		"an edge's file is older": {before: []string{"edge"}, after: []string{"edge"}, want: contract.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := pair(t)

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/pattern"
 )
@@ -88,11 +88,11 @@ func TestAListedChannelDoesNotEndWhileOneOfItsRelaysIsOutOfReach(t *testing.T) {
 			m.encode("i2", "news", "backup", 1, map[string]*encoded{"video": {}})
 		}
 		main.exit(true)
-		if m.run(90 * time.Second); s.wasTold("ended") || !s.wasTold("cut off") || s.now != port.Unavailable {
+		if m.run(90 * time.Second); s.wasTold("ended") || !s.wasTold("cut off") || s.now != contract.Unavailable {
 			t.Errorf("%s: during the cut the viewer had %v", name, s.signals)
 		}
 		m.link("i1", "i2")
-		if m.run(5 * time.Second); s.wasTold("ended") == standbyStarts || (s.now == port.Flowing) != standbyStarts {
+		if m.run(5 * time.Second); s.wasTold("ended") == standbyStarts || (s.now == contract.Flowing) != standbyStarts {
 			t.Errorf("%s: after the heal the viewer had %v", name, s.signals)
 		}
 	}
@@ -103,13 +103,13 @@ func TestAListedChannelEndsOnceItsDeadRelayIsDroppedFromItsEntry(t *testing.T) {
 	m.giveEntry(enteringAt("i1", "i2"))
 	main.exit(true)
 	m.run(10 * time.Second)
-	if m.giveEntry(enteringAt("i1")); s.now != port.Ended {
+	if m.giveEntry(enteringAt("i1")); s.now != contract.Ended {
 		t.Errorf("the viewer had %v", s.signals)
 	}
 }
 
 func TestADeadSiteElsewhereIsNothingToAListedChannel(t *testing.T) {
-	for clean, want := range map[bool]port.Condition{true: port.Ended, false: port.Unavailable} {
+	for clean, want := range map[bool]contract.Condition{true: contract.Ended, false: contract.Unavailable} {
 		m, main, s := twoSites(t, "e2")
 		m.giveEntry(enteringAt("i1", "e1"))
 		main.exit(clean)
@@ -131,7 +131,7 @@ func TestARelayThatSeesAllOfAChannelsRelaysSpeaksOfNoCut(t *testing.T) {
 	late := m.watch("in2", "news", "video")
 	m.run(10 * time.Second)
 	for _, s := range []*screen{early, late} {
-		if s.wasTold("cut off") || s.now != port.Unavailable {
+		if s.wasTold("cut off") || s.now != contract.Unavailable {
 			t.Errorf("a viewer had %v", s.signals)
 		}
 	}
@@ -175,7 +175,7 @@ func wantTheOnlyGroupFromAfar(t *testing.T, sources ...string) {
 		e.TrackOver(m.now, "captions", true)
 		e.leave(true)
 	}
-	if m.run(3 * time.Second); len(s.groups) != 1 || s.now != port.Ended {
+	if m.run(3 * time.Second); len(s.groups) != 1 || s.now != contract.Ended {
 		t.Errorf("the viewer had %d groups and %v", len(s.groups), s.signals)
 	}
 }
@@ -189,7 +189,7 @@ func TestWithAMeshFileOnlyAMissingRelayIsACut(t *testing.T) {
 		main.exit(false)
 		m.run(4 * time.Second)
 		s := m.watch("in2", "news", "video")
-		if m.run(10 * time.Second); s.wasTold("cut off") != missing || s.now != port.Unavailable {
+		if m.run(10 * time.Second); s.wasTold("cut off") != missing || s.now != contract.Unavailable {
 			t.Errorf("with %v the viewer had %v", relays, s.signals)
 		}
 	}
@@ -219,7 +219,7 @@ func TestAListedPairDoesNotEndBeforeASilentCutCouldShow(t *testing.T) {
 		m.flight = slices.DeleteFunc(m.flight, func(p parcel) bool { return p.from == "in2" || p.to == "in2" })
 	}
 	m.at("edge").LinkDown(m.now, "in2")
-	if m.run(10 * time.Second); s.wasTold("ended") || s.now != port.Unavailable {
+	if m.run(10 * time.Second); s.wasTold("ended") || s.now != contract.Unavailable {
 		t.Errorf("the viewer had %v", s.signals)
 	}
 }
@@ -234,7 +234,7 @@ func TestAListedPairEndsWithinTwoSecondsAndTheNextProgrammeMayCountAfreshSooner(
 		m.run(6 * time.Second)
 		main.exit(true)
 		m.run(pause)
-		ended, groups := s.now == port.Ended, len(s.groups)
+		ended, groups := s.now == contract.Ended, len(s.groups)
 		m.encode("in1", "news", "main", 0, map[string]*encoded{"video": {back: 500}})
 		if m.run(5 * time.Second); ended != (pause > time.Second) || len(s.groups) == groups {
 			t.Errorf("after %v, the viewer had %v, and %d groups of the new count", pause, s.signals, len(s.groups)-groups)
@@ -253,7 +253,7 @@ func TestAListedSourceDoesNotTakeALostOnesPlace(t *testing.T) {
 	backup := m.encode("in2", "news", "backup", 1, map[string]*encoded{"video": {}})
 	m.run(6 * time.Second)
 	backup.exit(true)
-	if m.run(10 * time.Second); s.wasTold("ended") || s.now != port.Unavailable {
+	if m.run(10 * time.Second); s.wasTold("ended") || s.now != contract.Unavailable {
 		t.Errorf("the main source never finished, and the viewer had %v", s.signals)
 	}
 }

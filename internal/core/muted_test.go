@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -26,19 +26,19 @@ func mutedPage(t *testing.T) (*mesh, *encoder, *screen) {
 func TestATrackThatIsFinishedAloneDoesNotEndTheChannel(t *testing.T) {
 	for name, c := range map[string]struct {
 		then func(e *encoder)
-		want port.Condition
+		want contract.Condition
 	}{
-		"the source goes on":      {func(*encoder) {}, port.Unavailable},
-		"it crashes":              {func(e *encoder) { e.leave(false) }, port.Unavailable},
-		"it exits":                {func(e *encoder) { e.leave(true) }, port.Ended},
-		"it finishes the picture": {func(e *encoder) { e.TrackOver(e.m.now, "video", true) }, port.Ended},
+		"the source goes on":      {func(*encoder) {}, contract.Unavailable},
+		"it crashes":              {func(e *encoder) { e.leave(false) }, contract.Unavailable},
+		"it exits":                {func(e *encoder) { e.leave(true) }, contract.Ended},
+		"it finishes the picture": {func(e *encoder) { e.TrackOver(e.m.now, "video", true) }, contract.Ended},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, e, s := mutedPage(t)
 			delete(e.tracks, "audio")
 			m.run(2 * time.Second)
 			joiner := m.watch("in2", "news", "audio")
-			if m.run(7 * time.Second); s.now != port.Unavailable || joiner.now != port.Unavailable || strings.Contains(strings.Join(s.signals, " "), "ended") {
+			if m.run(7 * time.Second); s.now != contract.Unavailable || joiner.now != contract.Unavailable || strings.Contains(strings.Join(s.signals, " "), "ended") {
 				t.Fatalf("the viewer had %v, and a joiner %v", s.signals, joiner.signals)
 			}
 			c.then(e)
@@ -65,7 +65,7 @@ func TestAFinishedTrackIsAskedForSoonAfterTheCatalogChanges(t *testing.T) {
 			m.run(100 * time.Millisecond)
 		}
 		e.tracks["audio"] = audio
-		if m.run(4 * time.Second); s.now != port.Flowing {
+		if m.run(4 * time.Second); s.now != contract.Flowing {
 			t.Errorf("catalog first: %v; signals: %v", catalogFirst, s.signals)
 		}
 	}
@@ -86,7 +86,7 @@ func TestTheReturnOfOneTrackIsReportedWhileAnotherPlays(t *testing.T) {
 			t.Fatal("the channel was withdrawn from everybody")
 		}
 	})
-	if m.run(5 * time.Second); s.now != port.Unavailable || len(edge.resumed) > 0 {
+	if m.run(5 * time.Second); s.now != contract.Unavailable || len(edge.resumed) > 0 {
 		t.Fatalf("signals: %v; resumed: %v", s.signals, edge.resumed)
 	}
 	e.Pull("audio")

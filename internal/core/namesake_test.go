@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func TestASourceThatOutlivesItsNamesakeAndCrashesHasNotEnded(t *testing.T) {
@@ -16,7 +16,7 @@ func TestASourceThatOutlivesItsNamesakeAndCrashesHasNotEnded(t *testing.T) {
 	second.leave(true)
 	m.run(3 * time.Second)
 	first.leave(false)
-	if m.run(12 * time.Second); s.now != port.Unavailable {
+	if m.run(12 * time.Second); s.now != contract.Unavailable {
 		t.Errorf("signals: %v", s.signals)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 )
 
 var namedPair = lineup.Entry{Sources: []lineup.Source{{Name: "main", Relays: []string{"in1"}}, {Name: "backup", Relays: []string{"in2"}}}}
@@ -24,7 +24,7 @@ func TestAChannelEndsWhileARelayIsDead(t *testing.T) {
 			m.run(6 * time.Second)
 			main.exit(true)
 			m.run(10 * time.Second)
-			wantCondition(t, port.Ended, s)
+			wantCondition(t, contract.Ended, s)
 		})
 	}
 }
@@ -38,13 +38,13 @@ func TestAStockSourcesFinishWaitsForAStandbyThatIsReconnecting(t *testing.T) {
 	m.run(6 * time.Second)
 	main.exit(true)
 	m.run(10 * time.Second)
-	wantCondition(t, port.Unavailable, s)
+	wantCondition(t, contract.Unavailable, s)
 	m.run(9 * time.Second) // it has had its time to come
-	wantCondition(t, port.Ended, s)
+	wantCondition(t, contract.Ended, s)
 }
 
 func TestTheOnlyRelayWaitsForAListedStandbyOnlyWhileItIsYoung(t *testing.T) {
-	for age, want := range map[time.Duration]port.Condition{5 * time.Second: port.Unavailable, time.Minute: port.Ended} {
+	for age, want := range map[time.Duration]contract.Condition{5 * time.Second: contract.Unavailable, time.Minute: contract.Ended} {
 		m := newMesh(t, "in1")
 		m.listNews(lineup.Entry{Sources: []lineup.Source{{Name: "backup", Relays: []string{"in1"}}, {Name: "main", Relays: []string{"in1"}}}}, "in1")
 		m.run(age)
@@ -68,5 +68,5 @@ func TestAStockSourceLeavesAnIngressThatIsCutOff(t *testing.T) {
 		m.encodeNews("in2", "main", 0)
 	}
 	m.run(10 * time.Second)
-	wantCondition(t, port.Flowing, s)
+	wantCondition(t, contract.Flowing, s)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -63,13 +63,13 @@ func TestAPreviewShowsOneSourceAndLeavesViewersAlone(t *testing.T) {
 	}
 
 	backup.leave(false)
-	if m.run(10 * time.Second); preview.now != port.Unavailable {
+	if m.run(10 * time.Second); preview.now != contract.Unavailable {
 		t.Errorf("without its source, the preview had %v", preview.signals)
 	}
 	backup = m.encodeNews("in2", "backup", 5)
 	m.run(10 * time.Second)
 	backup.leave(true)
-	if m.run(3 * time.Second); preview.sources() != "backup skip backup" || preview.now != port.Ended {
+	if m.run(3 * time.Second); preview.sources() != "backup skip backup" || preview.now != contract.Ended {
 		t.Errorf("the preview showed %q, with %v", preview.sources(), preview.signals)
 	}
 	if viewer.sources() != "main" || len(viewer.signals) > 0 || len(edge.switches) > 0 || edge.Counters().Delivered != uint64(len(viewer.groups)) {

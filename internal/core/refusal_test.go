@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -94,7 +94,7 @@ func TestNoOtherRelayHearsOfASourceInTheWrongFormat(t *testing.T) {
 func TestARefusedSourceChangesNothingAboutTheEnd(t *testing.T) {
 	good := programme{declared: byLibrary}
 	for _, forFormat := range []bool{true, false} {
-		for want, crashed := range map[port.Condition]bool{port.Ended: false, port.Unavailable: true} {
+		for want, crashed := range map[contract.Condition]bool{contract.Ended: false, contract.Unavailable: true} {
 			m, bad, catalogs := listed(t), programme{}, []string(nil)
 			if forFormat {
 				m, bad, catalogs = listingFormats(t), good, []string{wrongSound}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -48,8 +48,8 @@ func TestOnlyVideoThatFallsSilentIsUnavailable(t *testing.T) {
 				e.End(m.now, "catalog.json", 1)
 			}
 			m.run(59*time.Second - m.clock())
-			told := s.now == port.Unavailable
-			if m.run(30 * time.Second); told != c.signal || !c.signal && len(s.signals) > 0 || s.now != port.Flowing {
+			told := s.now == contract.Unavailable
+			if m.run(30 * time.Second); told != c.signal || !c.signal && len(s.signals) > 0 || s.now != contract.Flowing {
 				t.Errorf("the signals were %v", s.signals)
 			}
 		})
@@ -103,7 +103,7 @@ func TestThumbnailsAreNotUnavailableBetweenPictures(t *testing.T) {
 				t.Errorf("the signals were %v", s.signals)
 			}
 			e.gone = true
-			if m.run(period + 6*time.Second); s.now != port.Unavailable {
+			if m.run(period + 6*time.Second); s.now != contract.Unavailable {
 				t.Error("a stall got no signal")
 			}
 		})
@@ -127,7 +127,7 @@ func TestAPairOfSingleFramesGoesOnAfterARest(t *testing.T) {
 				p.sent = stepAt(0, skew)
 				m.encode("in2", "news", "backup", 100, nil).air("thumbnails", p)
 				s := m.view("thumbnails", media.DefaultBudget)
-				if m.run(80*time.Second - m.clock()); s.skipped() > 1 || s.longestGap() > 7*time.Second+2*period || s.now != port.Flowing {
+				if m.run(80*time.Second - m.clock()); s.skipped() > 1 || s.longestGap() > 7*time.Second+2*period || s.now != contract.Flowing {
 					t.Errorf("%d groups were skipped, and the longest gap was %v; signals: %v", s.skipped(), s.longestGap(), s.signals)
 				}
 			})
@@ -146,7 +146,7 @@ func wantNoneLost(t *testing.T, track string, budget time.Duration, p programme)
 				m.encode(fmt.Sprint("in", i+1), "news", fmt.Sprint("source", i), uint32(100*i), nil).air(track, p)
 			}
 			s := m.view(track, budget)
-			if m.run(75*time.Second - m.clock()); s.skipped() > 0 || s.now != port.Flowing {
+			if m.run(75*time.Second - m.clock()); s.skipped() > 0 || s.now != contract.Flowing {
 				t.Errorf("%d groups were skipped; signals: %v", s.skipped(), s.signals)
 			}
 			s.wantFresh(t, budget, p.begins)
@@ -234,7 +234,7 @@ func TestAScreenWithTimesOfCaptureGoesOnAfterAnyStill(t *testing.T) {
 				m, p := pair(t), browserScreen(stillWithin(frames, over))
 				m.airVideo("in1", "main", 0, p)
 				s := m.view("video", media.DefaultBudget)
-				if m.run(70 * time.Second); s.skipped() > 1 || s.now != port.Flowing {
+				if m.run(70 * time.Second); s.skipped() > 1 || s.now != contract.Flowing {
 					t.Errorf("%d groups were skipped; signals: %v", s.skipped(), s.signals)
 				}
 				s.wantFresh(t, media.DefaultBudget, p.begins)
@@ -315,7 +315,7 @@ func TestABacklogIsNotTakenForARest(t *testing.T) {
 				}
 				m.encode("in1", "news", "main", 0, nil).air("side", p)
 				s := m.view("side", media.DefaultBudget)
-				if m.run(70*time.Second - m.clock()); s.now != port.Flowing {
+				if m.run(70*time.Second - m.clock()); s.now != contract.Flowing {
 					t.Errorf("the signals were %v", s.signals)
 				}
 				s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * p.period })
@@ -331,13 +331,13 @@ func TestLongGroupsAreSignalledWithinTenSeconds(t *testing.T) {
 				m := pair(t)
 				e := m.airVideo("in1", "main", 0, programme{declared: media.Declaration{Period: period, Whole: true}, period: period})
 				s := m.view("video", 2*period)
-				if m.run(41 * time.Second); len(s.signals) > 0 && s.now != port.Flowing {
+				if m.run(41 * time.Second); len(s.signals) > 0 && s.now != contract.Flowing {
 					t.Fatalf("the signals were %v", s.signals)
 				}
 				if e.gone = true; dies {
 					e.leave(false)
 				}
-				if m.run(s.times[len(s.times)-1] + 9900*time.Millisecond - m.clock()); s.now != port.Unavailable {
+				if m.run(s.times[len(s.times)-1] + 9900*time.Millisecond - m.clock()); s.now != contract.Unavailable {
 					t.Errorf("9.9 s after the last group, the signals are %v", s.signals)
 				}
 			})
@@ -365,7 +365,7 @@ func TestVideoOfSingleFramesThatFallsBehindIsLateUntilItHasKeptPace(t *testing.T
 			s := m.view("video", media.DefaultBudget)
 			m.run(65*time.Second - m.clock())
 			s.wantFresh(t, media.DefaultBudget, func(n int) time.Duration { return time.Duration(n) * period })
-			if m.run(4 * time.Second); s.now != port.Flowing {
+			if m.run(4 * time.Second); s.now != contract.Flowing {
 				t.Errorf("the signals were %v", s.signals)
 			}
 		})
@@ -496,7 +496,7 @@ func TestBurstsThatGrowToFillTheirTimeAreTooLong(t *testing.T) {
 	frames := func(n int) int { return map[bool]int{true: 5, false: 50}[n < 10] }
 	m.encode("in1", "news", "main", 0, nil).air("talkback", programme{period: 5 * time.Second, gap: 100 * time.Millisecond, frames: frames})
 	s := m.view("talkback", media.DefaultBudget)
-	if m.run(45 * time.Second); s.now != port.TooLong {
+	if m.run(45 * time.Second); s.now != contract.TooLong {
 		t.Errorf("the signals were %v", s.signals)
 	}
 }

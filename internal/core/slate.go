@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/slate"
 	"github.com/hitless/hitless/internal/format/catalog"
@@ -52,7 +52,7 @@ func (w *Watch) filled() *Watch {
 }
 
 // condition returns what the track's viewers have been told.
-func (w *Watch) condition() port.Condition {
+func (w *Watch) condition() contract.Condition {
 	if w.filler != nil {
 		return w.filler.Condition()
 	}

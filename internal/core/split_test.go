@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -64,11 +64,11 @@ func TestAChannelDoesNotEndWhileASourceMayHaveStartedBeyondACut(t *testing.T) {
 func TestAnEndDuringACutIsToldWhenItHeals(t *testing.T) {
 	m, main, s := twoSites(t, "e2")
 	main.exit(true)
-	if m.run(90 * time.Second); s.now != port.Unavailable {
+	if m.run(90 * time.Second); s.now != contract.Unavailable {
 		t.Errorf("during the cut: %v", s.signals)
 	}
 	m.link("i1", "i2")
-	if m.run(2 * time.Second); s.now != port.Ended {
+	if m.run(2 * time.Second); s.now != contract.Ended {
 		t.Errorf("after it: %v", s.signals)
 	}
 }
@@ -82,11 +82,11 @@ func TestAnEndWaitsForARelayThatDrainedThoughNobodyLooksForIt(t *testing.T) {
 	m.sever("edge", "in2")
 	m.run(10 * time.Second)
 	main.exit(true)
-	if m.run(10 * time.Second); s.now != port.Unavailable || s.wasTold("ended") || s.wasTold("cut off") {
+	if m.run(10 * time.Second); s.now != contract.Unavailable || s.wasTold("ended") || s.wasTold("cut off") {
 		t.Errorf("while it was away, the viewer had %v", s.signals)
 	}
 	m.link("edge", "in2")
-	if m.run(time.Second); s.now != port.Ended {
+	if m.run(time.Second); s.now != contract.Ended {
 		t.Errorf("once it was back, the viewer had %v", s.signals)
 	}
 }
@@ -100,7 +100,7 @@ func TestAListedChannelEndsWhileARelayThatCannotTakeItsSourcesHasDrained(t *test
 	m.sever("edge", "in2")
 	m.run(10 * time.Second)
 	main.exit(true)
-	if m.run(time.Second); s.now != port.Ended || s.wasTold("cut off") {
+	if m.run(time.Second); s.now != contract.Ended || s.wasTold("cut off") {
 		t.Errorf("the viewer had %v", s.signals)
 	}
 }
@@ -114,7 +114,7 @@ func TestAChannelDoesNotEndWhileARelayThatDrainedIsBackBeyondACut(t *testing.T) 
 	m.startSource("in2", "backup", 100) // nothing crosses the cut, so this life stands for its next
 	m.run(10 * time.Second)
 	main.exit(true)
-	if m.run(3 * time.Second); s.now == port.Ended {
+	if m.run(3 * time.Second); s.now == contract.Ended {
 		t.Errorf("it has ended while the standby is live: %v", s.signals)
 	}
 }
@@ -210,5 +210,5 @@ func TestASourceThatIsBackElsewhereUnderANewNameBeforeItIsMissedEndsTheChannel(t
 	m.run(6 * time.Second)
 	second.exit(true)
 	m.run(10 * time.Second)
-	wantCondition(t, port.Ended, s)
+	wantCondition(t, contract.Ended, s)
 }

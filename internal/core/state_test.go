@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -180,7 +180,7 @@ func TestStateDoesNotGoBackWhereNoMediaIsWatched(t *testing.T) {
 	}
 }
 
-// Ping implements port.Pinger.
+// Ping implements contract.Pinger.
 func (e *encoder) Ping() time.Duration {
 	if !e.gone {
 		e.answered = e.m.now
@@ -278,11 +278,11 @@ func TestStateDoesNotGoBackAtAnEdgeThatNeverSawTheChange(t *testing.T) {
 	main.state("+2 .2 _ _")
 	main.leave(false)
 	s := m.watch("edge", "news", catalog.Track)
-	if m.run(9 * time.Second); s.text() != "version 1" || s.now != port.CutOff || len(s.signals) != 1 {
+	if m.run(9 * time.Second); s.text() != "version 1" || s.now != contract.CutOff || len(s.signals) != 1 {
 		t.Errorf("while the standby is paused the viewer gets %q; signals: %v", s.text(), s.signals)
 	}
 	backup.gone, backup.tracks["video"].open = false, false
-	if m.run(3 * time.Second); s.text() != "version 1" || s.now != port.Flowing {
+	if m.run(3 * time.Second); s.text() != "version 1" || s.now != contract.Flowing {
 		t.Errorf("once it is back the viewer has %q; signals: %v", s.text(), s.signals)
 	}
 }

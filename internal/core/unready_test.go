@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -16,11 +16,11 @@ func TestATrackThatIsFinishedBeforeItsFirstGroupHasNotEnded(t *testing.T) {
 	s := m.view("video", media.DefaultBudget)
 	m.run(time.Second)
 	e.TrackOver(m.now, "video", true)
-	if m.run(4 * time.Second); s.now == port.Ended {
+	if m.run(4 * time.Second); s.now == contract.Ended {
 		t.Error("the viewer was told that it had ended")
 	}
 	e.leave(true)
-	if m.run(4 * time.Second); s.now != port.Ended {
+	if m.run(4 * time.Second); s.now != contract.Ended {
 		t.Errorf("after the source's clean exit the signals are %v", s.signals)
 	}
 }
@@ -37,7 +37,7 @@ func TestATrackThatIsFinishedAgainAfterAReconnectHasEnded(t *testing.T) {
 	e.air("video", programme{begins: func(n int) time.Duration { return time.Hour + time.Duration(n)*2*time.Second }})
 	m.run(time.Second)
 	e.TrackOver(m.now, "video", true)
-	if m.run(8 * time.Second); s.now != port.Ended {
+	if m.run(8 * time.Second); s.now != contract.Ended {
 		t.Errorf("the signals are %v", s.signals)
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/slate"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/format/media"
@@ -40,7 +40,7 @@ type Watch struct {
 }
 
 // Watch starts splicing a track into sink.
-func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, sink port.Sink) (*Watch, error) {
+func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, sink contract.Sink) (*Watch, error) {
 	if len(path) > media.MaxPath || len(track) > media.MaxName {
 		return nil, fmt.Errorf("a channel's path may have %d bytes, and a track's name %d", media.MaxPath, media.MaxName)
 	}
@@ -102,10 +102,10 @@ func (w *Watch) Set(viewers int, least, budget time.Duration) {
 	w.splicer.SetLeastBudget(least)
 }
 
-// SetShortBudgets is port.ShortBudgets'.
+// SetShortBudgets is contract.ShortBudgets'.
 func (w *Watch) SetShortBudgets(budgets []time.Duration) { w.splicer.SetShortBudgets(budgets) }
 
-// ResumeAt is port.Resumer's.
+// ResumeAt is contract.Resumer's.
 func (w *Watch) ResumeAt(seq media.Seq) { w.splicer.ResumeAt(seq) }
 
 // Close takes the sink away.
@@ -123,7 +123,7 @@ func (w *Watch) unwatched() bool { return !w.closed.IsZero() }
 
 func (w *Watch) lingers(now time.Time) bool {
 	c := w.splicer.Condition()
-	return (c == port.Unavailable || c == port.Ended) && w.splicer.Exists() && w.channel.listing.Routed && now.Sub(w.closed) < lingerFor
+	return (c == contract.Unavailable || c == contract.Ended) && w.splicer.Exists() && w.channel.listing.Routed && now.Sub(w.closed) < lingerFor
 }
 
 func (w *Watch) drop() {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/link"
 )
@@ -111,8 +111,8 @@ func (s *churnSink) Append(f media.Frame) {
 	s.frames = append(s.frames, f)
 }
 
-func (s *churnSink) Signal(c port.Condition, detail string) {
-	if c == port.Ended {
+func (s *churnSink) Signal(c contract.Condition, detail string) {
+	if c == contract.Ended {
 		s.t.Errorf("%s: condition %d: %s", s.channel, c, detail)
 	}
 }

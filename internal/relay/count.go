@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/health"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
@@ -16,7 +16,7 @@ import (
 // farBehind is more than a source that works can be late.
 const farBehind = time.Minute
 
-// Furthest implements port.Counts, from the sources' health records.
+// Furthest implements contract.Counts, from the sources' health records.
 func (e *engine) Furthest(channel string) (media.Seq, bool) {
 	var counts []health.Count
 	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route { return c.RoutesOf(channel) }) {
@@ -35,8 +35,8 @@ func (e *engine) Furthest(channel string) (media.Seq, bool) {
 	return media.Seq(min(furthest.At, 1<<61)), slices.ContainsFunc(counts, func(c health.Count) bool { return furthest.Apart(c) > farBehind.Seconds() })
 }
 
-// Numbering implements port.Marks, from the sources' health records.
-func (e *engine) Numbering(channel, source string) (n port.Numbering) {
+// Numbering implements contract.Marks, from the sources' health records.
+func (e *engine) Numbering(channel, source string) (n contract.Numbering) {
 	var own media.Mark
 	var others []health.Track
 	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route {
@@ -84,22 +84,22 @@ func (e *engine) InView(channel string) bool {
 	return len(sources) > 0 && !e.shardOf(channel).core.Hides(sources, false)
 }
 
-// Preceded implements port.Partners.
+// Preceded implements contract.Partners.
 func (e *engine) Preceded(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Preceded(channel, source) })
 }
 
-// Namesake implements port.Namesakes.
+// Namesake implements contract.Namesakes.
 func (e *engine) Namesake(channel, source string) string {
 	return readRouter(e.router, func(c *core.Router) string { return c.Routes.Namesake(channel, source) })
 }
 
-// Partnered implements port.Partners.
+// Partnered implements contract.Partners.
 func (e *engine) Partnered(channel, source string) bool {
 	return readRouter(e.router, func(c *core.Router) bool { return c.Routes.Partnered(channel, source) })
 }
 
-// Watched implements port.Audience.
+// Watched implements contract.Audience.
 func (e *engine) Watched(channel, source string) bool {
 	return readShard(e.shardOf(channel), func(s *core.Shard) bool {
 		if e.alone.Load() { // its peers' requests stand until their links are given up

@@ -13,8 +13,8 @@ import (
 	"github.com/hitless/hitless/internal/session/link"
 )
 
-// engine runs the core's parts, for links (link.Handler), sources (port.Origin) and
-// viewers (port.Edge). Each shard has a lock of its own, and nobody holds two. The
+// engine runs the core's parts, for links (link.Handler), sources (contract.Origin) and
+// viewers (contract.Edge). Each shard has a lock of its own, and nobody holds two. The
 // router has a goroutine of its own, and is never waited for under a shard's lock.
 type engine struct {
 	*quota.Quotas

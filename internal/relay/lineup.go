@@ -23,7 +23,7 @@ func (e *engine) Entry(channel string) (entry lineup.Entry) {
 // OwnEntry implements viewer.Lineup.
 func (e *engine) OwnEntry(channel string) lineup.Entry { return e.router.core.LatestEntry(channel) }
 
-// SeesAllOf implements port.Entrances.
+// SeesAllOf implements contract.Entrances.
 func (e *engine) SeesAllOf(channel, source string) bool {
 	relays := e.router.core.LatestEntry(channel).RelaysOf(source)
 	return relays != nil && e.router.core.Sees(relays)

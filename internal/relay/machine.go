@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/transport/names"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -37,12 +37,12 @@ type Machine struct {
 
 // ThisMachine returns the machine that the process runs on, and suits its garbage collector to a relay.
 func ThisMachine() *Machine {
-	cores.SteadyHeap()
-	collector := new(cores.Collector)
+	machine.SteadyHeap()
+	collector := new(machine.Collector)
 	return &Machine{
-		Cores: runtime.GOMAXPROCS(0), Memory: cores.Memory(), Files: socket.FileLimit,
-		CPU: cores.Spent, Stolen: new(cores.Steal).Read, Transmitted: cores.Transmitted,
-		Runnable: cores.Waiting, Held: cores.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
+		Cores: runtime.GOMAXPROCS(0), Memory: machine.Memory(), Files: socket.FileLimit,
+		CPU: machine.Spent, Stolen: new(machine.Steal).Read, Transmitted: machine.Transmitted,
+		Runnable: machine.Waiting, Held: machine.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
 		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext, Names: names.System,
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/link"
 )
@@ -154,10 +154,10 @@ func (s *timedSink) Deliver(g *media.Group) {
 	s.worst.Store(max(s.worst.Load(), int64(time.Since(s.end(g.Seq)))))
 }
 
-func (*timedSink) Info(media.Info)               {}
-func (*timedSink) Open(media.Seq, time.Time)     {}
-func (*timedSink) Append(media.Frame)            {}
-func (*timedSink) Cut()                          {}
-func (*timedSink) Lapsed(bool)                   {}
-func (*timedSink) Failover()                     {}
-func (*timedSink) Signal(port.Condition, string) {}
+func (*timedSink) Info(media.Info)                   {}
+func (*timedSink) Open(media.Seq, time.Time)         {}
+func (*timedSink) Append(media.Frame)                {}
+func (*timedSink) Cut()                              {}
+func (*timedSink) Lapsed(bool)                       {}
+func (*timedSink) Failover()                         {}
+func (*timedSink) Signal(contract.Condition, string) {}

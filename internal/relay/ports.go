@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/ingress"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -13,7 +13,7 @@ import (
 
 func (e *engine) IsState(track string) bool { return e.router.core.IsState(track) }
 
-func (e *engine) Watch(channel, track string, budget time.Duration, sink port.Sink) (port.Demand, error) {
+func (e *engine) Watch(channel, track string, budget time.Duration, sink contract.Sink) (contract.Demand, error) {
 	e.router.keepPace()
 	d := &demand{shard: e.shardOf(channel)}
 	var err error
@@ -62,7 +62,7 @@ func (d *demand) Close() {
 	})
 }
 
-func (e *engine) Attach(channel, name string, cost uint32, p port.Puller) (port.Ingest, error) {
+func (e *engine) Attach(channel, name string, cost uint32, p contract.Puller) (contract.Ingest, error) {
 	e.router.keepPace()
 	in := &ingest{shard: e.shardOf(channel)}
 	var err error

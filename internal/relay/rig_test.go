@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/link"
@@ -105,13 +105,13 @@ func (s sink) Deliver(g *media.Group) {
 	}
 }
 
-func (sink) Info(media.Info)               {}
-func (sink) Open(media.Seq, time.Time)     {}
-func (sink) Append(media.Frame)            {}
-func (sink) Cut()                          {}
-func (sink) Lapsed(bool)                   {}
-func (sink) Failover()                     {}
-func (sink) Signal(port.Condition, string) {}
+func (sink) Info(media.Info)                   {}
+func (sink) Open(media.Seq, time.Time)         {}
+func (sink) Append(media.Frame)                {}
+func (sink) Cut()                              {}
+func (sink) Lapsed(bool)                       {}
+func (sink) Failover()                         {}
+func (sink) Signal(contract.Condition, string) {}
 
 func watch(r *Relay, channel, track string) sink {
 	s := make(sink, 1)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/quic-go/quic-go/quicvarint"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -36,7 +36,7 @@ func TestFramesOnLite04HaveTheirPayloadsTimestampsIfTheirCatalogSaysSo(t *testin
 				catalog := fmt.Sprintf(`{%q:{"renditions":{"video":{"container":{"kind":%q}}}}}`, section, kind)
 				p.send(p.id, 0, []byte(catalog))
 				r.expect("begin 0", "frame "+catalog+" true", "end 0")
-				if c := source.(port.Voucher).Content("video"); c.MediaTime != (kind == "legacy") || c.Kind.String() != section {
+				if c := source.(contract.Voucher).Content("video"); c.MediaTime != (kind == "legacy") || c.Kind.String() != section {
 					t.Fatalf("the core is told %+v", c)
 				}
 

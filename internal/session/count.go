@@ -3,7 +3,7 @@ package session
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -16,8 +16,8 @@ const (
 
 // tellCounts lets a publisher that started while cut off from its partner take up the partner's
 // numbers. Watching the channel would not show them, since its relay may play that very publisher.
-func (s *session) tellCounts(origin port.Origin) {
-	counts, ok := origin.(port.Counts)
+func (s *session) tellCounts(origin contract.Origin) {
+	counts, ok := origin.(contract.Counts)
 	for tick := time.Tick(countEvery); ok; {
 		select {
 		case <-s.conn.Context().Done():
@@ -34,7 +34,7 @@ func (s *session) tellCounts(origin port.Origin) {
 
 // tellNeed lets a publisher that can serve only one side of a cut know whether this side needs it.
 // It also tells it of a partner, and of its channel's take, which it remembers for relays that start later.
-func (s *session) tellNeed(origin port.Origin, take *keptTake) {
+func (s *session) tellNeed(origin contract.Origin, take *keptTake) {
 	told := map[lite.NoticeKind]bool{lite.NoticePreceded: false, lite.NoticePaired: false}
 	tell := func(kind lite.NoticeKind, path string, yes bool) {
 		if was, ok := told[kind]; !ok || was != yes {
@@ -58,11 +58,11 @@ func (s *session) tellNeed(origin port.Origin, take *keptTake) {
 			continue
 		}
 		for path, channel := range s.source.Published() {
-			if partners, ok := origin.(port.Partners); ok {
+			if partners, ok := origin.(contract.Partners); ok {
 				tell(lite.NoticePreceded, path, partners.Preceded(channel, s.source.Name))
 				tell(lite.NoticePaired, path, told[lite.NoticePaired] || partners.Partnered(channel, s.source.Name))
 			}
-			if audience, ok := origin.(port.Audience); ok {
+			if audience, ok := origin.(contract.Audience); ok {
 				tell(lite.NoticeWatched, path, audience.Watched(channel, s.source.Name))
 			}
 		}
@@ -76,10 +76,10 @@ func (s *session) canRest(told time.Time) bool {
 }
 
 // tellPartner lets a publisher number its groups as its partner does, or go on from where the channel stopped.
-func (s *session) tellPartner(origin port.Origin) {
+func (s *session) tellPartner(origin contract.Origin) {
 	marks, ok := origin.(interface {
-		port.Marks
-		port.Partners
+		contract.Marks
+		contract.Partners
 	})
 	told := lite.Notice{}
 	for looked, starting := time.Now(), false; ok; {

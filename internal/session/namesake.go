@@ -3,12 +3,12 @@ package session
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // warnOfNamesakes logs a second sender of a source's name at another relay. Neither replaces the other there.
-func (s *session) warnOfNamesakes(origin port.Origin) {
-	namesakes, ok := origin.(port.Namesakes)
+func (s *session) warnOfNamesakes(origin contract.Origin) {
+	namesakes, ok := origin.(contract.Namesakes)
 	warned := map[string]string{}
 	for tick := time.Tick(countEvery); ok; {
 		select {

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -44,7 +44,7 @@ func TestASourceThatIsPausedLeavesAPingUnanswered(t *testing.T) {
 	r := newRig(t, nil)
 	up := r.gateUplink()
 	r.publish("ws", lite.V05)
-	source := receive(t, r.pullers).(port.Pinger)
+	source := receive(t, r.pullers).(contract.Pinger)
 	until := func(what string, is func(unanswered time.Duration) bool) {
 		for limit := time.Now().Add(20 * time.Second); !is(source.Ping()); time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(limit) {
@@ -67,7 +67,7 @@ func TestAGroupThatARunningSourceSendsLongAfterTheRequestIsNew(t *testing.T) {
 			for range 20 { // a busy machine may hold up the answers, which rightly leaves the group unproven
 				time.Sleep(time.Second)
 				_ = p.begin().Close()
-				if r.expect("end 7"); source.(port.Awaiter).Awaited("video") {
+				if r.expect("end 7"); source.(contract.Awaiter).Awaited("video") {
 					return
 				}
 				source.Pull("video")
@@ -88,7 +88,7 @@ func TestAGroupThatAStalledUplinkHeldUpIsNotNew(t *testing.T) {
 	must(must(p.OpenUni(r.Context())).Write(group))
 	time.Sleep(time.Second)
 	up.Unlock()
-	if r.expect("begin 7"); receive(t, r.pullers).(port.Awaiter).Awaited("video") {
+	if r.expect("begin 7"); receive(t, r.pullers).(contract.Awaiter).Awaited("video") {
 		t.Error("it was found to be new")
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -14,7 +14,7 @@ func (*rig) Enrol(string) (func(), error)       { return func() {}, nil }
 func (*rig) Reserve(string, int, func()) func() { return func() {} }
 
 // another has the relay ask for one more track, which gets a whole group.
-func (p *publisher) another(puller port.Puller, track string) *publisher {
+func (p *publisher) another(puller contract.Puller, track string) *publisher {
 	p.rig.Helper()
 	puller.Pull(track)
 	other := &publisher{peer: p.peer}
@@ -32,14 +32,14 @@ func (p *publisher) finish() {
 
 func TestWhichDisconnectsAreCleanExits(t *testing.T) {
 	const long = 3200 * time.Millisecond
-	for name, script := range map[string]func(*rig, *publisher, port.Puller){
-		"not with video running, though a side track has finished": func(r *rig, p *publisher, puller port.Puller) {
+	for name, script := range map[string]func(*rig, *publisher, contract.Puller){
+		"not with video running, though a side track has finished": func(r *rig, p *publisher, puller contract.Puller) {
 			p.another(puller, "commentary").finish()
 			p.begin()
 			p.Close(0, "")
 			r.expect("abort 7", "over false", "leave false")
 		},
-		"not long after a side track finished, though nobody wants the video": func(r *rig, p *publisher, puller port.Puller) {
+		"not long after a side track finished, though nobody wants the video": func(r *rig, p *publisher, puller contract.Puller) {
 			p.begin()
 			puller.Release("video")
 			r.expect("abort 7")
@@ -48,12 +48,12 @@ func TestWhichDisconnectsAreCleanExits(t *testing.T) {
 			p.Close(0, "")
 			r.expect("leave false")
 		},
-		"not before any video, though the catalog has finished": func(r *rig, p *publisher, puller port.Puller) {
+		"not before any video, though the catalog has finished": func(r *rig, p *publisher, puller contract.Puller) {
 			p.another(puller, "catalog.json").finish()
 			p.Close(0, "")
 			r.expect("over false", "leave false")
 		},
-		"long after the media finished, with the catalog still open": func(r *rig, p *publisher, puller port.Puller) {
+		"long after the media finished, with the catalog still open": func(r *rig, p *publisher, puller contract.Puller) {
 			p.another(puller, "catalog.json")
 			_ = p.begin().Close()
 			r.expect("end 7")

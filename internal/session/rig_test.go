@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
@@ -29,8 +29,8 @@ type rig struct {
 	addr    string
 	stock   bool // peers have a stock client's limits
 	calls   chan string
-	pullers chan port.Puller
-	sinks   chan port.Sink
+	pullers chan contract.Puller
+	sinks   chan contract.Sink
 
 	undescribed atomic.Bool // tracks have no info until the test gives it
 }
@@ -47,7 +47,7 @@ func newRigWith(t *testing.T, opts viewer.Options, authorizer session.Authorizer
 	if authorizer == nil {
 		authorizer = auth.Dev("test")
 	}
-	r := &rig{T: t, calls: make(chan string, 100), pullers: make(chan port.Puller, 10), sinks: make(chan port.Sink, 10)}
+	r := &rig{T: t, calls: make(chan string, 100), pullers: make(chan contract.Puller, 10), sinks: make(chan contract.Sink, 10)}
 	hub := viewer.NewHub(r, viewer.NewDirectory(), opts)
 	r.hub, r.server = hub, session.NewServer(r, hub, authorizer, slog.New(slog.DiscardHandler))
 	for _, f := range setUp {
@@ -91,7 +91,7 @@ func (r *rig) expect(calls ...string) {
 
 func (r *rig) note(words ...any) { r.calls <- strings.TrimSpace(fmt.Sprintln(words...)) }
 
-func (r *rig) Attach(channel, name string, cost uint32, p port.Puller) (port.Ingest, error) {
+func (r *rig) Attach(channel, name string, cost uint32, p contract.Puller) (contract.Ingest, error) {
 	r.note("attach", channel, name, cost)
 	p.Pull("video")
 	r.pullers <- p
@@ -119,7 +119,7 @@ func (demand) Set(int, time.Duration, time.Duration) {}
 func (demand) Close()                                {}
 func (*rig) IsState(track string) bool               { return track == "catalog.json" }
 
-func (r *rig) Watch(channel, _ string, _ time.Duration, sink port.Sink) (port.Demand, error) {
+func (r *rig) Watch(channel, _ string, _ time.Duration, sink contract.Sink) (contract.Demand, error) {
 	r.note("watch", channel)
 	if !r.undescribed.Load() {
 		sink.Info(media.Info{Timescale: 1000})

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/core/port"
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/source"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -49,7 +49,7 @@ type session struct {
 
 	mu       sync.Mutex
 	hasSetup bool
-	timer    *cores.Timer // for the setup, and then for the token's expiry
+	timer    *machine.Timer // for the setup, and then for the token's expiry
 }
 
 func (s *session) start() {
@@ -230,8 +230,8 @@ func (s *session) fail(err error) {
 	srv := s.server
 	code, counter := lite.CodeProtocol, &srv.malformed
 	switch clash, shared := errors.AsType[source.SharedName](err); {
-	case errors.Is(err, port.ErrNameInUse): // it asked for this, and will ask again
-		s.conn.Close(transport.Code(lite.CodeNameInUse), port.ErrNameInUse.Error())
+	case errors.Is(err, contract.ErrNameInUse): // it asked for this, and will ask again
+		s.conn.Close(transport.Code(lite.CodeNameInUse), contract.ErrNameInUse.Error())
 		return
 	case shared:
 		if srv.clashes.Allow() {

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -49,7 +49,7 @@ func firstEventHasTheTimescaleTold(t *testing.T, track string, subscribesFirst b
 		return lite.NewReader(p.request(lite.TrackRequest{Path: "news", Track: track}.Append(nil)), lite.V05)
 	}
 	question := ask()
-	sink.(port.Rester).Rests(true)
+	sink.(contract.Rester).Rests(true)
 	told := must(question.TrackInfo()).Timescale
 	if !subscribesFirst {
 		p.subscribe(0, "news", track)

@@ -9,6 +9,6 @@ Every browser comes that way, since a relay can refuse it only after the handsha
 
 **Fix.** In both libraries a state track's group no longer counts. That alone let a relay that was cut off give such a viewer an older catalog, which only movers were spared. So it says `purpose=rejoin`.
 
-**Test.** `TestACatalogDoesNotMakeANewcomerAMover` in `internal/clients/move`, whose trace the browser library replays. `TestAMoverTakesNoStateFromARelayThatIsCutOff` in `client` guards the catalog.
+**Test.** `TestACatalogDoesNotMakeANewcomerAMover` in `internal/policy/move`, whose trace the browser library replays. `TestAMoverTakesNoStateFromARelayThatIsCutOff` in `client` guards the catalog.
 
 **Cost.** A viewer of state tracks alone is a newcomer when it moves. A relay that does not know `rejoin` may give it an older catalog while that relay is cut off.

@@ -8,4 +8,4 @@
 
 **Fix.** While a subscription has a leg, a connection that was already tried goes after the relays that can be dialled, in both libraries. Doing so without a leg too was tried first: a refused crowd then asked 9 questions each, and its test allows 6.
 
-**Tests.** `TestAViewerWhomItsSuccessorRefusesLeavesADrainingRelayForAnother` in `internal/clients/move`, whose trace the browser library replays.
+**Tests.** `TestAViewerWhomItsSuccessorRefusesLeavesADrainingRelayForAnother` in `internal/policy/move`, whose trace the browser library replays.

@@ -8,6 +8,6 @@
 
 **Fix.** A connection that is up has as long for that as for any answer (`check` in `move/conn.go`, and in the browser). In that scenario 2 viewers skip, where 8 did.
 
-**Test.** `TestAHandshakeThatEndsJustInTimeIsKept` in `internal/clients/move`.
+**Test.** `TestAHandshakeThatEndsJustInTimeIsKept` in `internal/policy/move`.
 
 **Cost.** A connection that comes up late and then stalls is replaced up to 0.8 s later.

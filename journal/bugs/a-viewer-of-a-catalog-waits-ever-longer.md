@@ -8,4 +8,4 @@
 
 **Fix.** In both libraries a state track's group clears the count if the viewer wants nothing else. It still makes no mover of it.
 
-**Test.** `TestAViewerOfACatalogAloneForgetsItsRefusalsOnceItIsServed` in `internal/clients/move`, whose trace the browser library replays.
+**Test.** `TestAViewerOfACatalogAloneForgetsItsRefusalsOnceItIsServed` in `internal/policy/move`, whose trace the browser library replays.

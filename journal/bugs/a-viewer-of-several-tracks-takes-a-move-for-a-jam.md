@@ -8,6 +8,6 @@
 
 **Fix.** Only the contests of one search count, and a group ends a search. Each track waits from its own last request. In 2,000 such runs no viewer then loses more than with no rule for jams. Ending a jam at the first group of any track, or when the line goes quiet, brought back waits of 17 to 22 s after a change of channel.
 
-**Test.** `TestAViewerOfManyTracksTakesNoMoveForAJam` and `TestAllTracksLeaveASilentRelayTogetherAfterAJam`, in `internal/clients/move`. The browser library answers their traces too.
+**Test.** `TestAViewerOfManyTracksTakesNoMoveForAJam` and `TestAllTracksLeaveASilentRelayTogetherAfterAJam`, in `internal/policy/move`. The browser library answers their traces too.
 
 **Cost.** On a jammed line each track may ask for a copy every 8 s, where only one could.

@@ -16,6 +16,6 @@ After a silence or a cut, a track now waits at every relay that it knows and tha
 Of 3,000 random outages of 3 to 14 relays in the library's model, 28 end late where 311 did, with 15% fewer dials. With real processes, ten relays and a cut of 24 s, P2 broke 18 times before and not at all after.
 What is left is [in its own entry](long-list-of-silent-relays-is-searched-late.md).
 
-**Tests.** `TestTheOneGoodRelayOfALongListIsFoundInTime`, `TestSeveralChannelsFindTheOneGoodRelayOfALongListInTime` and `TestAnyRelayOfALongListIsFoundInTimeWhenItHeals`, in `internal/clients/move`.
+**Tests.** `TestTheOneGoodRelayOfALongListIsFoundInTime`, `TestSeveralChannelsFindTheOneGoodRelayOfALongListInTime` and `TestAnyRelayOfALongListIsFoundInTimeWhenItHeals`, in `internal/policy/move`.
 
 **Cost.** With a list of more than seven, a cut can cost a dial to each, and a connection to each for as long as all are cut off. So can [a silence that may have hidden a cut](pause-in-an-outage-keeps-a-viewer-at-every-relay.md).

@@ -11,6 +11,6 @@ But `seek` keeps the first leg that is proven and not doubted, which is the old 
 
 **Fix.** When media leaves a failing relay, the channel's events there move with it, as state does. Both libraries do so.
 
-**Test.** `TestEventsFollowPicturesThatLeaveAFailingRelay` in `internal/clients/move`, and its trace for TypeScript.
+**Test.** `TestEventsFollowPicturesThatLeaveAFailingRelay` in `internal/policy/move`, and its trace for TypeScript.
 
 **Still open.** Events that are already at another relay than the video stay there, if only that side's source stalls. The video must have moved with no failure, or before the events were first served.

@@ -17,7 +17,7 @@ A relay may go over to a standby whose catalog says the same as its stale one, a
 
 **Not built.** A revision in the catalog's JSON would reach stock viewers, and cross older relays. But applications write their own catalogs, and a pair's would never be alike, so each failover would send every viewer a new one.
 
-**Tests.** `revisions_test.go` in `internal/core`, `TestACatalogDoesNotGoBackAtARelayThatHasLongLackedItsLastRevision` in `client`, `TestALowerRevisionIsNeverTaken` in `clients/move`, and "a lower revision of a state is not taken from the next relay" in `web/test/driver.test.ts`.
+**Tests.** `revisions_test.go` in `internal/core`, `TestACatalogDoesNotGoBackAtARelayThatHasLongLackedItsLastRevision` in `client`, `TestALowerRevisionIsNeverTaken` in `policy/move`, and "a lower revision of a state is not taken from the next relay" in `web/test/driver.test.ts`.
 
 **Cost.** About ten bytes in each report of a state track, and twenty in its notice.
 

@@ -12,7 +12,7 @@ QUIC ends whatever has had no answer for some seconds, and an unanswered first p
 So the Go library knocks, with a packet of an unknown version that any QUIC server answers without state (`transport/knock.go`). If the relay does not answer that either, the dial goes on knocking, and shakes hands once more on its return.
 A browser can send no such packet: every dial that it has is a whole handshake if it arrives.
 
-**Test.** `TestACrowdFindsARelayThatWakes` and `TestACrowdFindsARelayThatRestarts` in `internal/clients/move`, and `TestADialThatNeverOpensGoesOnUntilThePathHeals` in `client`. On QUIC, `TestAViewersDialOnQUICWaitsForARelayThatIsAbsent` and `TestAViewersDialOnQUICIsNotRepeatedAtARelayThatIsOnlySwamped` in `internal/transport`, and `TestACrowdOnQUICFindsARelayThatWakes`.
+**Test.** `TestACrowdFindsARelayThatWakes` and `TestACrowdFindsARelayThatRestarts` in `internal/policy/move`, and `TestADialThatNeverOpensGoesOnUntilThePathHeals` in `client`. On QUIC, `TestAViewersDialOnQUICWaitsForARelayThatIsAbsent` and `TestAViewersDialOnQUICIsNotRepeatedAtARelayThatIsOnlySwamped` in `internal/transport`, and `TestACrowdOnQUICFindsARelayThatWakes`.
 `TestACrowdOfBrowsersFindsARelayThatWakes`, in which dials end too, is expected to fail.
 
 **Cost.** A dark viewer holds up to eight connections, and a site that wakes at once has that many handshakes to finish for it. On QUIC each sends an absent relay 1,200 bytes a second.

@@ -26,7 +26,7 @@ Three ways to make the move quicker lost on the same load: a question in mid-per
 **Left open: no fix is possible.** `TestARelayThatFilledWhileItsTwinWasDownCanMoveItsViewersWhenThatReturns` is expected to fail. Movers are let in past the limit, and so are newcomers while the only neighbour is down, since keeping room at it would leave them dark for nothing.
 They are asked for spares, which bring the relay back under its limit unless it has more than spares allow. But none can be made before the twin is back, and then their handshakes take the same time as those of a move: 2 s of each core for a relay at its limit.
 So a window remains, unless the survivor of a pair refuses viewers whom it could serve. Viewers once tried an absent twin less and less often, which kept it open for up to 6 minutes.
-They now try within 35 s, and wait longer only after a refusal (`TestAViewerHasASpareSoonAfterATwinThatWasLongAwayReturns`, in `internal/clients/move`). That costs the absent relay's address one dial for each viewer in about 14 s.
+They now try within 35 s, and wait longer only after a refusal (`TestAViewerHasASpareSoonAfterATwinThatWasLongAwayReturns`, in `internal/policy/move`). That costs the absent relay's address one dial for each viewer in about 14 s.
 In one drill 1,400 viewers filled a core while a far twin was down for 110 s. They dialled it 100 times a second, had their spares within 24 s of its return, and skipped nothing when their relay paused. A handshake's cost is a constant, so much slower cores need longer.
 
 A full pair of one core each, with 2,600 thin viewers, shows it. One drained and returned, and the other paused 30 s later: 1,322 resumed late and none skipped. Before spares were counted, 1,269 did and 638 groups were skipped.

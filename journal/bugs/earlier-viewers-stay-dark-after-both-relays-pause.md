@@ -9,6 +9,6 @@ The other 989 got nothing in the next 24 s, while its cores were a fifth busy.
 
 **Fix.** In both libraries a viewer that has had a group dials as a mover, however long ago that was. With [spares counted](a-pair-refuses-an-audience-that-it-once-carried.md) too, the scenario held for all 6,000.
 
-**Test.** `TestAViewerThatWasWatchingComesBeforeNewcomersAfterAnOutage` in `internal/clients/move`, whose trace the browser library replays.
+**Test.** `TestAViewerThatWasWatchingComesBeforeNewcomersAfterAnOutage` in `internal/policy/move`, whose trace the browser library replays.
 
 **Cost.** Viewers who return from a long outage or a sleep can use the room that is kept for a neighbour's failure. No seat is reserved for them, so newcomers who are quicker can still take the newcomers' share.

@@ -8,6 +8,6 @@
 
 **Fix.** At first such tracks were told `renumbered`. Now edges and libraries raise the numbers, and a library that moves asks for all fresh events; see [the design](../events-by-content.md).
 
-**Test.** `TestCuesGoOnWhenTheirChannelsTimesGoBack`, `TestEventsGoOnWhenTheirCountRestarts` and `TestEventsThatEachSourceCountsItsOwnWayComeFromTheLead` in `core`. `TestEventsGoOnUpwardsAtARelayThatCountsLower` in `clients/move`.
+**Test.** `TestCuesGoOnWhenTheirChannelsTimesGoBack`, `TestEventsGoOnWhenTheirCountRestarts` and `TestEventsThatEachSourceCountsItsOwnWayComeFromTheLead` in `core`. `TestEventsGoOnUpwardsAtARelayThatCountsLower` in `policy/move`.
 
 **Cost.** A mover is sent up to 4 s of events again.

@@ -15,7 +15,7 @@ A silent relay counted for as long as its connection was kept: for good in a cro
 **Fix.** In both libraries, once three relays reject a token, each further rejection sets the deadline unless a relay has taken the token. A relay that gives its reason for having no groups is no longer a rejecter.
 A silent relay that had taken the token counts until 8 s after it was last heard, whether or not its connection is kept, and the deadline is set again for then.
 
-**Tests.** `TestAnExpiryIsReportedThoughOneRelayIsAway`, `TestARejectionIsForgottenOnceThatRelayTakesTheToken` and `TestALongerPauseOfThatRelayEndsNoWatchEither` in `internal/clients/move`, whose traces the browser library replays.
+**Tests.** `TestAnExpiryIsReportedThoughOneRelayIsAway`, `TestARejectionIsForgottenOnceThatRelayTakesTheToken` and `TestALongerPauseOfThatRelayEndsNoWatchEither` in `internal/policy/move`, whose traces the browser library replays.
 
 **Cost.** A viewer whose own relay is silent can say `unavailable` before it reports the expiry. If the only relay that takes a token is silent for about 8 s while three others reject it, the watch can end: that looks the same as an expiry beside a dead relay.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** With no fault and a long enough budget, the Go and TypeScript libraries say `unavailable` just before a group, again and again. Groups of 7, 7.5 and 7.9 s brought no signal, and those of 8, 8.4 and 9 s did.
 
-**Cause.** A library gives up 8 s after the last group, whatever the period (`unavailableAfter` in `internal/clients/move` and `web/src/move`). The rest of the promised 10 s is for asking other relays, and for late timers.
+**Cause.** A library gives up 8 s after the last group, whatever the period (`unavailableAfter` in `internal/policy/move` and `web/src/move`). The rest of the promised 10 s is for asking other relays, and for late timers.
 
 **Test.** `TestPunctualLongGroupsBringNoSignal` in `client`. Its case of 8.4 s is marked as expected to fail.
 

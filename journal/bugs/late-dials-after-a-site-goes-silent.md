@@ -8,6 +8,6 @@
 
 **Fix.** Without a crowd, silent relays earn no patience. In a crowd, the first wait ends when a move would just be in time, but lasts at least 200 ms. A flat 200 ms was not taken: it would double the handshakes of movers who have time to wait.
 
-**Test.** `TestTheThirdWaveComesInTime` and `TestACrowdResumesInTimeWhateverItsFirstDialMeets`, in `internal/clients/move`.
+**Test.** `TestTheThirdWaveComesInTime` and `TestACrowdResumesInTimeWhateverItsFirstDialMeets`, in `internal/policy/move`.
 
 **Cost.** A viewer who is short of time makes a second handshake if its first takes over 200 ms. One that has searched within the last 10 s still waits longer.

@@ -8,7 +8,7 @@
 
 **Fix.** With a list of over eight and no crowd, an unanswered dial holds up the next for only 200 ms, or a little over a handshake (`patience` in `move/search.go`).
 
-**Test.** `TestOneOfManySilentRelaysIsFoundInTimeWhenItWakes` in `internal/clients/move`, one of whose traces the browser library replays.
+**Test.** `TestOneOfManySilentRelaysIsFoundInTimeWhenItWakes` in `internal/policy/move`, one of whose traces the browser library replays.
 
 **Cost.** Such a viewer dials silent relays up to five times a second, where it was about three times in 2 s. In 2,500 random outages of 2 to 13 relays it made 12% more dials, and 67 ended after more than 3 s where 82 had.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Once a relay has taken the token, a publisher needs three different relays to reject it, or all of a shorter list. A viewer needs that too, or the relay that last served it.
 
-**Test.** `TestOneRelayWithOldKeysDoesNotStopAPublisherWhoseRelayRestarts` in `client`, and `TestOneRelayWithOldKeysDoesNotEndAWatchWhoseRelayRestarts` in `internal/clients/move`.
+**Test.** `TestOneRelayWithOldKeysDoesNotStopAPublisherWhoseRelayRestarts` in `client`, and `TestOneRelayWithOldKeysDoesNotEndAWatchWhoseRelayRestarts` in `internal/policy/move`.
 
 **Cost.** A client whose token has really expired keeps asking, every 4 to 8 s, while the relay that could settle it is down.

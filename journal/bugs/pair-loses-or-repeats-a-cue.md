@@ -8,6 +8,6 @@
 
 **Fix.** Every route carries events. Edges and libraries know a cue by what it says and its splice time, and raise its number if need be. See [the design](../events-follow-the-lead.md).
 
-**Test.** `TestEachCueComesOnceWhicheverSourceMissedOne` in `core`, and `TestCuesComeOnceThoughTheNextRelayNumbersThemDifferently` in `clients/move`.
+**Test.** `TestEachCueComesOnceWhicheverSourceMissedOne` in `core`, and `TestCuesComeOnceThoughTheNextRelayNumbersThemDifferently` in `policy/move`.
 
 **Cost.** Events cross the mesh two or three times. A cue that the lead lacks can come after a later one.

@@ -10,7 +10,7 @@ With no pause, or before that fix, it held three and made about 330. A crowd did
 **Fix.** In both libraries a viewer goes back to about three relays if no relay has spoken of a cut, and the silence cannot have hidden one (`mayBeCutOff` in `move/search.go`).
 That is so if a relay had said `unavailable` before the silence, or if the viewer's own relay says it of a request that was open within 6 s of the last group's start.
 
-**Tests.** `TestAPauseInAnOutageKeepsNoViewerAtEveryRelayOfALongList`, `TestAPauseInAnOutageCostsNoConnectionsAfterwards` and `TestACutThatASilenceHidIsWaitedOutAtEveryRelay` in `internal/clients/move`.
+**Tests.** `TestAPauseInAnOutageKeepsNoViewerAtEveryRelayOfALongList`, `TestAPauseInAnOutageCostsNoConnectionsAfterwards` and `TestACutThatASilenceHidIsWaitedOutAtEveryRelay` in `internal/policy/move`.
 
 **Cost.** A crowd whose few relays are all silent when the source returns must dial again, at its spacing. Of 2,500 random outages of 2 to 13 relays in the model, 82 ended after more than 3 s, where 81 had.
 The four that were newly late were crowds, and took 3.6 to 11 s.

@@ -16,6 +16,6 @@ That left two cases.
 - The woken relay says for a moment that it is cut off, on the same side as the second. The publisher went back to it and dropped the second at once, which cut a group at the wake. It no longer goes back to a connection that has been silent since.
 - After a healed partition, one of the two copies must end, and edges may be playing either. A copy whose time is up now begins no further group, and is hung up once its open groups are acknowledged (`supply/parting.go`). Groups that are whole at once still go, so sound of single frames doesn't stall meanwhile.
 
-**Tests.** `TestACopyThatHasLingeredAfterAHealEndsBetweenGroups` and `TestAPublisherStaysAtTheRelayThatServedThroughAPause` in `internal/clients/supply`. The case on real processes passes with pauses of 2.2, 3 and 3.5 s, with no cut after the first, and with cuts of 6 and 7.1 s.
+**Tests.** `TestACopyThatHasLingeredAfterAHealEndsBetweenGroups` and `TestAPublisherStaysAtTheRelayThatServedThroughAPause` in `internal/policy/supply`. The case on real processes passes with pauses of 2.2, 3 and 3.5 s, with no cut after the first, and with cuts of 6 and 7.1 s.
 
 **Cost.** After a short pause the publisher stays at its second relay, as it did after a long one. A second copy lasts up to a group longer. If tracks end their groups over 0.5 s apart, the later one's is still cut.

@@ -12,7 +12,7 @@ The libraries also read the relay's reason, which older relays give too. A token
 
 A key that is late and another mesh's key look the same until the first comes, so no limit is right for both. A Go viewer must report the second as `ErrRefused`, and so gives up. A browser says `unavailable` with the reason, and goes on.
 
-**Test.** `rejection_test.go` and `TestATokenIsGivenUpOnlyWhenEveryRelayRejectsIt` in `internal/clients/move`, `client/refusal_test.go`, and "a token whose key the relay gets late" in `test/interop/tokens.test.ts`.
+**Test.** `rejection_test.go` and `TestATokenIsGivenUpOnlyWhenEveryRelayRejectsIt` in `internal/policy/move`, `client/refusal_test.go`, and "a token whose key the relay gets late" in `test/interop/tokens.test.ts`.
 
 **Cost.** A bad token is shown to the whole list. `ErrRefused` takes about 8 s for another mesh's token, or if a listed relay is down; the log has the reason at once. Publishers still give up after three relays.
 A crowd spaces its dials, so it hears late of an expiry. In the model, with 5,000 viewers a relay, that took 0.9 s with four relays listed, 8 s with seven and 51 s with sixteen, where it had taken 0.5 s. The viewer says `unavailable` meanwhile.

@@ -8,7 +8,7 @@
 
 **Fix.** A viewer that has had a group waits 1.5 s at most, or its crowd's spacing: such viewers are no more than the mesh once held. Newcomers have no such bound, and their refusals can make admitted viewers skip, so `TestAViewerThatFitsNowhereAsksLessAndLessOften` forbids a shorter wait. A refusal would have to say when to come back, and one at the TLS hello has no room for that.
 
-**Test.** `TestAViewerThatWasWatchingIsBackSoonAfterALongOverload`, in `internal/clients/move`. `TestARefusedNewcomerIsLetInSoonAfterThereIsRoom` is expected to fail.
+**Test.** `TestAViewerThatWasWatchingIsBackSoonAfterALongOverload`, in `internal/policy/move`. `TestARefusedNewcomerIsLetInSoonAfterThereIsRoom` is expected to fail.
 
 **Cost.** Viewers who have lost their seats are refused more often.
 

@@ -6,4 +6,4 @@
 
 **Fix.** That time runs from the first group that is owed.
 
-**Test.** `TestARelayThatAnnouncesShortGroupsAndSendsNoneIsLeft` in `internal/clients/move`.
+**Test.** `TestARelayThatAnnouncesShortGroupsAndSendsNoneIsLeft` in `internal/policy/move`.

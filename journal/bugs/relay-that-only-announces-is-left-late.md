@@ -9,4 +9,4 @@ Tracks with groups of 0.5 s or less stopped for 8 s, and were `unavailable`, as 
 
 **Fix.** Without a crowd, a relay has 0.6 s to begin a group that it has announced. That was shown in the policy's model, and not in a browser.
 
-**Test.** `TestARelayThatSendsNoneIsLeftWithinAPlayersMargin` in `internal/clients/move`.
+**Test.** `TestARelayThatSendsNoneIsLeftWithinAPlayersMargin` in `internal/policy/move`.

@@ -21,7 +21,7 @@ The table has the groups skipped in each drill, of about 730, on a busy machine.
 **What is still skipped** is the one group that P2 allows, where the relay pauses while that group is on a line of three times the bitrate.
 The group is 2.6 s old by then. Half a second to notice, 0.2 s to connect and the line's time take it past the 3.5 s that [a lone source's groups](groups-over-budget-after-the-earlier-source-has-gone.md) have.
 
-**Tests.** `TestNoticesThatWaitBehindOtherTracksDoNotDelayAMove` and `TestTracksThatQueueAtTheNextRelayAskNoOther` in `internal/clients/move`, whose traces the browser library answers too, and:
+**Tests.** `TestNoticesThatWaitBehindOtherTracksDoNotDelayAMove` and `TestTracksThatQueueAtTheNextRelayAskNoOther` in `internal/policy/move`, whose traces the browser library answers too, and:
 
     go test ./test/e2e -v -run TestDrillAViewerOnAModestLineMovesInTime -lines
 

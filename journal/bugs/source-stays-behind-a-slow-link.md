@@ -19,7 +19,7 @@ Keeping quiet while the ingress has viewers of its own was not tried: it leaves 
 **To avoid it,** give the ingress a second link, or run a standby at another relay.
 
 **Mostly fixed since.** An edge that has no way round tells the ingress, which tells the source. That offers [a spare copy](../uplink.md) at its next relay, so healthy viewers lose nothing. In two runs of the marked test every viewer with 4 s or more got every group, one of them 1.2 to 1.4 s late.
-**Still open:** the viewer with 3 s skips that group, which is all that the mark now allows. A source whose uplink has no room for two copies drops the spare and stays, if its relay may serve anybody well (`TestThatCopyCostsANarrowLineNothing` in `clients/supply`).
+**Still open:** the viewer with 3 s skips that group, which is all that the mark now allows. A source whose uplink has no room for two copies drops the spare and stays, if its relay may serve anybody well (`TestThatCopyCostsANarrowLineNothing` in `policy/supply`).
 
 The ingress first told its sources on each whole second, and on one seed viewers then resumed after 3.2 s. It now tells them within 250 ms. That seed and four of five others passed with no finding, and in the last only the viewer with 3 s skipped.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A track may rest once the catalog lists it as cues or the library describes it. It is available again when its source is. A keep-alive says if its relay has no source, and then doesn't outweigh another's `unavailable`. See [the design](../events-follow-the-lead.md).
 
-**Test.** `TestATrackOfEventsIsAvailableAgainWhenItsSourceIs` and `TestALibrarysTrackMayRestBeforeItsFirstEvent` in `core`. `TestASparseTrackIsUnavailableWhenEachRelayGivesUp` in `clients/move`.
+**Test.** `TestATrackOfEventsIsAvailableAgainWhenItsSourceIs` and `TestALibrarysTrackMayRestBeforeItsFirstEvent` in `core`. `TestASparseTrackIsUnavailableWhenEachRelayGivesUp` in `policy/move`.
 
 **Cost.** With no catalog, a library's track that has no period and is not named `video*` or `audio*` counts as events if another track has a period, as timing.md says.

@@ -8,6 +8,6 @@
 
 **Fix.** Another source's value waits out the skew, and waits while its route reports a newer one or has only just returned. The sweep found those two cases. A new notice gives the libraries the age of each state. See [the design](../events-follow-the-lead.md).
 
-**Test.** `TestStateDoesNotGoBackToAStandbyThatTrails` in `core`, `TestStateDoesNotGoBackAtAMove` in `clients/move`, and the sweep.
+**Test.** `TestStateDoesNotGoBackToAStandbyThatTrails` in `core`, `TestStateDoesNotGoBackAtAMove` in `policy/move`, and the sweep.
 
 **Cost.** A value that really is in force can come 1.5 s after the last change at a failover, and 4 s after it at a move.

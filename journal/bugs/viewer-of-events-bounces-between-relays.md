@@ -8,6 +8,6 @@
 
 **Fix.** Once a relay has said that it is cut off, another ends the search for such a track only 1.5 s after its first answer (`settlesAt` in `move/search.go`, and in the browser). Events are delivered from either meanwhile.
 
-**Test.** `TestAViewerOfEventsDoesNotBounceBetweenRelaysThatAreCutOff` in `internal/clients/move`. On real processes the viewers now make one connection to each relay.
+**Test.** `TestAViewerOfEventsDoesNotBounceBetweenRelaysThatAreCutOff` in `internal/policy/move`. On real processes the viewers now make one connection to each relay.
 
 **Cost.** The old connection stays open for 1.5 s more.

@@ -8,6 +8,6 @@
 
 **Fix.** In both libraries, a relay that has since been found to have no groups will do as well (`releaseDraining`). The same drains took 0 to 3.9 s.
 
-**Test.** `TestAViewerOfAChannelWithNoSourceLeavesADrainingRelay` in `internal/clients/move`, whose trace the browser library replays.
+**Test.** `TestAViewerOfAChannelWithNoSourceLeavesADrainingRelay` in `internal/policy/move`, whose trace the browser library replays.
 
 **Cost.** If the other relay really is cut off, and the source returns within the drain, the viewer misses what the draining relay could still have sent. The viewer cannot tell that from the ordinary case.

@@ -20,7 +20,7 @@
 A viewer whose move is slow asks for a sign of life once a group, or twice if the move must begin before the group is due, and its patience ends when a move would be too late. On a round trip of 50 ms or more, one whose move takes over 1 s also keeps a spare connection. A second relay is not asked while the first one's copy may be on its way.
 The relay spends no round trip on a mover's first group for the doubt's sake, or to time its line. A viewer that now arrived before the group was due had its line timed in slow start, and its ends held for up to 1.6 s.
 
-**Tests.** `haste_test.go` in `internal/clients/move`, whose traces the browser library answers too; `TestDoubtDoesNotHoldUpAMoversFirstGroup`, `TestAMoversOverdueGroupWaitsForNoRoundTrip` and `TestAMoversLineIsNotTimedByItsFirstBatch` in `internal/session/send`;
+**Tests.** `haste_test.go` in `internal/policy/move`, whose traces the browser library answers too; `TestDoubtDoesNotHoldUpAMoversFirstGroup`, `TestAMoversOverdueGroupWaitsForNoRoundTrip` and `TestAMoversLineIsNotTimedByItsFirstBatch` in `internal/session/send`;
 and `go test ./test/e2e -v -run TestDrillAViewerOnAModestLineMovesInTime/lossy-move -lines`.
 
 **Cost.** One or two questions and answers for each group, from each viewer on a long or narrow line, and a second connection at relays with under 500 viewers. Length alone is enough for that: all 40 viewers on clean lines of 50 Mbit/s and 120 ms kept one.

@@ -10,7 +10,7 @@ After a browser publisher's camera came back, a viewer stayed `ended` for 12 to 
 **Fix.** In both libraries, a lower number whose group was born over 4 s after the last one delivered is a new count, if one that began at 0 or 1 since then could have reached it. After a signal it means `renumbered`, unless the count will have caught up within 3 s or one group.
 The last delivered number never means that, since a stalled source may send its last group again to a relay that dates it as new.
 
-**Test.** `TestALowerNumberAfterASignalIsANewCountIfItIsNewer` in `internal/clients/move`, whose traces the browser library replays.
+**Test.** `TestALowerNumberAfterASignalIsANewCountIfItIsNewer` in `internal/policy/move`, whose traces the browser library replays.
 
 **Tried.** Taking any lower number that was born so late for a new count. A tester who read that fix had an undeclared standby trail by 14 s, killed the main source, and restarted the standby's ingress.
 Viewers got a false `renumbered`, and then up to three groups that they had already had, 16 s old.

@@ -13,7 +13,7 @@ In the same run every viewer moved after losing three groups, and lost none afte
 A hole counts only if the group after it came within 100 ms and half a round trip of the relay's notice. The first version counted every hole, and a tester who read it found that this harmed narrow lines.
 With 1.4 times the bitrate, two short groups and a source's pause of 1.5 s then cost three to five more groups and an `unavailable`, since two relays' copies filled the line.
 
-**Tests.** `shed_test.go` in `internal/clients/move`, two of whose traces the browser library replays.
+**Tests.** `shed_test.go` in `internal/policy/move`, two of whose traces the browser library replays.
 
 **Cost.** If it is the source that keeps losing groups, or every path is slow, each viewer asks other relays in vain once a minute, and those fetch the channel meanwhile.
 

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { type Config, type Event, never } from "../src/move/event.ts";
 import { Policy } from "../src/move/policy.ts";
 
-const folder = new URL("../../internal/clients/move/testdata/", import.meta.url);
+const folder = new URL("../../internal/policy/move/testdata/", import.meta.url);
 
 type Step = [now: number, event: Event, actions?: object[], wake?: number | null];
 

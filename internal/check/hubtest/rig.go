@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -36,7 +36,7 @@ type Rig struct {
 	Movers bool
 
 	Mu           sync.Mutex
-	Sinks        map[string]port.Sink
+	Sinks        map[string]contract.Sink
 	Watches      int
 	ShortBudgets []time.Duration
 	Budgets      [2]time.Duration // the least and the largest that the core was last told of
@@ -46,7 +46,7 @@ type Rig struct {
 func Run(t *testing.T, opts viewer.Options, f func(*Rig)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		r := &Rig{T: t, Directory: viewer.NewDirectory(), Start: time.Now(), Sinks: map[string]port.Sink{}}
+		r := &Rig{T: t, Directory: viewer.NewDirectory(), Start: time.Now(), Sinks: map[string]contract.Sink{}}
 		opts.Runnable = func() int { return int(r.Runnable.Load()) }
 		r.Hub = viewer.NewHub(r, r.Directory, opts)
 		f(r)
@@ -75,8 +75,8 @@ type demand struct {
 	track string
 }
 
-// Watch implements port.Edge.
-func (r *Rig) Watch(_, track string, _ time.Duration, sink port.Sink) (port.Demand, error) {
+// Watch implements contract.Edge.
+func (r *Rig) Watch(_, track string, _ time.Duration, sink contract.Sink) (contract.Demand, error) {
 	r.Mu.Lock()
 	defer r.Mu.Unlock()
 	if r.Sinks[track] != nil {
@@ -87,7 +87,7 @@ func (r *Rig) Watch(_, track string, _ time.Duration, sink port.Sink) (port.Dema
 	return demand{r, track}, nil
 }
 
-// IsState implements port.Edge.
+// IsState implements contract.Edge.
 func (*Rig) IsState(track string) bool { return track == "catalog.json" }
 
 func (d demand) Set(_ int, least, budget time.Duration) {
@@ -109,10 +109,10 @@ func (d demand) Close() {
 }
 
 // Sink returns a track's sink, and keeps the track watched.
-func (r *Rig) Sink(track string) port.Sink { return r.SinkWith(track, 0) }
+func (r *Rig) Sink(track string) contract.Sink { return r.SinkWith(track, 0) }
 
 // SinkWith is sink for a track whose ingress knows the period.
-func (r *Rig) SinkWith(track string, period time.Duration) port.Sink {
+func (r *Rig) SinkWith(track string, period time.Duration) contract.Sink {
 	tap, err := r.Hub.Tracks.Tap("news", track, 0)
 	if err != nil {
 		r.Fatal(err)
@@ -129,7 +129,7 @@ func (r *Rig) SinkWith(track string, period time.Duration) port.Sink {
 var Frame = media.Frame(media.AppendFrame(nil, Period.Milliseconds()/Frames, make([]byte, FrameSize)))
 
 // Open plays the first n frames of a group, in real time.
-func Open(sink port.Sink, seq media.Seq, n int) *media.Group {
+func Open(sink contract.Sink, seq media.Seq, n int) *media.Group {
 	g := &media.Group{Seq: seq, Born: time.Now(), Source: "main"}
 	sink.Open(seq, g.Born)
 	Extend(sink, g, n, Period/Frames)
@@ -137,7 +137,7 @@ func Open(sink port.Sink, seq media.Seq, n int) *media.Group {
 }
 
 // Extend plays n more frames of the open group.
-func Extend(sink port.Sink, g *media.Group, n int, interval time.Duration) {
+func Extend(sink contract.Sink, g *media.Group, n int, interval time.Duration) {
 	for range n {
 		Sleep(interval)
 		g.Frames, g.Size = append(g.Frames, Frame), g.Size+len(Frame)
@@ -146,7 +146,7 @@ func Extend(sink port.Sink, g *media.Group, n int, interval time.Duration) {
 }
 
 // Play plays the groups from first to last. Group n of a track that starts at 0 is whole at 2n+2 s.
-func Play(sink port.Sink, first, last media.Seq) {
+func Play(sink contract.Sink, first, last media.Seq) {
 	for seq := first; seq <= last; seq++ {
 		sink.Deliver(Open(sink, seq, Frames))
 		synctest.Wait()

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -22,7 +22,7 @@ func (r *Rig) WatchAhead(line float64, terms lite.Terms) *Client {
 }
 
 // FailOver plays a group whose source dies after so many frames. The standby takes over after delay.
-func FailOver(sink port.Sink, seq media.Seq, had int, delay time.Duration) {
+func FailOver(sink contract.Sink, seq media.Seq, had int, delay time.Duration) {
 	born := Open(sink, seq, had).Born
 	Sleep(delay)
 	sink.Cut()
@@ -89,7 +89,7 @@ func (c *Client) ExpectSignal(code lite.Code, text string) {
 }
 
 // OpenSmall makes the first n frames of a group of so many bit/s, each as soon as it is due.
-func OpenSmall(sink port.Sink, seq media.Seq, born time.Time, rate, n int) *media.Group {
+func OpenSmall(sink contract.Sink, seq media.Seq, born time.Time, rate, n int) *media.Group {
 	g, f := &media.Group{Seq: seq, Born: born, Source: "main"}, media.Frame(media.AppendFrame(nil, 200, make([]byte, rate*2/8/Frames)))
 	sink.Open(seq, born)
 	for i := range n {

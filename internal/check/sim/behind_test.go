@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // warned is a viewer that keeps what it is told of slow links.
@@ -29,7 +29,7 @@ func warnings(t *testing.T, text string) (told []warning, ingress warning) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.tamper = func(v *viewer) port.Sink { return warned{v, &told} }
+	w.tamper = func(v *viewer) contract.Sink { return warned{v, &told} }
 	for at := time.Second; at < 40*time.Second; at += 100 * ms {
 		w.After(at, func() {
 			for _, f := range w.sources[0].host.node.Feeds.Feeds() {

@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/ingress"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/core/timetable"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -13,18 +13,18 @@ import (
 // usesLibrary reports whether the source declares all that the Go library does: the period, whole groups only, and births.
 func (s *source) usesLibrary() bool { return !s.Guessed && !s.URL }
 
-// Content implements port.Voucher.
-func (p puller) Content(track string) port.Content {
+// Content implements contract.Voucher.
+func (p puller) Content(track string) contract.Content {
 	if p.source.holdsEvents(track) {
-		return port.Content{Kind: lineup.Events, Library: true}
+		return contract.Content{Kind: lineup.Events, Library: true}
 	}
-	return port.Content{MediaTime: p.source.Stamped}
+	return contract.Content{MediaTime: p.source.Stamped}
 }
 
-// Unclocked implements port.Voucher. These relays guess.
+// Unclocked implements contract.Voucher. These relays guess.
 func (puller) Unclocked(string, lineup.Timing) {}
 
-// HadPartner implements port.Pairer.
+// HadPartner implements contract.Pairer.
 func (p puller) HadPartner() bool { return p.paired }
 
 // hearOfPartner has the ingress tell a library of a partner, as seldom as a real session does.

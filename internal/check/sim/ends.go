@@ -7,7 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // endsWithin is P4's limit.
@@ -30,7 +30,7 @@ func (w *world) checkEnds() {
 			continue
 		}
 		s.eachViewer(func(v *viewer) {
-			if v.condition == port.Ended {
+			if v.condition == contract.Ended {
 				w.breach("false end", "%v has been told so, and %s is live", v, s.Name)
 			}
 		})
@@ -41,7 +41,7 @@ func (w *world) checkEnds() {
 		var waiting *viewer
 		for _, c := range w.channels {
 			c.eachViewer(func(v *viewer) {
-				if v.condition != port.Ended && (!v.over || v.last != nil) {
+				if v.condition != contract.Ended && (!v.over || v.last != nil) {
 					waiting = v
 				}
 			})

@@ -10,8 +10,8 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
 	"github.com/hitless/hitless/internal/core"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/dating"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -47,10 +47,10 @@ func (*eventViewer) Cut()                      {}
 func (*eventViewer) Failover()                 {}
 func (*eventViewer) Lapsed(bool)               {}
 
-func (v *eventViewer) Signal(c port.Condition, detail string) {
+func (v *eventViewer) Signal(c contract.Condition, detail string) {
 	p := v.pictures
-	v.ended = v.ended || c == port.Ended
-	if p.logf("%s %s: condition %d: %s", p.relay.Name, v.track, c, detail); c == port.Renumbered {
+	v.ended = v.ended || c == contract.Ended
+	if p.logf("%s %s: condition %d: %s", p.relay.Name, v.track, c, detail); c == contract.Renumbered {
 		p.breach("events renumbered", "%s %s: %s", p.relay.Name, v.track, detail)
 	}
 }

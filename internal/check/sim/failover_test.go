@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // countsFailovers is a viewer that notes how often its relay reports one.
@@ -21,7 +21,7 @@ func TestASinkHearsOfEachFailoverAndOfNoFailback(t *testing.T) {
 			t.Fatal(err)
 		}
 		count := 0
-		w.tamper = func(v *viewer) port.Sink {
+		w.tamper = func(v *viewer) contract.Sink {
 			if v.track > 0 {
 				return v
 			}

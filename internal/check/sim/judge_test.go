@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -62,8 +62,8 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		}
 	}
 	lose := once(func(*viewer, *media.Group) {})
-	signal := func(c port.Condition) func(*viewer, *media.Group) {
-		return once(func(v *viewer, g *media.Group) { play(v, g); v.Signal(c, ""); v.Signal(port.Flowing, "") })
+	signal := func(c contract.Condition) func(*viewer, *media.Group) {
+		return once(func(v *viewer, g *media.Group) { play(v, g); v.Signal(c, ""); v.Signal(contract.Flowing, "") })
 	}
 	plain, short := diamond{}.with(), diamond{shape: "group: 1s, frames: 10"}
 	for _, c := range []struct {
@@ -81,7 +81,7 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"P1", "another source had it whole", diamond{}.with("do: truncate, finish: true, at: 17s, " + main), once(func(v *viewer, g *media.Group) {
 			play(v, fromSource(v, withFrames(g, g.Frames[:30]), 0))
 		})},
-		{"P1", "no source had changed its numbers", plain, signal(port.Renumbered)},
+		{"P1", "no source had changed its numbers", plain, signal(contract.Renumbered)},
 		{"P2", "skipped", plain, lose},
 		{"P2", "skipped", short.with(), lose},
 		// The promise allows these two, and a real drill only reports them as missed targets.
@@ -105,14 +105,14 @@ func TestTheJudgeCatchesPlantedBreaches(t *testing.T) {
 		{"P3", "at the age of", diamond{viewers: "{at: [edge], join: 1s, budget: 2.5s}"}.with(), once(func(v *viewer, g *media.Group) {
 			v.After(600*ms, func() { play(v, g) })
 		})},
-		{"P4", "unavailable was signalled", plain, signal(port.Unavailable)},
-		{"P4", "too-long was signalled", plain, signal(port.TooLong)},
+		{"P4", "unavailable was signalled", plain, signal(contract.Unavailable)},
+		{"P4", "too-long was signalled", plain, signal(contract.TooLong)},
 		{"P4", "withdrawn was signalled", plain, once(func(v *viewer, g *media.Group) {
 			play(v, g)
 			v.relay.Announce(v.spec.Path, false)
 			v.relay.Announce(v.spec.Path, true)
 		})},
-		{"P4", "main had not finished", diamond{}.with("do: exit, at: 17s, " + spare), signal(port.Ended)},
+		{"P4", "main had not finished", diamond{}.with("do: exit, at: 17s, " + spare), signal(contract.Ended)},
 		// No relay in reach has heard of the standby, but the line-up lists it.
 		{"P4", "spare had not finished", `
 mesh: {links: [{between: [a, edge, b]}]}
@@ -120,11 +120,11 @@ channels: [{name: news, listed: true, sources: [{name: main, at: [a]}, {name: sp
 viewers: [{at: [edge]}]
 faults: [{do: isolate, relays: [b], at: 1ms}, {do: exit, sources: {name: main}, at: 18.5s}]`, once(func(v *viewer, g *media.Group) {
 			play(v, g)
-			v.After(2*time.Second, func() { v.Signal(port.Ended, "") })
+			v.After(2*time.Second, func() { v.Signal(contract.Ended, "") })
 		})},
 		{"P4", "neither a group nor a signal", diamond{}.with("do: kill, sources: {role: both}, at: 17s"), func(v *viewer, g *media.Group) {
 			play(v, g)
-			v.After(12*time.Second, func() { v.Signal(port.Flowing, "") })
+			v.After(12*time.Second, func() { v.Signal(contract.Flowing, "") })
 		}},
 		{"P5", "was cut", plain, once(func(v *viewer, g *media.Group) { v.Open(g.Seq, g.Born); v.Cut(); play(v, g) })},
 		{"P5", "times for 0 faults", plain, func(v *viewer, g *media.Group) { play(v, fromSource(v, g, int(g.Seq%2))) }},
@@ -149,7 +149,7 @@ faults: [{do: isolate, relays: [b], at: 1ms}, {do: exit, sources: {name: main}, 
 			if err != nil {
 				t.Fatal(err)
 			}
-			w.tamper = func(v *viewer) port.Sink {
+			w.tamper = func(v *viewer) contract.Sink {
 				if v.track > 0 {
 					return v
 				}

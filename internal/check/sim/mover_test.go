@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -23,7 +23,7 @@ faults:
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.tamper = func(v *viewer) port.Sink {
+	w.tamper = func(v *viewer) contract.Sink {
 		if v.track > 0 {
 			return v
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -148,7 +148,7 @@ faults:
 			}
 			var resumed time.Duration
 			var got []media.Seq
-			w.tamper = func(v *viewer) port.Sink {
+			w.tamper = func(v *viewer) contract.Sink {
 				if v.track > 0 {
 					return v
 				}

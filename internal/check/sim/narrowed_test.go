@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -27,7 +27,7 @@ func deliveries(t *testing.T, text string, socket int) (got [][]delivery) {
 		l.Socket = socket
 	}
 	index := map[*viewer]int{}
-	w.tamper = func(v *viewer) port.Sink {
+	w.tamper = func(v *viewer) contract.Sink {
 		if v.track > 0 {
 			return v
 		}

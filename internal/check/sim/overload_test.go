@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/sim/simnet"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -76,7 +76,7 @@ viewers: [{count: 3000, at: [r0], join: 2s}]`, nil)
 		return usualCost
 	})
 	groups := 0
-	w.tamper = func(v *viewer) port.Sink {
+	w.tamper = func(v *viewer) contract.Sink {
 		return tampered{v, func(v *viewer, g *media.Group) { groups++; play(v, g) }}
 	}
 	w.start()

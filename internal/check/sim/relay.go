@@ -97,7 +97,7 @@ func (r *relay) stop(how func(*simnet.Host)) {
 	how(r.Host)
 }
 
-// Announce implements port.Directory.
+// Announce implements contract.Directory.
 func (*relay) Resumed(_, _ string) {}
 
 func (r *relay) Announce(path string, active bool) {

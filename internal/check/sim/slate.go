@@ -9,8 +9,8 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 	"github.com/hitless/hitless/internal/check/sim/simnet"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/ingress"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -131,7 +131,7 @@ func (s *slate) pump(t int) {
 	}
 }
 
-// Pull implements port.Puller.
+// Pull implements contract.Puller.
 func (s *slate) Pull(track string) {
 	conn := s.conn
 	s.After(time.Millisecond, func() {
@@ -160,12 +160,12 @@ func (s *slate) Pull(track string) {
 	})
 }
 
-// Release implements port.Puller.
+// Release implements contract.Puller.
 func (s *slate) Release(track string) {
 	s.After(time.Millisecond, func() { delete(s.next, slices.Index(s.names, track)) })
 }
 
-// Replaced implements port.Puller.
+// Replaced implements contract.Puller.
 func (*slate) Replaced() {}
 
 // slateView is what a viewer has had of the slate.
@@ -219,7 +219,7 @@ func (v *viewer) leavesSlateForLateSource() bool {
 }
 
 func (v *viewer) tellOfOutage() {
-	if s := &v.slate; v.condition <= port.CutOff && s.onAir && !s.told && v.Elapsed()-s.realAt > toldAfter {
+	if s := &v.slate; v.condition <= contract.CutOff && s.onAir && !s.told && v.Elapsed()-s.realAt > toldAfter {
 		s.told = true
 		v.note(record.Event{Kind: record.Unavailable}, "")
 	}
@@ -250,7 +250,7 @@ func (v *viewer) awaitsLateSource() bool {
 
 // owedSlate reports whether the channel has not finished or been renumbered, and no other track of the viewer's is live.
 func (v *viewer) owedSlate() bool {
-	if v.track == v.catalog || v.condition == port.Ended || v.period > 2*time.Second || v.seen.Viewer.Audience.Budget < media.DefaultBudget {
+	if v.track == v.catalog || v.condition == contract.Ended || v.period > 2*time.Second || v.seen.Viewer.Audience.Budget < media.DefaultBudget {
 		return false
 	}
 	live := func(other *viewer) bool {

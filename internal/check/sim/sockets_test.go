@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -23,7 +23,7 @@ func TestAJoinerCostsNoGroupBehindANarrowLinkWithDeepSockets(t *testing.T) {
 					l.Socket = 256 << 10
 				}
 				got := map[*viewer][]media.Seq{}
-				w.tamper = func(v *viewer) port.Sink {
+				w.tamper = func(v *viewer) contract.Sink {
 					if v.track > 0 {
 						return v
 					}

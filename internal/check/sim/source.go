@@ -401,7 +401,7 @@ func (p puller) Release(track string) {
 	p.later(track, func(t int) { p.source.tracks[t].pulled, p.source.tracks[t].open = false, false }, p.source.releaseEvents)
 }
 
-// Awaited implements port.Awaiter.
+// Awaited implements contract.Awaiter.
 func (p puller) Awaited(track string) bool {
 	return p.source.life == p.life && p.source.tracks[slices.Index(p.source.names, track)].awaited
 }

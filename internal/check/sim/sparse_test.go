@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -27,7 +27,7 @@ faults:
 		l.Socket = socket
 	}
 	var got []media.Seq
-	w.tamper = func(v *viewer) port.Sink {
+	w.tamper = func(v *viewer) contract.Sink {
 		if v.track > 0 {
 			return v
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -24,7 +24,7 @@ faults:
 	if err != nil {
 		t.Fatal(err)
 	}
-	w.tamper = func(v *viewer) port.Sink {
+	w.tamper = func(v *viewer) contract.Sink {
 		if v.track > 0 || w.Elapsed() < 30*time.Second {
 			return v
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
 	"github.com/hitless/hitless/internal/core"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -63,7 +63,7 @@ func (r *relay) watch(c *channel) {
 			}}
 			v.note(record.Event{Kind: record.Asked}, "")
 			v.slate = slateView{gotAt: w.Elapsed(), unowedAt: w.Elapsed(), realAt: w.Elapsed()}
-			var sink port.Sink = v
+			var sink contract.Sink = v
 			if w.tamper != nil {
 				sink = w.tamper(v)
 			}
@@ -113,7 +113,7 @@ type viewer struct {
 	open      bool
 	openSeq   media.Seq
 	appended  []media.Frame
-	condition port.Condition
+	condition contract.Condition
 	over      bool
 	last      *record.Event // delivered; nil before the first, and after a renumbering
 	next      media.Seq     // the lowest number that may follow
@@ -157,7 +157,7 @@ func (*viewer) Failover() {}
 
 func (*viewer) Lapsed(bool) {}
 
-// Over implements port.Concluder.
+// Over implements contract.Concluder.
 func (v *viewer) Over(at time.Time) { v.over = !at.IsZero() }
 
 func (v *viewer) Cut() {
@@ -200,12 +200,12 @@ func (v *viewer) Deliver(g *media.Group) {
 	v.open, v.last = false, v.note(record.Event{Kind: record.Delivered, Seq: uint64(g.Seq), Group: int32(group), Source: uint8(source.Rank)}, flaw)
 }
 
-var signals = map[port.Condition]record.Kind{
-	port.Unavailable: record.Unavailable, port.Ended: record.Ended, port.Renumbered: record.Renumbered, port.TooLong: record.TooLong,
+var signals = map[contract.Condition]record.Kind{
+	contract.Unavailable: record.Unavailable, contract.Ended: record.Ended, contract.Renumbered: record.Renumbered, contract.TooLong: record.TooLong,
 }
 
-func (v *viewer) Signal(c port.Condition, detail string) {
-	if c == port.Renumbered && v.leavesSlateForLateSource() {
+func (v *viewer) Signal(c contract.Condition, detail string) {
+	if c == contract.Renumbered && v.leavesSlateForLateSource() {
 		v.logf("%v: renumbered, as the slate is ahead: %s", v, detail)
 		v.next = 0 // the judge has seen none of the slate's numbers
 		return
@@ -214,16 +214,16 @@ func (v *viewer) Signal(c port.Condition, detail string) {
 		v.logf("%v: %v: %s", v, kind, detail)
 		v.note(record.Event{Kind: kind}, "")
 	} else {
-		v.logf("%v: %s: %s", v, map[port.Condition]string{port.Flowing: "flowing", port.CutOff: "cut-off"}[c], detail)
-		if v.condition > port.CutOff {
+		v.logf("%v: %s: %s", v, map[contract.Condition]string{contract.Flowing: "flowing", contract.CutOff: "cut-off"}[c], detail)
+		if v.condition > contract.CutOff {
 			v.slate.told = false
 			v.note(record.Event{Kind: record.Resumed}, "")
 		}
 	}
-	if c == port.CutOff && v.result.CutOff == 0 && v.last != nil {
+	if c == contract.CutOff && v.result.CutOff == 0 && v.last != nil {
 		v.result.CutOff = v.Elapsed()
 	}
-	if v.condition = c; c == port.Renumbered {
+	if v.condition = c; c == contract.Renumbered {
 		v.last, v.next = nil, 0
 		v.note(record.Event{Kind: record.Restarted}, "") // as its viewers do
 	}

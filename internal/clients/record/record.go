@@ -19,8 +19,8 @@ import (
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/clients/play"
 	"github.com/hitless/hitless/internal/clients/record/store"
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/machine"
 )
 
 const (
@@ -67,7 +67,7 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	if err := adopt(ctx, cfg.Store); err != nil {
 		return nil, err
 	}
-	r := &Recorder{Config: cfg, channels: map[string]*channel{}, waiting: semaphore.NewWeighted(min(mostWaiting, cores.Memory()/4)), metrics: newMetrics()}
+	r := &Recorder{Config: cfg, channels: map[string]*channel{}, waiting: semaphore.NewWeighted(min(mostWaiting, machine.Memory()/4)), metrics: newMetrics()}
 	for _, name := range cfg.Channels {
 		r.channels[name] = &channel{
 			Recorder: r, name: name, log: cfg.Log.With("channel", name), counts: r.metrics.of(name),

@@ -3,7 +3,7 @@ package ingress
 import (
 	"slices"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // warnSources tells each source whose viewers are behind a link that is too slow.
@@ -13,7 +13,7 @@ func (t *Table) warnSources() {
 		for _, k := range t.tracks[key] {
 			link = max(link, k.feed.Behind())
 		}
-		if w, ok := s.puller.(port.Movable); ok && link != "" {
+		if w, ok := s.puller.(contract.Movable); ok && link != "" {
 			w.Behind(link, t.allBehind(key))
 		}
 	}

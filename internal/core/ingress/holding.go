@@ -9,7 +9,7 @@ import (
 // heldStep spaces the reports of frames that are held back. It is under any frame of video.
 const heldStep = 8 * time.Millisecond
 
-// Holding is port.Waiter's. The word stands in for a frame's arrival, here and at the edges.
+// Holding is contract.Waiter's. The word stands in for a frame's arrival, here and at the edges.
 // It counts only within the time that a group can take, so it excuses no stall.
 func (s *Source) Holding(now time.Time, track string, seq media.Seq, reach time.Duration) {
 	k, g := s.group(track, seq)

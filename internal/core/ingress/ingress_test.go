@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/core/ingress"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -36,7 +36,7 @@ type bench struct {
 func (b *bench) Pull(string)                     { b.pulls++ }
 func (b *bench) Release(string)                  {}
 func (b *bench) Replaced()                       { b.replaced++ }
-func (b *bench) Content(string) port.Content     { return port.Content{MediaTime: b.mediaTime} }
+func (b *bench) Content(string) contract.Content { return contract.Content{MediaTime: b.mediaTime} }
 func (b *bench) Unclocked(string, lineup.Timing) {}
 func (b *bench) Changed()                        {}
 func (b *bench) Heard(time.Time)                 {}
@@ -294,7 +294,7 @@ func (yielding) Yields() bool { return true }
 func TestASourceThatYieldsReplacesOnlyOneThatHasStopped(t *testing.T) {
 	b := newBench(t)
 	b.play(10, 14)
-	if _, err := b.table.Attach(b.now, "news", "main", 0, yielding{b}); !errors.Is(err, port.ErrNameInUse) || b.replaced != 0 {
+	if _, err := b.table.Attach(b.now, "news", "main", 0, yielding{b}); !errors.Is(err, contract.ErrNameInUse) || b.replaced != 0 {
 		t.Fatalf("beside one that is sending it gets %v, and replaces %d", err, b.replaced)
 	}
 	b.wait(2 * time.Second)

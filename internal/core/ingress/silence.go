@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -155,7 +155,7 @@ func (k *track) continuous() bool {
 
 // unresponsive asks a source that has state, and no media to show that it is running. It reports whether no answer comes.
 func (s *Source) unresponsive(now time.Time) bool {
-	pinger, ok := s.puller.(port.Pinger)
+	pinger, ok := s.puller.(contract.Pinger)
 	if !ok || now.Sub(s.heard) < listenEvery {
 		return false
 	}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -18,11 +18,11 @@ type Source struct {
 	table     *Table
 	key       sourceKey
 	cost      uint32
-	process   uint64 // see port.Identified
+	process   uint64 // see contract.Identified
 	stated    bool   // likewise
 	outlasted uint64 // the last process that was refused its name
 	unnamed   bool   // its name is this relay's choice
-	puller    port.Puller
+	puller    contract.Puller
 	came      time.Time // zero once it has taken a lost source's place
 	connected time.Time
 	changed   time.Time // when one of its state tracks last did
@@ -201,7 +201,7 @@ func (s *Source) detach(now time.Time, clean bool) {
 	if len(t.channels[s.key.channel]) == 0 {
 		delete(t.channels, s.key.channel)
 	}
-	p, ok := s.puller.(port.Recounter)
+	p, ok := s.puller.(contract.Recounter)
 	countOver := ok && p.CountOver()
 	for _, k := range t.tracksOf(s.key) {
 		for s.refused && len(k.open) > 0 {

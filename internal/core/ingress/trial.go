@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contest"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -40,7 +40,7 @@ func (s *Source) needsTrial(now time.Time) bool {
 func (s *Source) entry() lineup.Entry { return s.table.cfg.Entry(s.key.channel) }
 
 func (s *Source) mustShowClock(entry lineup.Entry) bool {
-	v, vouches := s.puller.(port.Voucher)
+	v, vouches := s.puller.(contract.Voucher)
 	return entry.Timing == lineup.Declared && vouches && !v.Content(catalog.Track).Library
 }
 

@@ -18,7 +18,7 @@ const (
 	fewSources  = 64
 )
 
-// Quotas implements port.Quotas. It is safe for concurrent use.
+// Quotas implements contract.Quotas. It is safe for concurrent use.
 type Quotas struct {
 	limit   int64
 	meshUse func() float64
@@ -47,7 +47,7 @@ func New(frameBytes int64, meshUse func() float64) *Quotas {
 	return &Quotas{limit: max(frameBytes, 2*media.MaxFrame), meshUse: meshUse, sources: map[string]int{}, reading: map[string]*reader{}}
 }
 
-// Enrol implements port.Quotas.
+// Enrol implements contract.Quotas.
 func (q *Quotas) Enrol(owner string) (release func(), err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -67,7 +67,7 @@ func (q *Quotas) Enrol(owner string) (release func(), err error) {
 	}, nil
 }
 
-// Reserve implements port.Quotas. At the limit the owner that holds most loses its oldest frames. Refusing
+// Reserve implements contract.Quotas. At the limit the owner that holds most loses its oldest frames. Refusing
 // the newest would let frames that never end keep all others out.
 func (q *Quotas) Reserve(owner string, size int, stop func()) (release func()) {
 	q.mu.Lock()

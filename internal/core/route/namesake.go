@@ -32,7 +32,7 @@ func (t *Table) Heard(now time.Time, channel, source string) {
 	}
 }
 
-// Identify names the process of the source that is published next under a name. See port.Identified.
+// Identify names the process of the source that is published next under a name. See contract.Identified.
 func (t *Table) Identify(channel, source string, process uint64) {
 	t.identified = identity{sourceKey{channel, source}, process}
 }

@@ -3,7 +3,7 @@ package slate
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -11,7 +11,7 @@ import (
 type input struct {
 	*Filler
 	described media.Info
-	condition port.Condition
+	condition contract.Condition
 	detail    string
 	heard     time.Time // its latest group, or since when one has been awaited
 	stirred   time.Time // its latest frame
@@ -67,8 +67,8 @@ func (in slateInput) Open(seq media.Seq, born time.Time) {
 	in.isOpen, in.keeps, in.seq, in.born = true, true, seq, born
 }
 
-func (in slateInput) Signal(c port.Condition, _ string) {
-	if in.condition = c; c == port.Renumbered {
+func (in slateInput) Signal(c contract.Condition, _ string) {
+	if in.condition = c; c == contract.Renumbered {
 		in.hideGroup(in.input, in.shownSeq)
 		in.waiting = nil
 	}
@@ -95,15 +95,15 @@ func (in realInput) Open(seq media.Seq, born time.Time) {
 	}
 }
 
-func (in realInput) Signal(c port.Condition, detail string) {
-	in.cutOff = !in.isState && (c == port.CutOff || c == port.Unavailable && in.cutOff)
-	if in.condition == port.Ended {
+func (in realInput) Signal(c contract.Condition, detail string) {
+	in.cutOff = !in.isState && (c == contract.CutOff || c == contract.Unavailable && in.cutOff)
+	if in.condition == contract.Ended {
 		in.heard = in.now // a new programme has its turn before the slate
 	}
 	in.condition, in.detail = c, detail
-	if in.tell(); c == port.Renumbered {
+	if in.tell(); c == contract.Renumbered {
 		in.forget()
-	} else if c == port.Ended {
+	} else if c == contract.Ended {
 		in.supplier = nil
 	}
 }
@@ -113,37 +113,37 @@ func (in realInput) Failover() { in.sink.Failover() }
 func (in realInput) Lapsed(lapsed bool) { in.sink.Lapsed(lapsed) }
 
 func (in realInput) Behind(link string) {
-	if sink, ok := in.sink.(port.Warnable); ok {
+	if sink, ok := in.sink.(contract.Warnable); ok {
 		sink.Behind(link)
 	}
 }
 
 func (in realInput) Over(at time.Time) {
-	if sink, ok := in.sink.(port.Concluder); ok {
+	if sink, ok := in.sink.(contract.Concluder); ok {
 		sink.Over(at)
 	}
 }
 
 func (in realInput) Reached(last media.Seq, known bool) {
-	if sink, ok := in.sink.(port.Delimiter); ok {
+	if sink, ok := in.sink.(contract.Delimiter); ok {
 		sink.Reached(last, known)
 	}
 }
 
 func (in realInput) Rests(rests bool) {
-	if sink, ok := in.sink.(port.Rester); ok {
+	if sink, ok := in.sink.(contract.Rester); ok {
 		sink.Rests(rests)
 	}
 }
 
 func (in realInput) Revise(r media.Revision) {
-	if sink, ok := in.sink.(port.Reviser); ok {
+	if sink, ok := in.sink.(contract.Reviser); ok {
 		sink.Revise(r)
 	}
 }
 
 func (in realInput) Outdated() {
-	if sink, ok := in.sink.(port.Outdater); ok {
+	if sink, ok := in.sink.(contract.Outdater); ok {
 		sink.Outdated()
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/dating"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -46,7 +46,7 @@ type Facts struct {
 
 // Filler makes one track out of the real sources' and the slate's.
 type Filler struct {
-	sink        port.Sink
+	sink        contract.Sink
 	isState     bool
 	now         time.Time
 	facts       Facts
@@ -60,7 +60,7 @@ type Filler struct {
 	last       mark      // that the sink has had
 	count      mark      // that one, or a later group of a real source's
 	info       media.Info
-	condition  port.Condition
+	condition  contract.Condition
 	detail     string
 	cutOff     bool // the real splicer said so before it gave up
 	wantedAt   time.Time
@@ -76,17 +76,17 @@ type mark struct {
 func (m mark) known() bool { return !m.at.IsZero() }
 
 // New returns a filler whose sink has had nothing.
-func New(now time.Time, sink port.Sink, isState bool) *Filler {
+func New(now time.Time, sink contract.Sink, isState bool) *Filler {
 	f := &Filler{sink: sink, isState: isState, now: now}
 	f.real, f.slate = input{Filler: f, heard: now}, input{Filler: f, heard: now}
 	return f
 }
 
 // Real returns the sink for the splicer of the real sources.
-func (f *Filler) Real() port.Sink { return realInput{&f.real} }
+func (f *Filler) Real() contract.Sink { return realInput{&f.real} }
 
 // Slate returns the sink for a new splicer of the slates, and the group that it should begin with.
-func (f *Filler) Slate() (sink port.Sink, from media.Seq, known bool) {
+func (f *Filler) Slate() (sink contract.Sink, from media.Seq, known bool) {
 	f.DropSlate()
 	return slateInput{&f.slate}, f.last.seq + 1, f.last.known() && !f.isState
 }
@@ -114,8 +114,8 @@ func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
 	f.advance()
 	f.tell()
 	fetchAt := f.real.heard.Add(f.period() + fetchAfter)
-	needed := facts.Sourceless || f.real.condition != port.Flowing || f.taken || !f.now.Before(fetchAt)
-	if facts.Offered && needed && f.real.condition != port.Ended {
+	needed := facts.Sourceless || f.real.condition != contract.Flowing || f.taken || !f.now.Before(fetchAt)
+	if facts.Offered && needed && f.real.condition != contract.Ended {
 		f.wantedAt = f.now
 	}
 	switch wanted = f.now.Sub(f.wantedAt) < keepFor; {
@@ -128,14 +128,14 @@ func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
 }
 
 // Condition returns what the sink has been told.
-func (f *Filler) Condition() port.Condition { return f.condition }
+func (f *Filler) Condition() contract.Condition { return f.condition }
 
 // OnAir reports whether viewers are getting the slate.
 func (f *Filler) OnAir() bool {
 	if f.isState {
-		return f.slate.any && f.supplier != nil && f.slate.condition <= port.CutOff && f.real.condition == port.Unavailable
+		return f.slate.any && f.supplier != nil && f.slate.condition <= contract.CutOff && f.real.condition == contract.Unavailable
 	}
-	return f.supplier == &f.slate && f.real.condition != port.Ended && f.now.Sub(f.last.at) < max(dating.OutageAfter, f.period()+media.DefaultBudget)
+	return f.supplier == &f.slate && f.real.condition != contract.Ended && f.now.Sub(f.last.at) < max(dating.OutageAfter, f.period()+media.DefaultBudget)
 }
 
 // Renumbered returns when a real source last took the track from the slate's numbers, or the reverse.
@@ -155,7 +155,7 @@ func (f *Filler) ranks() (first, second *input) {
 // unopposed reports whether the slate's groups need wait for nothing. The first after a real one always does, since
 // a source whose relay has died is about to turn up at another.
 func (f *Filler) unopposed() bool {
-	return f.facts.Sourceless && f.real.condition != port.CutOff && f.supplier != &f.real && f.real.condition != port.Ended
+	return f.facts.Sourceless && f.real.condition != contract.CutOff && f.supplier != &f.real && f.real.condition != contract.Ended
 }
 
 // leads reports whether an input's groups go on as they come.
@@ -236,7 +236,7 @@ func (f *Filler) advance() {
 		}
 	}
 	for _, in := range []*input{&f.real, &f.slate} {
-		mayShow := f.leads(in) && (f.shown == nil || f.shown != in && f.shownSeq >= in.seq) || f.shown == nil && f.supplier == in && !f.facts.Picture && f.real.condition != port.Ended
+		mayShow := f.leads(in) && (f.shown == nil || f.shown != in && f.shownSeq >= in.seq) || f.shown == nil && f.supplier == in && !f.facts.Picture && f.real.condition != contract.Ended
 		if mayShow && in.isOpen && in.keeps && len(in.waiting) == 0 && f.follows(in, in.seq, in.born) {
 			f.show(in, in.seq, in.born, in.frames)
 			return
@@ -249,7 +249,7 @@ func (f *Filler) hasTurn(in *input, g arrival) bool {
 	first, _ := f.ranks()
 	wait := grace
 	if in == &f.slate {
-		if f.facts.Picture || !f.facts.Offered && !f.OnAir() || f.real.condition == port.Ended {
+		if f.facts.Picture || !f.facts.Offered && !f.OnAir() || f.real.condition == contract.Ended {
 			return false
 		}
 		if f.facts.InTime {
@@ -272,13 +272,13 @@ func (f *Filler) show(in *input, seq media.Seq, born time.Time, frames []media.F
 	if f.shown != nil {
 		f.sink.Cut()
 	}
-	if f.shown, f.shownSeq = in, seq; in == &f.slate && f.condition > port.CutOff {
+	if f.shown, f.shownSeq = in, seq; in == &f.slate && f.condition > contract.CutOff {
 		f.signal(f.masked(), "")
 	}
 	if in.described.Timescale != f.info.Timescale && in.described.Timescale != 0 {
 		f.describe(in.described)
 	}
-	if sink, ok := f.sink.(port.Attributor); ok && !f.isState {
+	if sink, ok := f.sink.(contract.Attributor); ok && !f.isState {
 		sink.From(in.name())
 	}
 	f.sink.Open(f.number(in, seq), born)
@@ -338,28 +338,28 @@ func (f *Filler) describe(info media.Info) {
 }
 
 // masked returns the condition of a track that has only the slate. Another relay may still do better.
-func (f *Filler) masked() port.Condition {
+func (f *Filler) masked() contract.Condition {
 	if f.cutOff {
-		return port.CutOff
+		return contract.CutOff
 	}
-	return port.Flowing
+	return contract.Flowing
 }
 
 // tell gives the sink the real splicer's condition, but for an outage that the slate covers.
 func (f *Filler) tell() {
 	switch c := f.real.condition; {
-	case c == port.Unavailable && (f.OnAir() || f.shown == &f.slate && f.condition <= port.CutOff && f.slate.condition <= port.CutOff):
+	case c == contract.Unavailable && (f.OnAir() || f.shown == &f.slate && f.condition <= contract.CutOff && f.slate.condition <= contract.CutOff):
 		f.signal(f.masked(), f.detail)
 	default:
 		f.signal(c, f.real.detail)
 	}
 }
 
-func (f *Filler) signal(c port.Condition, detail string) {
+func (f *Filler) signal(c contract.Condition, detail string) {
 	if c == f.condition {
 		return
 	}
-	if c > port.CutOff {
+	if c > contract.CutOff {
 		f.hide()
 	}
 	f.condition, f.detail = c, detail
@@ -368,10 +368,10 @@ func (f *Filler) signal(c port.Condition, detail string) {
 
 // renumber starts the track again with a new count.
 func (f *Filler) renumber(to media.Seq) {
-	f.signal(port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", f.last.seq, to))
+	f.signal(contract.Renumbered, fmt.Sprintf("group numbers went from %d to %d", f.last.seq, to))
 	f.forget()
 	f.renumbered = f.now
-	f.signal(port.Flowing, "")
+	f.signal(contract.Flowing, "")
 }
 
 // forget drops the count, and gives the real sources their time to begin another.

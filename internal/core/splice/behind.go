@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // A link that carries less than the track passes heartbeats and some groups, so to a viewer it looks like a late source, and a source
@@ -58,7 +58,7 @@ func (s *Splicer) noteBehind(now time.Time) {
 			b.since, b.frames = now, a.frames
 		}
 	}
-	if sink, ok := s.sink.(port.Warnable); ok && sure && b.at.Equal(now) && now.Sub(b.told) >= s.edge.Period {
+	if sink, ok := s.sink.(contract.Warnable); ok && sure && b.at.Equal(now) && now.Sub(b.told) >= s.edge.Period {
 		b.told = now
 		sink.Behind(b.link)
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -47,9 +47,9 @@ func (s *Splicer) isCutOff(now time.Time) bool {
 		}
 		if c.Usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.created) < slowAnswer) {
 			s.lookAgain(now)
-			return s.condition.now == port.CutOff && !c.answered
+			return s.condition.now == contract.CutOff && !c.answered
 		}
-		lost = lost || c.cutOff() || c.Waiting() && s.condition.now == port.CutOff // only an answer ends it
+		lost = lost || c.cutOff() || c.Waiting() && s.condition.now == contract.CutOff // only an answer ends it
 	}
 	return lost
 }

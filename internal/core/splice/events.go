@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/event"
 	"github.com/hitless/hitless/internal/format/media"
@@ -264,7 +264,7 @@ func (s *Splicer) streamEvent(now time.Time, offers []offer) {
 	if c.Live() {
 		s.describe(c)
 	}
-	if g := s.waiting(now, c, offers).group; g != nil && !g.Whole && !s.holdsCues() && s.condition.now <= port.CutOff {
+	if g := s.waiting(now, c, offers).group; g != nil && !g.Whole && !s.holdsCues() && s.condition.now <= contract.CutOff {
 		s.output.show(s.sink, c, g, max(g.Seq, s.output.Floor()), s.bornOf(c, g))
 	} else {
 		s.output.cut(s.sink)
@@ -284,7 +284,7 @@ func (s *Splicer) withholds(now time.Time, c *candidate) bool {
 
 // tellOfRest keeps the sink up to date with eventsRest.
 func (s *Splicer) tellOfRest(now time.Time) {
-	if sink, ok := s.sink.(port.Rester); ok && s.eventsRest(now) != s.toldOfRest {
+	if sink, ok := s.sink.(contract.Rester); ok && s.eventsRest(now) != s.toldOfRest {
 		s.toldOfRest = !s.toldOfRest
 		sink.Rests(s.toldOfRest)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // countIsGone reports whether no source is left that could go on with the numbers delivered:
@@ -32,7 +32,7 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 		dated := c.Report.Whole || k.Born.Sub(k.First.Born) > lateAllowance
 		onTime := dated && s.passed(now, k.Appeared.Add(lateAllowance)) && s.edge.Age(now, c.Clock, k.Seq, k.Born.Add(-c.Report.Lag)) < 2*s.edge.Period+workingSlack
 		// A late source that has left viewers unavailable is as good as stalled, unless they would only start on it again.
-		useless := s.condition.now == port.Unavailable && !c.healthy() && c != s.bestProgressing(now, s.candidates)
+		useless := s.condition.now == contract.Unavailable && !c.healthy() && c != s.bestProgressing(now, s.candidates)
 		// A path that has been cut still gives its last report, which is of a group from before the latest.
 		if !c.Aligned() || k.Seq < o.Last.Seq && k.Born.After(o.Last.Born) && (restarted || onTime) {
 			found = found || !s.awaitsRival(now, c)
@@ -52,10 +52,10 @@ func (s *Splicer) awaitsRival(now time.Time, c *candidate) bool {
 // renumberMedia starts the track again with a new count.
 func (s *Splicer) renumberMedia(now time.Time) {
 	c := s.bestProgressing(now, s.candidates)
-	s.setCondition(now, port.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.Last.Seq, c.Clock.Seq))
+	s.setCondition(now, contract.Renumbered, fmt.Sprintf("group numbers went from %d to %d", s.output.Last.Seq, c.Clock.Seq))
 	s.output, s.resumesAt = output{info: s.output.info}, nil
 	s.edge.Recount(now, c.Feed)
 	s.active, s.switchFrom, s.condition.since, s.channel.renumbers = c, nil, now, now
-	s.setCondition(now, port.Flowing, "")
+	s.setCondition(now, contract.Flowing, "")
 	s.host.Wake(s)
 }

@@ -45,12 +45,12 @@ func (s *Splicer) relief() *candidate {
 
 // tight is the shortest budget that a viewer has lately had, of those that the earliest source can meet.
 type tight struct {
-	asked  []time.Duration // see port.ShortBudgets
+	asked  []time.Duration // see contract.ShortBudgets
 	budget time.Duration
 	seen   time.Time
 }
 
-// SetShortBudgets is port.ShortBudgets'.
+// SetShortBudgets is contract.ShortBudgets'.
 func (s *Splicer) SetShortBudgets(budgets []time.Duration) { s.tight.asked = budgets }
 
 // noteTight brings that up to date, after a delivery.

@@ -3,7 +3,7 @@ package splice
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -11,9 +11,9 @@ import (
 // alarmLag is how far a source must trail another to be reported as misaligned.
 const alarmLag = 1500 * time.Millisecond
 
-var conditionNames = map[port.Condition]string{
-	port.Flowing: "flowing", port.CutOff: "cut_off", port.Unavailable: "unavailable",
-	port.Ended: "ended", port.Renumbered: "renumbered", port.TooLong: "too_long",
+var conditionNames = map[contract.Condition]string{
+	contract.Flowing: "flowing", contract.CutOff: "cut_off", contract.Unavailable: "unavailable",
+	contract.Ended: "ended", contract.Renumbered: "renumbered", contract.TooLong: "too_long",
 }
 
 // Status describes the track for operators.
@@ -68,7 +68,7 @@ func (s *Splicer) describeRoute(c *candidate) status.Route {
 		r.State = "misaligned"
 	case !s.failover.helpless.IsZero() && c.Want.Carry && c.longSilent(s.due.Add(-lookEvery)):
 		r.State = "failed" // its reports will take a group or two to show that
-	case c == s.active && c.Live() && s.condition.now == port.Flowing:
+	case c == s.active && c.Live() && s.condition.now == contract.Flowing:
 		r.State = "active"
 	case !s.standing(c):
 		r.State = "failed"

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -199,7 +199,7 @@ func TestMoreThanAViewerHadIsANewcomersRequest(t *testing.T) {
 }
 
 func TestWaitingForADeadChannelTakesNoSeat(t *testing.T) {
-	for _, condition := range []port.Condition{port.CutOff, port.Unavailable, port.Ended} {
+	for _, condition := range []contract.Condition{contract.CutOff, contract.Unavailable, contract.Ended} {
 		atAnEdge(t, func(e *edge) {
 			hubtest.Sleep(3 * hubtest.Period)
 			e.Sinks["sport"].Signal(condition, "")

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -16,10 +16,10 @@ func TestAStockViewerWhoWasToldUnavailableKeepsItsSeatForAWhile(t *testing.T) {
 			sink, stock := r.Sink("video"), r.Connect(0, false)
 			first := stock.Watch("video", lite.Terms{})
 			hubtest.Play(sink, 0, 1)
-			sink.Signal(port.Unavailable, "")
+			sink.Signal(contract.Unavailable, "")
 			hubtest.Sleep(0)
 			first.ExpectEnd("unavailable", 2*hubtest.Period)
-			sink.Signal(port.Flowing, "")
+			sink.Signal(contract.Flowing, "")
 			hubtest.Sleep(away)
 			for range 20 {
 				r.ConnectAs(0, viewer.Config{Mover: true}).Watch("video", lite.Terms{})

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -155,10 +155,10 @@ func TestARelayThatIsCutOffRefusesMovers(t *testing.T) {
 	inCrowd(t, 0, func(r *hubtest.Rig, join func(int) []*hubtest.Client, play func(int)) {
 		join(300)
 		play(2)
-		for _, c := range []port.Condition{port.CutOff, port.Flowing} {
+		for _, c := range []contract.Condition{contract.CutOff, contract.Flowing} {
 			r.Sink("video").Signal(c, "scripted")
 			hubtest.Sleep(100 * time.Millisecond)
-			if r.Hub.Busy(true) != (c == port.CutOff) {
+			if r.Hub.Busy(true) != (c == contract.CutOff) {
 				r.Errorf("in condition %d, Busy is %v", c, r.Hub.Busy(true))
 			}
 		}

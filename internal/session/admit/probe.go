@@ -5,7 +5,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -61,7 +61,7 @@ func (m *Meter) watch(session transport.Session, probe egress.Probe, size int) {
 				r.Answered(probe, now)
 			}
 		})
-		time.AfterFunc(cores.Coarse(2*before.MinRTT+lossWait, lossGrain), func() {
+		time.AfterFunc(machine.Coarse(2*before.MinRTT+lossWait, lossGrain), func() {
 			after := session.Progress()
 			if after.Answered == before.Answered { // the viewer has gone
 				return

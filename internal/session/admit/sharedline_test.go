@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -15,13 +15,13 @@ import (
 // shareAPort has 30 viewers ask at once, and plays groups 1 to 14. For each, those who are in, and whose lines have been
 // given a group since the last or are still full, share a port that carries so many. Others watch outside it.
 // It returns how many are left, and how many of those had the last three groups. Whatever is to follow goes on from group 15.
-func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64, then ...func(*hubtest.Rig, port.Sink)) (in, playing int) {
+func shareAPort(t *testing.T, outside int, carries func(seq media.Seq) float64, then ...func(*hubtest.Rig, contract.Sink)) (in, playing int) {
 	t.Helper()
 	return shareAPortAs(t, func(*hubtest.Client, int) {}, outside, carries, then...)
 }
 
 // shareAPortAs lets prepare see each of the 30 first.
-func shareAPortAs(t *testing.T, prepare func(c *hubtest.Client, n int), outside int, carries func(seq media.Seq) float64, then ...func(*hubtest.Rig, port.Sink)) (in, playing int) {
+func shareAPortAs(t *testing.T, prepare func(c *hubtest.Client, n int), outside int, carries func(seq media.Seq) float64, then ...func(*hubtest.Rig, contract.Sink)) (in, playing int) {
 	t.Helper()
 	hubtest.Run(t, viewer.Options{CPU: func() time.Duration { return 0 }}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
@@ -139,7 +139,7 @@ func TestALineThatTheWholeAudienceSharesKeepsNobodyElseOut(t *testing.T) {
 	}
 }
 
-func newcomersPlay(r *hubtest.Rig, sink port.Sink) {
+func newcomersPlay(r *hubtest.Rig, sink contract.Sink) {
 	controls := map[*hubtest.Client]*hubtest.Stream{}
 	for range 10 {
 		c := r.Connect(10, false)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -148,7 +148,7 @@ func TestAWallOfScreensGetsIntoARelayThatIsHalfFull(t *testing.T) {
 }
 
 // inWall runs f on a relay that is half full, where "video" has played to group 4 and "still" has stopped at group 2.
-func inWall(t *testing.T, f func(r *hubtest.Rig, wall *hubtest.Client, video, still port.Sink)) {
+func inWall(t *testing.T, f func(r *hubtest.Rig, wall *hubtest.Client, video, still contract.Sink)) {
 	t.Helper()
 	hubtest.Run(t, viewer.Options{Capacity: 200 * hubtest.Bitrate}, func(r *hubtest.Rig) {
 		video, still := r.Sink("video"), r.Sink("still")
@@ -165,7 +165,7 @@ func inWall(t *testing.T, f func(r *hubtest.Rig, wall *hubtest.Client, video, st
 }
 
 func TestScreensThatWaitForTheirNextGroupHoldUpNoOthers(t *testing.T) {
-	inWall(t, func(r *hubtest.Rig, wall *hubtest.Client, video, _ port.Sink) {
+	inWall(t, func(r *hubtest.Rig, wall *hubtest.Client, video, _ contract.Sink) {
 		hubtest.Sleep(600 * ms)
 		wall.Ask(1, 12, lite.Terms{Start: lite.At(5)})
 		hubtest.Sleep(ms)
@@ -183,8 +183,8 @@ func TestScreensThatWaitForTheirNextGroupHoldUpNoOthers(t *testing.T) {
 }
 
 func TestDarkScreensAreToldSoAndKeepNoOthersOut(t *testing.T) {
-	inWall(t, func(r *hubtest.Rig, wall *hubtest.Client, video, still port.Sink) {
-		still.Signal(port.Unavailable, "")
+	inWall(t, func(r *hubtest.Rig, wall *hubtest.Client, video, still contract.Sink) {
+		still.Signal(contract.Unavailable, "")
 		var dark []*hubtest.Stream
 		for id := range uint64(40) {
 			dark = append(dark, &hubtest.Stream{Client: wall})

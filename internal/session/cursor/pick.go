@@ -3,7 +3,7 @@ package cursor
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
@@ -27,7 +27,7 @@ func (c *Cursor) HasAGroup(v *fanout.View, now time.Time) bool {
 // awaitsNewest returns until when a joiner of a steady track waits, rather than start on a backlog whose newest group is on its way.
 func (t *Turn) awaitsNewest() (until time.Time) {
 	switch v, g := &t.View, t.View.Latest(); {
-	case t.placed || t.State || v.Condition > port.CutOff:
+	case t.placed || t.State || v.Condition > contract.CutOff:
 	case g != nil && v.Steady && g.Overtaken:
 		return earlier(t.since.Add(backlogWait), v.WholeAt.Add(backlogGap))
 	case g == nil && v.Info.Steady && v.Open.Attempt != 0 && t.now.Sub(v.Open.Born) > 2*v.Info.Period:
@@ -40,7 +40,7 @@ func (t *Turn) awaitsNewest() (until time.Time) {
 // for a track that keeps no time, such as captions, must not miss the start of a burst.
 // Every fresh cue is wanted, since the joiner gets its pictures. After the end, whoever asks again has had them.
 func (t *Turn) joinAt(groups []*media.Group) []*media.Group {
-	if t.View.Cues && t.View.Condition != port.Ended {
+	if t.View.Cues && t.View.Condition != contract.Ended {
 		return groups
 	}
 	i := len(groups) - 1

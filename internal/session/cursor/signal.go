@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
@@ -33,14 +33,14 @@ func (t *Turn) judge() {
 	v := &t.View
 	budget, latest, held := t.Terms.MaxLatency, v.Latest(), t.asked.Add(HoldUnavailable)
 	switch {
-	case v.Condition == port.Ended, !t.wants(t.next):
+	case v.Condition == contract.Ended, !t.wants(t.next):
 		t.do(Action{Kind: Finish})
 	// The core says nothing more if a larger budget is still too short.
-	case (v.Condition == port.Unavailable && (!t.joined || v.WholeAt.Before(t.asked)) || v.Condition == port.TooLong && budget > v.TooLongAt) && t.now.Before(held):
+	case (v.Condition == contract.Unavailable && (!t.joined || v.WholeAt.Before(t.asked)) || v.Condition == contract.TooLong && budget > v.TooLongAt) && t.now.Before(held):
 		t.wake(held)
-	case v.Condition == port.Unavailable:
+	case v.Condition == contract.Unavailable:
 		t.do(Action{Kind: Lack, At: t.wanted, Code: lite.CodeUnavailable, Text: v.Detail})
-	case v.Condition == port.TooLong:
+	case v.Condition == contract.TooLong:
 		t.fail(Fail, lite.CodeTooLong, v.Detail)
 	case t.State:
 	case latest == nil:

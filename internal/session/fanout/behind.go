@@ -8,7 +8,7 @@ type Behind struct {
 	At   time.Time
 }
 
-// Behind implements port.Warnable.
+// Behind implements contract.Warnable.
 func (t *Track) Behind(link string) {
 	t.change(func(v *View) { v.Behind = Behind{link, time.Now()} })
 }

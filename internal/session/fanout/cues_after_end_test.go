@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -18,7 +18,7 @@ func TestARequestJustAfterTheEndGetsNoEarlierCue(t *testing.T) {
 		sink.Deliver(hubtest.Open(sink, 900, 1))
 		sink.Deliver(hubtest.Open(sink, 901, 1))
 		hubtest.Sleep(time.Until(r.Start.Add(time.Second)))
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		again := r.Connect(0, false)
 		again.Watch(catalog.CueTrack, lite.Terms{})
 		hubtest.Sleep(time.Second)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -15,8 +15,8 @@ func TestStateIsDroppedWhenItsChannelStartsAgain(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink := r.Sink(catalog.Track)
 		sink.Deliver(hubtest.Open(sink, 0, 1))
-		sink.Signal(port.Ended, "")
-		sink.Signal(port.Flowing, "")
+		sink.Signal(contract.Ended, "")
+		sink.Signal(contract.Flowing, "")
 		joiner := r.Connect(0, false)
 		joiner.Watch(catalog.Track, lite.Terms{})
 		hubtest.Sleep(time.Second)

@@ -17,7 +17,7 @@ func (v *View) LeftToResume(now time.Time) (left time.Duration, ok bool) {
 	return promised.Sub(now), now.Before(promised) && v.Open.Born.Add(v.Period).Before(promised)
 }
 
-// Failover implements port.Sink.
+// Failover implements contract.Sink.
 func (t *Track) Failover() {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/machine"
 )
 
 // Key names a track.
@@ -20,7 +20,7 @@ type Key struct{ Channel, Name string }
 
 // Config joins a Hub to the rest of the relay.
 type Config struct {
-	Edge port.Edge
+	Edge contract.Edge
 	// Horizon, if set, returns the age past which the relay has no memory for groups.
 	Horizon func() time.Duration
 	// Live reports whether a channel is announced.
@@ -47,7 +47,7 @@ type Hub struct {
 // NewHub returns a Hub with no tracks.
 func NewHub(cfg Config) *Hub {
 	return &Hub{
-		cfg: cfg, pasts: pastMemory{limit: cores.Memory() / 32}, tracks: map[Key]*Track{}, running: map[*Track]bool{},
+		cfg: cfg, pasts: pastMemory{limit: machine.Memory() / 32}, tracks: map[Key]*Track{}, running: map[*Track]bool{},
 		unproven: unproven{byChannel: map[string][]*Track{}, known: map[string]struct{}{}},
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -82,14 +82,14 @@ func (c Hold) Again() Hold {
 	return c
 }
 
-// ResumeAt is for a holder that needs every fresh group from seq on; see port.Resumer.
+// ResumeAt is for a holder that needs every fresh group from seq on; see contract.Resumer.
 func (c Hold) ResumeAt(seq media.Seq) {
 	if v := c.Look(); v.Latest() != nil {
 		return
 	}
 	c.hub.mu.Lock()
 	defer c.hub.mu.Unlock()
-	if r, ok := c.demand.(port.Resumer); ok && (c.resumesAt == nil || seq < *c.resumesAt) {
+	if r, ok := c.demand.(contract.Resumer); ok && (c.resumesAt == nil || seq < *c.resumesAt) {
 		c.resumesAt = &seq
 		r.ResumeAt(seq)
 	}
@@ -163,7 +163,7 @@ func (h *Hub) reportDemand(t *Track) {
 	t.mu.Unlock()
 	least := t.leastBudget()
 	t.demand.Set(holders, cmp.Or(least, budget), budget)
-	if d, ok := t.demand.(port.ShortBudgets); ok {
+	if d, ok := t.demand.(contract.ShortBudgets); ok {
 		if short := t.budgetsBelow(least); !slices.Equal(short, t.short) {
 			t.short = short
 			d.SetShortBudgets(short)

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -120,7 +120,7 @@ func (h *Hub) makeRoom(asker *Guesser, key Key) error {
 		return errTooManyUnproven
 	}
 	h.drop(victim)
-	victim.Signal(port.Unavailable, errTooManyUnproven.Error())
+	victim.Signal(contract.Unavailable, errTooManyUnproven.Error())
 	v := victim.Look()
 	victim.Audience.Wake(AnyChange, &v)
 	return nil

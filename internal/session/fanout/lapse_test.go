@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -15,7 +15,7 @@ func TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt(t *testing.T) {
 		sink, slow := r.Sink("video"), r.Connect(2, false)
 		slow.WatchWithNotices(lite.Terms{})
 		hubtest.Play(sink, 0, 0)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		sink.Lapsed(true)
 		hubtest.Sleep(5 * time.Second)
 		slow.Expect("0:fin@3s")
@@ -31,9 +31,9 @@ func TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt(t *testing.T) {
 		waiting := r.Connect(0, false)
 		waiting.WatchWithNotices(lite.Terms{})
 		hubtest.Sleep(time.Second)
-		sink.Signal(port.Flowing, "")
+		sink.Signal(contract.Flowing, "")
 		hubtest.Play(sink, 6, 6)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(time.Second)
 		waiting.Expect("6:fin@14s")
 		waiting.ExpectSignal(lite.CodeEnded, "")
@@ -43,8 +43,8 @@ func TestOnlyThoseWhoAskedBeforeAnEndLapsedAreToldOfIt(t *testing.T) {
 func TestOnlyThoseWhoHaveBeenWatchingAreToldOfAnOldEnd(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
-		sink.Signal(port.Unavailable, "no source")
-		sink.(port.Concluder).Over(time.Now().Add(-time.Minute))
+		sink.Signal(contract.Unavailable, "no source")
+		sink.(contract.Concluder).Over(time.Now().Add(-time.Minute))
 		for terms, code := range map[lite.Terms]lite.Code{
 			{}: lite.CodeUnavailable, {Start: lite.At(0)}: lite.CodeUnavailable, {Start: lite.At(7)}: lite.CodeEnded, {End: lite.ToTheEnd}: lite.CodeEnded,
 			{End: lite.ToTheEndOf(2 * time.Minute)}: lite.CodeEnded, {Start: lite.At(7), End: lite.ToTheEndOf(50 * time.Second)}: lite.CodeUnavailable,
@@ -62,7 +62,7 @@ func TestARequestWaitsOnAnUnavailableTrackThoughItsLastGroupIsFresh(t *testing.T
 		sink := r.Sink("video")
 		hubtest.Play(sink, 0, 0)
 		hubtest.Sleep(6 * time.Second)
-		sink.Signal(port.Unavailable, "no source")
+		sink.Signal(contract.Unavailable, "no source")
 		stock := r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: 20 * time.Second})
 		hubtest.Sleep(4 * time.Second)
 		stock.ExpectEnd("unavailable", 11*time.Second)
@@ -74,7 +74,7 @@ func TestATrackOfEventsThatRestsIsNotSaidToHaveNoSource(t *testing.T) {
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 			c := r.Connect(0, false)
 			c.WatchWithNotices(lite.Terms{})
-			if sink, ok := r.Sink("video").(port.Rester); ok {
+			if sink, ok := r.Sink("video").(contract.Rester); ok {
 				sink.Rests(rests)
 			}
 			hubtest.Sleep(3 * time.Second)

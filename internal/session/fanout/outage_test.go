@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -14,7 +14,7 @@ import (
 func TestTheGroupsOfAnOutageCountAsSkippedOnce(t *testing.T) {
 	for name, tapped := range map[string]bool{"the track is dropped meanwhile": false, "it is kept": true} {
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-			watch := func() port.Sink {
+			watch := func() contract.Sink {
 				r.Connect(0, false).Watch("video", lite.Terms{})
 				r.Sinks["video"].Info(media.Info{Timescale: 1000})
 				return r.Sinks["video"]
@@ -25,10 +25,10 @@ func TestTheGroupsOfAnOutageCountAsSkippedOnce(t *testing.T) {
 			sink := watch()
 			hubtest.Play(sink, 0, 3)
 			hubtest.Sleep(6 * time.Second)
-			sink.Signal(port.Unavailable, "")
+			sink.Signal(contract.Unavailable, "")
 			hubtest.Sleep(16 * time.Second)
 			sink = watch()
-			sink.Signal(port.Flowing, "")
+			sink.Signal(contract.Flowing, "")
 			hubtest.Play(sink, 15, 17)
 			if got := r.Hub.Stats().Skipped; got != 11 {
 				r.Errorf("%s: %d groups count as skipped", name, got)
@@ -48,7 +48,7 @@ func TestAnOutageIsCountedWhileViewersWaitAndNoLonger(t *testing.T) {
 		"one leaves, and a later comes": {3, 3 * time.Minute, [2]uint64{6, 6}},
 	} {
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-			watch := func() port.Sink {
+			watch := func() contract.Sink {
 				r.Connect(0, false).Watch("video", lite.Terms{})
 				r.Sinks["video"].Info(media.Info{Timescale: 1000})
 				return r.Sinks["video"]
@@ -56,11 +56,11 @@ func TestAnOutageIsCountedWhileViewersWaitAndNoLonger(t *testing.T) {
 			sink := watch()
 			hubtest.Play(sink, 0, 3)
 			hubtest.Sleep(6 * time.Second)
-			sink.Signal(port.Unavailable, "")
+			sink.Signal(contract.Unavailable, "")
 			r.Directory.Announce("news", false)
 			for i := range 6 {
 				if i < c.asks {
-					watch().Signal(port.Unavailable, "")
+					watch().Signal(contract.Unavailable, "")
 				}
 				hubtest.Sleep(3 * time.Second)
 			}
@@ -68,7 +68,7 @@ func TestAnOutageIsCountedWhileViewersWaitAndNoLonger(t *testing.T) {
 			r.Directory.Announce("news", true)
 			hubtest.Sleep(c.after)
 			sink = watch()
-			sink.Signal(port.Flowing, "")
+			sink.Signal(contract.Flowing, "")
 			hubtest.Play(sink, 200, 202)
 			if got := [2]uint64{during, r.Hub.Stats().Skipped}; got != c.want {
 				r.Errorf("%s: got %v, want %v", name, got, c.want)

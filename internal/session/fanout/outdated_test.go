@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -15,7 +15,7 @@ func TestAnOutdatedTrackKeepsItsViewersAndTakesNoMore(t *testing.T) {
 		old, before := r.Connect(0, false), r.Sink("audio")
 		old.Watch("audio", lite.Terms{})
 		hubtest.Play(before, 0, 1)
-		if sink, ok := before.(port.Outdater); ok {
+		if sink, ok := before.(contract.Outdater); ok {
 			sink.Outdated()
 		}
 		r.Mu.Lock()

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -21,7 +21,7 @@ type Snapshot struct {
 	// Groups rise. They are those that were within the largest budget when the
 	// latest came, after any past within the tap's, and for a state track only the latest.
 	Groups    []*media.Group
-	Condition port.Condition
+	Condition contract.Condition
 	Detail    string
 	Epoch     uint64          // rises each time that the track is renumbered
 	Changed   <-chan struct{} // closed when there is a newer Snapshot

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -50,7 +50,7 @@ func TestATapGetsThePastOfATrackThatHadOnlyOtherViewers(t *testing.T) {
 			if got := tap.Snapshot().Groups; len(got) != want || got[0].Seq != media.Seq(20-want) {
 				r.Errorf("of %q it has %d groups, from %d", payload, len(got), got[0].Seq)
 			}
-			if sink.Signal(port.Renumbered, ""); len(tap.Snapshot().Groups) > 0 {
+			if sink.Signal(contract.Renumbered, ""); len(tap.Snapshot().Groups) > 0 {
 				r.Error("it has groups from before a new count")
 			}
 		})

@@ -5,15 +5,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// converter is a port.Sink in front of a track. A viewer learns a track's timescale once, so the
+// converter is a contract.Sink in front of a track. A viewer learns a track's timescale once, so the
 // frames of a standby that counts in another must be converted. That copies them, which the core
 // must not wait for, so from the first such source on, the calls go by way of a goroutine.
 type converter struct {
-	next port.Sink
+	next contract.Sink
 
 	// Owned by the core's calls.
 	source   media.Info
@@ -96,43 +96,43 @@ func (c *converter) Cut() { c.do(c.next.Cut) }
 func (c *converter) Failover() { c.do(c.next.Failover) }
 
 func (c *converter) Over(at time.Time) {
-	if next, ok := c.next.(port.Concluder); ok {
+	if next, ok := c.next.(contract.Concluder); ok {
 		c.do(func() { next.Over(at) })
 	}
 }
 
 func (c *converter) Reached(last media.Seq, known bool) {
-	if next, ok := c.next.(port.Delimiter); ok {
+	if next, ok := c.next.(contract.Delimiter); ok {
 		c.do(func() { next.Reached(last, known) })
 	}
 }
 
 func (c *converter) From(source string) {
-	if next, ok := c.next.(port.Attributor); ok {
+	if next, ok := c.next.(contract.Attributor); ok {
 		c.do(func() { next.From(source) })
 	}
 }
 
 func (c *converter) Rests(rests bool) {
-	if next, ok := c.next.(port.Rester); ok {
+	if next, ok := c.next.(contract.Rester); ok {
 		next.Rests(rests)
 	}
 }
 
 func (c *converter) Revise(r media.Revision) {
-	if next, ok := c.next.(port.Reviser); ok {
+	if next, ok := c.next.(contract.Reviser); ok {
 		c.do(func() { next.Revise(r) })
 	}
 }
 
 func (c *converter) Outdated() {
-	if next, ok := c.next.(port.Outdater); ok {
+	if next, ok := c.next.(contract.Outdater); ok {
 		next.Outdated()
 	}
 }
 
 func (c *converter) Behind(link string) {
-	if next, ok := c.next.(port.Warnable); ok {
+	if next, ok := c.next.(contract.Warnable); ok {
 		c.do(func() { next.Behind(link) })
 	}
 }
@@ -154,8 +154,8 @@ func (c *converter) Deliver(g *media.Group) {
 	})
 }
 
-func (c *converter) Signal(condition port.Condition, detail string) {
-	if condition == port.Renumbered { // viewers subscribe anew, and learn the timescale of the next group's source
+func (c *converter) Signal(condition contract.Condition, detail string) {
+	if condition == contract.Renumbered { // viewers subscribe anew, and learn the timescale of the next group's source
 		c.settled = false
 		c.Info(c.source)
 	}

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -73,7 +73,7 @@ func (c *channel) over() (ended bool) {
 		if !t.stopped() && !t.empty() {
 			return false
 		}
-		ended = ended || t.condition == port.Ended
+		ended = ended || t.condition == contract.Ended
 	}
 	return ended
 }
@@ -82,7 +82,7 @@ func (c *channel) over() (ended bool) {
 func (c *channel) endedLongAgo(now time.Time) bool {
 	const leastWait = 4 * time.Second
 	return c.over() && !slices.ContainsFunc(c.tracks, func(t *track) bool {
-		return t.condition == port.Ended && now.Sub(t.signalled) <= max(leastWait, 2*t.target)
+		return t.condition == contract.Ended && now.Sub(t.signalled) <= max(leastWait, 2*t.target)
 	})
 }
 
@@ -107,7 +107,7 @@ func (c *channel) deliverCatalog(g *media.Group) {
 	})
 }
 
-func (c *channel) signalCatalog(condition port.Condition, detail string) {
+func (c *channel) signalCatalog(condition contract.Condition, detail string) {
 	c.update(func() { c.condition, c.detail = condition, detail })
 }
 

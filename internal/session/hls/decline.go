@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 // failoverHeader comes from a cache that has several relays to ask.
@@ -86,7 +86,9 @@ func (t *table) underWay(path string) bool {
 	return t.channels[path].anyTrack(func(tr *track) bool { return tr.lit() && (tr.entries > 1 || tr.stopped()) })
 }
 
-func (t *track) lit() bool { return t.condition != port.CutOff && t.condition != port.Unavailable }
+func (t *track) lit() bool {
+	return t.condition != contract.CutOff && t.condition != contract.Unavailable
+}
 
 // anyTrack may be called on nil.
 func (e *entry) anyTrack(match func(*track) bool) bool {

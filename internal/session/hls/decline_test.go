@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -22,12 +22,12 @@ func (r *relay) insist(file string) *httptest.ResponseRecorder {
 
 func (r *relay) lose(cutOff bool) {
 	r.cutOff, r.gone = cutOff, true
-	r.signal(port.Unavailable)
+	r.signal(contract.Unavailable)
 }
 
 func (r *relay) heal() {
 	r.cutOff, r.gone = false, false
-	r.signal(port.Flowing)
+	r.signal(contract.Flowing)
 }
 
 func TestARelayThatIsCutOffSendsOnlyACacheThatTriesElsewhere(t *testing.T) {
@@ -79,7 +79,7 @@ func TestPlayersStayWithTheirRelayIfNoRelayDidBetter(t *testing.T) {
 
 		first.stated = runFrom(2, 109)
 		first.gone, second.gone, second.stated = false, false, first.stated
-		first.signal(port.Flowing)
+		first.signal(contract.Flowing)
 		time.Sleep(period - promptly/2)
 		time.AfterFunc(promptly/2, func() {
 			for _, r := range []*relay{second, first} {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -23,10 +23,10 @@ func TestAPlaylistThatCannotGoOnEndsForGoodAndTheIndexNamesAnother(t *testing.T)
 		length time.Duration
 	}{
 		"a return after the end": {func(r *relay) {
-			r.signal(port.Ended)
+			r.signal(contract.Ended)
 			equal(t, r.outline(t), "100 101 102 103 end")
 			time.Sleep(7 * time.Second)
-			r.signal(port.Flowing)
+			r.signal(contract.Flowing)
 			equal(t, r.outline(t), "100 101 102 103 end")
 		}, 108, 108 * period, period},
 		"another codec": {func(r *relay) {
@@ -82,10 +82,10 @@ func TestANewPlayerFromARelayThatMissedTheEndIsNotToldOfIt(t *testing.T) {
 		witness := carrying("main", runFrom(1, 100))
 		broadcast(100, 103, witness)
 		old := witness.join(t, "video")
-		witness.signal(port.Ended)
+		witness.signal(contract.Ended)
 		equal(t, witness.outlineAt(t, old), "100 101 102 103 end")
 		time.Sleep(2 * period)
-		witness.signal(port.Flowing)
+		witness.signal(contract.Flowing)
 		witness.stated = runFrom(2, 106)
 		cold := carrying("backup", runFrom(3, 106))
 		broadcast(106, 108, witness, cold)
@@ -107,7 +107,7 @@ func TestASourceThatResumesFarBehindTheGapsGetsANewPlaylist(t *testing.T) {
 
 func TestTheLastFilesOfAChannelAreKeptWhilePlayersAsk(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
-		r.signal(port.Ended)
+		r.signal(contract.Ended)
 		r.gone = true
 		for range 4 {
 			for _, track := range []string{"video", "audio"} {

@@ -21,8 +21,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/cores"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -62,7 +62,7 @@ type Handler struct {
 // New returns a handler that gets its groups from edge, and asks gate about each new player.
 func New(edge Edge, authorize Authorize, gate Gate) *Handler {
 	// The feeds' caches may take a third of the memory, and share most of their bytes with this.
-	limit := cores.Memory() / 4
+	limit := machine.Memory() / 4
 	return &Handler{authorize: authorize, gate: gate, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
 }
 

@@ -3,7 +3,7 @@ package hls
 import (
 	"cmp"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 )
 
@@ -50,7 +50,7 @@ func (t *track) listedIn(list *catalog.Catalog) (catalog.Rendition, bool) {
 
 // allows reports whether the track may have sound with some label. After its end, the next programme may have any.
 func (t *track) allows(l catalog.Label) bool {
-	return t.video || t.condition == port.Ended || l.Fits(t.label)
+	return t.video || t.condition == contract.Ended || l.Fits(t.label)
 }
 
 // takes is allows for sound that the track is about to have.

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 )
 
 func TestARelayThatIsCutOffDoesNotRepeatAnOldEnd(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
-		r.signal(port.Ended)
+		r.signal(contract.Ended)
 		r.gone, r.cutOff = true, true
 		time.Sleep(3 * time.Second)
 		equal(t, r.outline(t), "100 101 102 end")
@@ -34,7 +34,7 @@ func TestARelayThatIsCutOffDoesNotRepeatAnOldEnd(t *testing.T) {
 // The channel may be back beyond the cut. But a player that reloads its playlist is owed the end.
 func TestANewPlayerAtARelayThatHasJustBeenCutOffGetsNoOldEnd(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
-		r.signal(port.Ended)
+		r.signal(contract.Ended)
 		r.gone, r.cutOff = true, true
 		for range 4 {
 			expect(t, r.get(indexFile), http.StatusServiceUnavailable)

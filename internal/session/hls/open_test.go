@@ -9,7 +9,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
@@ -20,7 +20,7 @@ func TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts(t *testing.T) {
 		witness := carrying("main", runFrom(1, 100))
 		broadcast(100, 103, witness)
 		list := witness.join(t, "video")
-		witness.signal(port.Ended)
+		witness.signal(contract.Ended)
 		equal(t, witness.outlineAt(t, list), "100 101 102 103 end")
 		time.Sleep(2 * period)
 		cold := carrying("main", runFrom(2, 106))
@@ -83,7 +83,7 @@ func TestAPlaylistOfAC3GoesOnAtAStandbyWithAnotherCodec(t *testing.T) {
 func TestAPlaylistKeepsItsStartThroughAnHourOfOutage(t *testing.T) {
 	knownbug.Always(t, "after 30m.* it lists only gaps")
 	watched(t, func(t *testing.T, r *relay) {
-		r.signal(port.Unavailable)
+		r.signal(contract.Unavailable)
 		for began := time.Now(); time.Since(began) < time.Hour; time.Sleep(10 * period) {
 			if strings.HasPrefix(r.outline(t), "gap") {
 				t.Fatalf("after %v it lists only gaps", time.Since(began))

@@ -13,7 +13,7 @@ import (
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -120,7 +120,7 @@ func TestNoPartIsWithdrawnThroughAnOutageAndTheEnd(t *testing.T) {
 			play(10, 11, "backup", r)
 			time.Sleep(5 * period)
 			play(17, 19, "main", r)
-			r.signal(port.Ended)
+			r.signal(contract.Ended)
 			close(done)
 		}()
 		gaps, most := 0, 0

@@ -9,7 +9,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -70,7 +70,7 @@ func TestAPlayerGoesOnThroughANewCountOrPeriodAtEveryRelayThatSawIt(t *testing.T
 						players = append(players, b.lists(t))
 						alike(t, players[i+1], a, b)
 					}
-					a.signal(port.Ended)
+					a.signal(contract.Ended)
 					equal(t, strings.HasSuffix(a.outlineAt(t, players[0][0]), " end"), true)
 				})
 			})

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -44,7 +44,7 @@ type restarted struct {
 	mesh *mesh
 }
 
-func (r restarted) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
+func (r restarted) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(contract.Condition, string)) (func(), error) {
 	var recent []*media.Group
 	for _, s := range r.mesh.log[:r.mesh.had] {
 		if s.falls {

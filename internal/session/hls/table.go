@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
@@ -122,7 +122,7 @@ func (t *table) track(e *entry, name string) (*track, error) {
 	tr, c := e.track(name), e.catalog
 	e.mu.Unlock()
 	if len(c.Cues.Renditions) > 0 && e.taps[catalog.CueTrack] == nil {
-		_ = t.start(e, catalog.CueTrack, e.deliverCue, func(port.Condition, string) {}) // the next request tries again
+		_ = t.start(e, catalog.CueTrack, e.deliverCue, func(contract.Condition, string) {}) // the next request tries again
 	}
 	if tr == nil {
 		var err error
@@ -135,7 +135,7 @@ func (t *table) track(e *entry, name string) (*track, error) {
 		}
 		e.update(func() { e.tracks, e.lineup = append(e.tracks, tr), listed })
 		deliver := func(g *media.Group) { e.deliver(tr, g) }
-		signal := func(c port.Condition, detail string) { e.update(func() { tr.signal(c, detail) }) }
+		signal := func(c contract.Condition, detail string) { e.update(func() { tr.signal(c, detail) }) }
 		if err := t.start(e, name, deliver, signal); err != nil {
 			e.forget(name)
 			return nil, err
@@ -202,7 +202,7 @@ func (e *entry) forget(name string) {
 	e.update(func() { e.tracks = slices.DeleteFunc(e.tracks, func(t *track) bool { return t.name == name }) })
 }
 
-func (t *table) start(e *entry, name string, deliver func(*media.Group), signal func(port.Condition, string)) error {
+func (t *table) start(e *entry, name string, deliver func(*media.Group), signal func(contract.Condition, string)) error {
 	if t.taps >= maxTracks || t.memory.held.Load() >= t.memory.limit {
 		return errFull
 	}

@@ -3,8 +3,8 @@ package hls
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -25,7 +25,7 @@ type Edge interface {
 	// the budget, and to signal with its changes of condition. None comes after stop
 	// has returned.
 	Tap(channel, track string, budget time.Duration,
-		deliver func(*media.Group), signal func(port.Condition, string)) (stop func(), err error)
+		deliver func(*media.Group), signal func(contract.Condition, string)) (stop func(), err error)
 }
 
 // Mesh is what the relay's core knows of a channel.
@@ -50,7 +50,7 @@ type hubEdge struct {
 
 func (e hubEdge) Watched(channel, track string) bool { return e.Tracks.Watched(channel, track) }
 
-func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(port.Condition, string)) (func(), error) {
+func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*media.Group), signal func(contract.Condition, string)) (func(), error) {
 	tap, err := e.Tracks.Tap(channel, track, budget)
 	if err != nil {
 		return nil, err
@@ -74,18 +74,18 @@ func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*
 }
 
 // replay makes the calls that lead from one snapshot to a later one.
-func replay(before, now fanout.Snapshot, deliver func(*media.Group), signal func(port.Condition, string)) {
+func replay(before, now fanout.Snapshot, deliver func(*media.Group), signal func(contract.Condition, string)) {
 	if now.Epoch != before.Epoch {
-		signal(port.Renumbered, "")
-		before.Groups, before.Condition = nil, port.Renumbered
+		signal(contract.Renumbered, "")
+		before.Groups, before.Condition = nil, contract.Renumbered
 	}
 	for _, g := range now.Groups {
 		if n := len(before.Groups); n > 0 && g.Seq <= before.Groups[n-1].Seq {
 			continue
 		}
-		if before.Condition != port.Flowing {
-			signal(port.Flowing, "")
-			before.Condition = port.Flowing
+		if before.Condition != contract.Flowing {
+			signal(contract.Flowing, "")
+			before.Condition = contract.Flowing
 		}
 		deliver(g)
 	}

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -48,22 +48,22 @@ type listing struct {
 
 // status is what the edge last said of a track.
 type status struct {
-	condition port.Condition
+	condition contract.Condition
 	detail    string
 	invalid   error // why the latest group could not be used
 }
 
 // stopped reports whether there is no point in waiting for a group.
 func (s *status) stopped() bool {
-	return s.invalid != nil || s.condition == port.Unavailable || s.condition == port.Ended || s.condition == port.TooLong
+	return s.invalid != nil || s.condition == contract.Unavailable || s.condition == contract.Ended || s.condition == contract.TooLong
 }
 
-func (t *track) signal(c port.Condition, detail string) {
-	if c == port.Renumbered || c == port.Ended {
+func (t *track) signal(c contract.Condition, detail string) {
+	if c == contract.Renumbered || c == contract.Ended {
 		t.listRest()
 	}
 	t.condition, t.detail, t.signalled = c, detail, time.Now()
-	if c == port.Ended && !t.channel.closed {
+	if c == contract.Ended && !t.channel.closed {
 		t.channel.finished = t.signalled
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -102,7 +102,7 @@ func (r *relay) samples(t *testing.T, track string) (all []fmp4.Sample) {
 func TestAnOutageIsGapsForAsLongAsItLasts(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
 		time.Sleep(7 * time.Second)
-		r.signal(port.Unavailable)
+		r.signal(contract.Unavailable)
 		equal(t, r.outline(t), "100 101 102 gap")
 		time.Sleep(time.Second)
 		for i := range 100 {
@@ -116,7 +116,7 @@ func TestAnOutageIsGapsForAsLongAsItLasts(t *testing.T) {
 			equal(t, r.outlineOf(t, "audio"), r.outline(t))
 		}
 		expect(t, r.get("index.m3u8"), http.StatusOK)
-		r.signal(port.Flowing)
+		r.signal(contract.Flowing)
 		r.run(1107, 1108, "video")
 		equal(t, r.outline(t), "gap gap gap gap 1107 1108")
 	})

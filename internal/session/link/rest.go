@@ -3,7 +3,7 @@ package link
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 )
 
 // Waking for a frame costs more than decrypting it. So an edge reads its busy lanes together, on the clock's
@@ -16,7 +16,7 @@ func (n *lane) rest(m *Manager) {
 	now, before := time.Since(m.epoch), n.readAt
 	n.readAt = now
 	if n.sock != nil && now-before < 2*readEvery && now >= time.Duration(m.forwardsUntil.Load()) {
-		n.sock.Rest(time.Now().Add(cores.Coarse(0, readEvery)))
+		n.sock.Rest(time.Now().Add(machine.Coarse(0, readEvery)))
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -181,7 +181,7 @@ func (p *Publisher) TellWhether(kind lite.NoticeKind, path string, yes bool) {
 }
 
 // TellPartner tells a publisher how the other sources number their video, unless that is the same as last. It returns the notice.
-func (p *Publisher) TellPartner(path string, others port.Numbering, present bool, last lite.Notice) lite.Notice {
+func (p *Publisher) TellPartner(path string, others contract.Numbering, present bool, last lite.Notice) lite.Notice {
 	n := lite.Notice{Kind: lite.NoticePartner, Path: path, Seq: others.Highest.Seq, Age: others.Highest.Timestamp}
 	s := p.sides.ownSide()
 	if others.Highest != (media.Mark{}) || s.whole() && !others.Unmarked {

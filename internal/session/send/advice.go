@@ -3,7 +3,7 @@ package send
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
@@ -39,9 +39,9 @@ func (s *Subscription) mayBeHidden() bool {
 func (s *Subscription) advise(v *fanout.View) {
 	a := &s.advice
 	s.warn(v)
-	mayBeBack := v.Condition == port.Unavailable && !v.LapsedAt.IsZero() && !s.track.IsState && s.mayBeHidden()
-	if v.Condition != port.CutOff && !mayBeBack || !s.peer.Notices.Taken() {
-		if a.told && v.Condition == port.Flowing {
+	mayBeBack := v.Condition == contract.Unavailable && !v.LapsedAt.IsZero() && !s.track.IsState && s.mayBeHidden()
+	if v.Condition != contract.CutOff && !mayBeBack || !s.peer.Notices.Taken() {
+		if a.told && v.Condition == contract.Flowing {
 			s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.Due)
 		}
 		s.forgetAdvice()
@@ -79,7 +79,7 @@ func (s *Subscription) adviseStarved() bool {
 	case starved:
 		move := lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: "this relay is too short of CPU to keep up"}
 		s.notify(&move, time.Time{}, time.Now().Add(starvedInterval))
-	case wasSent && v.Condition == port.Flowing:
+	case wasSent && v.Condition == contract.Flowing:
 		s.notify(&lite.Notice{Kind: lite.NoticeStay}, time.Time{}, v.Due)
 	default:
 		return false

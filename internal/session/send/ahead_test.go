@@ -9,7 +9,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -135,7 +135,7 @@ func TestTheLastGroupIsNotLostInItsHold(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, c := r.Sink("video"), r.WatchAhead(2, lite.Terms{})
 		hubtest.Play(sink, 0, 2)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(hubtest.Period)
 		if late := c.Lateness(0); len(late) != 3 {
 			r.Errorf("got %+v", c.Records(1))

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -17,7 +17,7 @@ func TestAViewerIsToldOnceOfEachWordThatALinkIsTooSlow(t *testing.T) {
 		c.WatchWithNotices(lite.Terms{})
 		sink := r.Sink("video")
 		hubtest.Play(sink, 1, 2)
-		sink.(port.Warnable).Behind("a>b")
+		sink.(contract.Warnable).Behind("a>b")
 		hubtest.Sleep(100 * time.Millisecond)
 		hubtest.Play(sink, 3, 4)
 		told := slices.DeleteFunc(c.Notices(), func(n lite.Notice) bool { return n.Kind != lite.NoticeBehind })

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -18,7 +18,7 @@ func watchWithBuffer(r *hubtest.Rig, buffer time.Duration) (*hubtest.Client, *hu
 }
 
 // playAt50 plays a group of 3 Mbit/s at 50 frames a second, and calls each when a frame has been out for 20 ms.
-func playAt50(sink port.Sink, seq media.Seq, each func(frames int)) {
+func playAt50(sink contract.Sink, seq media.Seq, each func(frames int)) {
 	g, f := &media.Group{Seq: seq, Born: time.Now(), Source: "main"}, media.Frame(media.AppendFrame(nil, 20, make([]byte, 7500)))
 	sink.Open(seq, g.Born)
 	for range 100 {
@@ -166,7 +166,7 @@ func TestAViewerWithABufferIsToldAGroupsSourceAsItStarts(t *testing.T) {
 		sink := r.SinkWith("video", hubtest.Period)
 		hubtest.Play(sink, 0, 1)
 		c, _ := watchWithBuffer(r, 300*time.Millisecond)
-		sink.(port.Attributor).From("the next")
+		sink.(contract.Attributor).From("the next")
 		hubtest.Open(sink, 2, 3)
 		if !slices.ContainsFunc(c.Notices(), func(n lite.Notice) bool { return n.Kind == lite.NoticeOpen && n.Seq == 2 && n.Text == "the next" }) {
 			r.Errorf("it was told %+v", c.Notices())

@@ -3,7 +3,7 @@ package send
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/notice"
@@ -43,11 +43,11 @@ func (s *Subscription) finish(v *fanout.View) {
 	case <-time.After(finishPause + s.peer.Session.RTT()):
 	case <-s.peer.Session.Context().Done():
 	}
-	if v.Condition == port.Ended {
+	if v.Condition == contract.Ended {
 		s.signal(lite.CodeEnded, v.Detail)
 	}
 	s.finishAt = time.Now()
-	if last := v.Latest(); last != nil && v.Condition == port.Ended && s.peer.Notices.Taken() {
+	if last := v.Latest(); last != nil && v.Condition == contract.Ended && s.peer.Notices.Taken() {
 		s.finishAt = last.Born.Add(s.cursor.Terms.MaxLatency)
 	}
 	s.awaitFinish()

@@ -7,14 +7,14 @@ import (
 
 	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
 
 // takeOver plays the first n frames of a standby's copy of a group, which lags by skew.
-func takeOver(sink port.Sink, seq media.Seq, born time.Time, skew time.Duration, n int) *media.Group {
+func takeOver(sink contract.Sink, seq media.Seq, born time.Time, skew time.Duration, n int) *media.Group {
 	g := &media.Group{Seq: seq, Born: born, Source: "standby"}
 	sink.Open(seq, born)
 	for i := range n {
@@ -27,7 +27,7 @@ func takeOver(sink port.Sink, seq media.Seq, born time.Time, skew time.Duration,
 const stockViewer, withNotices = false, true
 
 // inFailover has a viewer of whole groups watch until the source dies, so many frames into group 2. It passes on when that began.
-func inFailover(t *testing.T, notices bool, line float64, had int, f func(r *hubtest.Rig, c *hubtest.Client, sink port.Sink, born time.Time)) {
+func inFailover(t *testing.T, notices bool, line float64, had int, f func(r *hubtest.Rig, c *hubtest.Client, sink contract.Sink, born time.Time)) {
 	t.Helper()
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, c := r.Sink("video"), r.Connect(line, false)
@@ -58,7 +58,7 @@ func resumesWithinThreeSecondsAndDoesNotFreeze(t *testing.T, notices bool) {
 	for _, line := range []float64{1.4, 2, 2.7, 4, 10} {
 		for _, skew := range []time.Duration{0, 250 * ms, 500 * ms} {
 			for had := range hubtest.Frames {
-				inFailover(t, notices, line, had, func(r *hubtest.Rig, c *hubtest.Client, sink port.Sink, born time.Time) {
+				inFailover(t, notices, line, had, func(r *hubtest.Rig, c *hubtest.Client, sink contract.Sink, born time.Time) {
 					fault := time.Since(born)
 					sink.Deliver(takeOver(sink, 2, born, skew, hubtest.Frames))
 					hubtest.Sleep(hubtest.Period)
@@ -119,7 +119,7 @@ func TestALossThatDoublesTheLinesTimeDoesNotBreakThePromiseToResume(t *testing.T
 }
 
 func resumesThoughALossDoublesTheLinesTime(t *testing.T, notices bool) {
-	inFailover(t, notices, 2.7, 0, func(r *hubtest.Rig, c *hubtest.Client, sink port.Sink, born time.Time) {
+	inFailover(t, notices, 2.7, 0, func(r *hubtest.Rig, c *hubtest.Client, sink contract.Sink, born time.Time) {
 		c.SetLine(1.45)
 		sink.Deliver(takeOver(sink, 2, born, 0, hubtest.Frames))
 		hubtest.Sleep(hubtest.Period)
@@ -142,7 +142,7 @@ func TestOnlyAViewerWhoNeedsAHeadStartIsSentAnUnfinishedGroup(t *testing.T) {
 		{"a quick line", 10, 0, 500 * ms, false},
 		{"a standby that is too late for any line", 2.7, 0, 3 * time.Second, false},
 	} {
-		inFailover(t, withNotices, c.line, c.had, func(r *hubtest.Rig, v *hubtest.Client, sink port.Sink, born time.Time) {
+		inFailover(t, withNotices, c.line, c.had, func(r *hubtest.Rig, v *hubtest.Client, sink contract.Sink, born time.Time) {
 			g := takeOver(sink, 2, born, c.skew, hubtest.Frames)
 			if early := len(v.Records(1)) > 2; early != c.early {
 				r.Errorf("%s: sent early: %v", c.name, early)
@@ -157,7 +157,7 @@ func TestOnlyAViewerWhoNeedsAHeadStartIsSentAnUnfinishedGroup(t *testing.T) {
 }
 
 func TestAHeadStartThatIsCutIsResetAndTheGroupSentAgainWhole(t *testing.T) {
-	inFailover(t, withNotices, 2.7, 0, func(r *hubtest.Rig, c *hubtest.Client, sink port.Sink, born time.Time) {
+	inFailover(t, withNotices, 2.7, 0, func(r *hubtest.Rig, c *hubtest.Client, sink contract.Sink, born time.Time) {
 		takeOver(sink, 2, born, 0, hubtest.Frames-1)
 		sink.Failover()
 		sink.Cut()
@@ -170,7 +170,7 @@ func TestAHeadStartThatIsCutIsResetAndTheGroupSentAgainWhole(t *testing.T) {
 }
 
 func TestAStockViewerIsSentNothingOfAGroupWhoseStandbyFailsToo(t *testing.T) {
-	inFailover(t, stockViewer, 2.7, 0, func(r *hubtest.Rig, c *hubtest.Client, sink port.Sink, born time.Time) {
+	inFailover(t, stockViewer, 2.7, 0, func(r *hubtest.Rig, c *hubtest.Client, sink contract.Sink, born time.Time) {
 		takeOver(sink, 2, born, 0, hubtest.Frames-1)
 		if got := c.Records(1)[2:]; len(got) > 0 {
 			r.Errorf("it has %d frames of a group that is not whole", len(got[0].Frames))

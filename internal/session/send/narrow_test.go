@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -16,7 +16,7 @@ import (
 const modest = 0.125
 
 // playModest plays ten such groups. The seventh is cut after so many frames, if any, and comes again at once.
-func playModest(sink port.Sink, cutAfter int) {
+func playModest(sink contract.Sink, cutAfter int) {
 	frame := media.Frame(media.AppendFrame(nil, 0, make([]byte, modest*hubtest.FrameSize)))
 	for seq := range media.Seq(10) {
 		g := &media.Group{Seq: seq, Born: time.Now(), Source: "main"}

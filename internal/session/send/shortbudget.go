@@ -3,7 +3,7 @@ package send
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 )
@@ -15,12 +15,12 @@ func (s *Subscription) widenBudget(v *fanout.View) {
 	const way = 300 * time.Millisecond       // for a group's end to cross the mesh and the line
 	const failover = media.DefaultBudget / 2 // what that leaves after a usual group
 	asked := s.askedLatency
-	if asked == 0 || asked != s.cursor.Terms.MaxLatency && v.Condition != port.TooLong || s.track.IsState || s.peer.Ahead || s.peer.Notices.Taken() {
+	if asked == 0 || asked != s.cursor.Terms.MaxLatency && v.Condition != contract.TooLong || s.track.IsState || s.peer.Ahead || s.peer.Notices.Taken() {
 		return
 	}
 	var lasts time.Duration
 	switch g := v.Latest(); {
-	case v.Condition == port.TooLong:
+	case v.Condition == contract.TooLong:
 		lasts = v.Info.Period
 	case g == nil && s.peer.Stream: // the track's first group is on its way
 		if lasts = fanout.Span(&media.Group{Frames: v.Open.Frames}, v.Info); lasts == 0 || asked >= lasts+way {

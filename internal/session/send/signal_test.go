@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -16,16 +16,16 @@ import (
 )
 
 func TestConditionsEndSubscriptions(t *testing.T) {
-	for condition, want := range map[port.Condition]lite.Code{
-		port.Unavailable: lite.CodeUnavailable, port.Renumbered: lite.CodeRenumbered, port.TooLong: lite.CodeTooLong,
+	for condition, want := range map[contract.Condition]lite.Code{
+		contract.Unavailable: lite.CodeUnavailable, contract.Renumbered: lite.CodeRenumbered, contract.TooLong: lite.CodeTooLong,
 	} {
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 			sink, c := r.Sink("video"), r.Connect(0, false)
 			control := c.WatchWithNotices(lite.Terms{})
 			hubtest.Play(sink, 0, 0)
 			sink.Signal(condition, "why")
-			if condition == port.Renumbered {
-				sink.Signal(port.Flowing, "why")
+			if condition == contract.Renumbered {
+				sink.Signal(contract.Flowing, "why")
 			}
 			hubtest.Sleep(0)
 			control.ExpectEnd(want.String(), hubtest.Period)
@@ -39,7 +39,7 @@ func TestEndedComesAfterTheLastGroupAndAPause(t *testing.T) {
 		sink, c := r.Sink("video"), r.Connect(2, false)
 		control, stock := c.WatchWithNotices(lite.Terms{}), r.Connect(0, false).Watch("video", lite.Terms{})
 		hubtest.Play(sink, 0, 0)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(5 * time.Second)
 		c.Expect("0:fin@3s")
 		control.ExpectEnd("fin", 4*time.Second)
@@ -54,10 +54,10 @@ func TestALibraryIsToldOfTheEndAndGetsNoFINWhileItsLastGroupIsFresh(t *testing.T
 		sink, c, patient := r.Sink("video"), r.Connect(0, false), r.Connect(0, false)
 		control, late := c.WatchWithNotices(lite.Terms{}), patient.WatchWithNotices(lite.Terms{MaxLatency: 30 * time.Second})
 		hubtest.Play(sink, 0, 0)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(400 * time.Millisecond)
 		c.ExpectSignal(lite.CodeEnded, "")
-		sink.Signal(port.Flowing, "")
+		sink.Signal(contract.Flowing, "")
 		hubtest.Play(sink, 1, 3)
 		c.Expect("0:fin@2s")
 		control.ExpectEnd("fin", 4*time.Second)
@@ -84,7 +84,7 @@ func TestGroupsThatFitTheBudgetButComeLateAreNotTooLong(t *testing.T) {
 func TestRequestOnAnUnavailableTrackIsHeldForAWhile(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
-		sink.Signal(port.Unavailable, "")
+		sink.Signal(contract.Unavailable, "")
 		early := r.Connect(0, false).Watch("video", lite.Terms{})
 		hubtest.Sleep(4 * time.Second)
 		early.ExpectEnd("unavailable", 3*time.Second)
@@ -92,7 +92,7 @@ func TestRequestOnAnUnavailableTrackIsHeldForAWhile(t *testing.T) {
 		c := r.Connect(0, false)
 		c.Watch("video", lite.Terms{})
 		hubtest.Sleep(time.Second)
-		sink.Signal(port.Flowing, "")
+		sink.Signal(contract.Flowing, "")
 		hubtest.Play(sink, 7, 8)
 		c.Expect("7:fin@7s 8:fin@9s")
 	})
@@ -145,7 +145,7 @@ func TestRelayKeepsItsPromisesToSpeakAndIsQuietInHealth(t *testing.T) {
 		sink, c := r.Sink("video"), r.Connect(0, false)
 		c.WatchWithNotices(lite.Terms{})
 		hubtest.Play(sink, 0, 4)
-		sink.Signal(port.CutOff, "")
+		sink.Signal(contract.CutOff, "")
 		hubtest.Sleep(5 * time.Second)
 
 		var promised time.Duration
@@ -266,7 +266,7 @@ func TestEveryGroupUpToTheEndIsAccountedFor(t *testing.T) {
 		control := r.Connect(0, false).Watch("video", lite.Terms{})
 		hubtest.Play(sink, 3, 3)
 		hubtest.Play(sink, 6, 6)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(time.Second)
 		var want []byte
 		for _, m := range []lite.Reply{
@@ -315,11 +315,11 @@ func TestALargerBudgetThatIsStillTooShortIsToldSo(t *testing.T) {
 	for _, enough := range []bool{false, true} {
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 			sink, c := r.Sink("video"), r.Connect(0, false)
-			sink.Signal(port.TooLong, "groups last 10s")
+			sink.Signal(contract.TooLong, "groups last 10s")
 			c.Watch("video", lite.Terms{}).ExpectEnd("too long", 0)
 			raised := c.Watch("video", lite.Terms{MaxLatency: 6 * time.Second})
 			if hubtest.Sleep(time.Second); enough {
-				sink.Signal(port.Flowing, "")
+				sink.Signal(contract.Flowing, "")
 			}
 			if hubtest.Sleep(9 * time.Second); enough {
 				raised.ExpectEnd("", 0)
@@ -336,9 +336,9 @@ func TestAVerdictThatCrossesALargerBudgetIsNotHeldAgainstIt(t *testing.T) {
 		sink, c := r.Sink("video"), r.Connect(0, false)
 		raised := c.Watch("video", lite.Terms{MaxLatency: 10 * time.Second})
 		hubtest.Sleep(200 * time.Millisecond)
-		sink.Signal(port.TooLong, "groups last 6s, which is too long for a latency budget of 4s")
+		sink.Signal(contract.TooLong, "groups last 6s, which is too long for a latency budget of 4s")
 		hubtest.Sleep(200 * time.Millisecond)
-		sink.Signal(port.Flowing, "")
+		sink.Signal(contract.Flowing, "")
 		hubtest.Sleep(5 * time.Second)
 		raised.ExpectEnd("", 0)
 	})

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -16,7 +16,7 @@ func TestOneWhoWaitsAfterAnEndIsSentToLookBeyondACut(t *testing.T) {
 			sink, earlier := r.Sink("video"), r.Connect(0, false)
 			earlier.WatchWithNotices(lite.Terms{})
 			hubtest.Play(sink, 0, 0)
-			sink.Signal(port.Ended, "")
+			sink.Signal(contract.Ended, "")
 			sink.Lapsed(true)
 			r.Hub.SetMayHide(func(string) bool { return split })
 			hubtest.Sleep(5 * time.Second)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -17,7 +17,7 @@ func TestAStockViewerThatIsHeldHasTheCutGroupsResetBeforeTheEnd(t *testing.T) {
 		hubtest.Play(sink, 0, 0)
 		c.Stopped.Store(true)
 		hubtest.Play(sink, 1, 1)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(3 * time.Second)
 		control.ExpectEnd("", 0)
 		c.Stopped.Store(false)
@@ -32,7 +32,7 @@ func TestAStockViewerThatNeverWakesIsNotToldOfACleanEnd(t *testing.T) {
 		control := c.Watch("video", lite.Terms{})
 		hubtest.Play(sink, 0, 0)
 		c.Stopped.Store(true)
-		sink.Signal(port.Ended, "")
+		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(2 * time.Minute)
 		control.ExpectEnd("timeout", 62*time.Second)
 	})
@@ -54,7 +54,7 @@ func TestAStockViewersShortWaitIsAddedToGroupsLongerThanTheDefault(t *testing.T)
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 			sink := r.SinkWith("video", 6*time.Second)
 			control := r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: asked})
-			sink.Signal(port.TooLong, "groups last 6s")
+			sink.Signal(contract.TooLong, "groups last 6s")
 			hubtest.Sleep(time.Second)
 			control.ExpectEnd("", 0)
 			r.Mu.Lock()

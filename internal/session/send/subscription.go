@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/admit"
@@ -132,7 +132,7 @@ func (s *Subscription) Track() fanout.Key { return s.track.Key }
 func (s *Subscription) IsState() bool { return s.track.IsState }
 
 // Flows reports whether that track has groups for viewers who can take them.
-func (s *Subscription) Flows() bool { return s.track.Look().Condition == port.Flowing }
+func (s *Subscription) Flows() bool { return s.track.Look().Condition == contract.Flowing }
 
 // Path returns the viewer's name for the track's channel.
 func (s *Subscription) Path() string { return s.path }

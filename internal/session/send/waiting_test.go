@@ -7,7 +7,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -15,7 +15,7 @@ import (
 
 func TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst(t *testing.T) {
 	const rtt = 120 * ms
-	burst := func(sink port.Sink) {
+	burst := func(sink contract.Sink) {
 		caption := media.Frame(media.AppendFrame(nil, 0, []byte("words")))
 		for seq := range media.Seq(3) {
 			sink.Deliver(&media.Group{Seq: seq + 1, Born: time.Now(), Frames: []media.Frame{caption}, Size: len(caption)})
@@ -29,39 +29,39 @@ func TestAViewerWhoWaitedForCaptionsGetsAllOfTheFirstBurst(t *testing.T) {
 	for name, c := range map[string]struct {
 		mover  bool
 		period time.Duration
-		before func(*hubtest.Client, port.Sink) // it subscribes
+		before func(*hubtest.Client, contract.Sink) // it subscribes
 		want   []media.Seq
 	}{
-		"it asked for the info": {want: all, before: func(c *hubtest.Client, sink port.Sink) {
+		"it asked for the info": {want: all, before: func(c *hubtest.Client, sink contract.Sink) {
 			askInfo(c)
 			burst(sink)
 		}},
-		"it was told unavailable": {want: all, before: func(c *hubtest.Client, sink port.Sink) {
-			sink.Signal(port.Unavailable, "")
+		"it was told unavailable": {want: all, before: func(c *hubtest.Client, sink contract.Sink) {
+			sink.Signal(contract.Unavailable, "")
 			c.Subscribe(&hubtest.Stream{Client: c}, lite.Subscribe{ID: 9, Path: "news", Track: "captions"})
 			hubtest.Sleep(3*time.Second + rtt)
-			sink.Signal(port.Flowing, "")
+			sink.Signal(contract.Flowing, "")
 			burst(sink)
 		}},
-		"it waited at another relay": {mover: true, want: all, before: func(_ *hubtest.Client, sink port.Sink) { burst(sink) }},
-		"it did not wait":            {want: newest, before: func(_ *hubtest.Client, sink port.Sink) { burst(sink) }},
-		"it had given up": {want: newest, before: func(c *hubtest.Client, sink port.Sink) {
+		"it waited at another relay": {mover: true, want: all, before: func(_ *hubtest.Client, sink contract.Sink) { burst(sink) }},
+		"it did not wait":            {want: newest, before: func(_ *hubtest.Client, sink contract.Sink) { burst(sink) }},
+		"it had given up": {want: newest, before: func(c *hubtest.Client, sink contract.Sink) {
 			askInfo(c)
 			hubtest.Sleep(3 * time.Second)
 			burst(sink)
 		}},
-		"it has had them": {want: newest, before: func(c *hubtest.Client, sink port.Sink) {
+		"it has had them": {want: newest, before: func(c *hubtest.Client, sink contract.Sink) {
 			askInfo(c)
 			c.Subscribe(&hubtest.Stream{Client: c}, lite.Subscribe{ID: 9, Path: "news", Track: "captions"})
 			burst(sink)
 			hubtest.Sleep(time.Second)
 		}},
-		"it moved long ago": {mover: true, want: newest, before: func(c *hubtest.Client, sink port.Sink) {
+		"it moved long ago": {mover: true, want: newest, before: func(c *hubtest.Client, sink contract.Sink) {
 			askInfo(c)
 			hubtest.Sleep(3 * time.Second)
 			burst(sink)
 		}},
-		"the track keeps time": {period: 20 * ms, want: newest, before: func(c *hubtest.Client, sink port.Sink) {
+		"the track keeps time": {period: 20 * ms, want: newest, before: func(c *hubtest.Client, sink contract.Sink) {
 			askInfo(c)
 			burst(sink)
 		}},
@@ -124,7 +124,7 @@ func TestAViewerWhoWaitsForATracksInfoHearsOfACutAndItsEnd(t *testing.T) {
 		r.Mu.Lock()
 		sink := r.Sinks["video"]
 		r.Mu.Unlock()
-		sink.Signal(port.CutOff, "")
+		sink.Signal(contract.CutOff, "")
 		hubtest.Sleep(10 * ms)
 		if got := c.Advice(); len(got) != 1 || got[0].Code != lite.CodeCutOff || got[0].Path != "news" || got[0].Track != "video" {
 			r.Errorf("at the cut it was told %+v", got)

@@ -63,7 +63,7 @@ func (w *wait) end() {
 	}
 }
 
-// Awaited implements port.Awaiter.
+// Awaited implements contract.Awaiter.
 func (l *life) Awaited(track string) bool {
 	p := l.pullOf(track)
 	if p == nil {

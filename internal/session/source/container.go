@@ -8,8 +8,8 @@ import (
 
 	"github.com/quic-go/quic-go/quicvarint"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -99,11 +99,11 @@ func legacyStamp(payload []byte) (int64, bool) {
 	return int64(n), err == nil
 }
 
-// Content implements port.Voucher. The URL's word goes first.
-func (l *life) Content(track string) port.Content {
+// Content implements contract.Voucher. The URL's word goes first.
+func (l *life) Content(track string) contract.Content {
 	listed, catalogued := l.listings.of(track)
 	said := l.session.Declared.of(track)
-	c := port.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests, Untimed: said.timestamps == noTime, Library: l.session.library.Load()}
+	c := contract.Content{Kind: listed.kind, Listed: listed.kind != 0, Catalogued: catalogued, Rests: said.rests, Untimed: said.timestamps == noTime, Library: l.session.library.Load()}
 	c.Cues = track == catalog.CueTrack && l.listings.cues.Load()
 	if said.events {
 		c.Kind = lineup.Events
@@ -125,7 +125,7 @@ func (l *life) stampsOf(track string) stampReader {
 }
 
 // chooseStamps takes the start of a group on lite-04, and tells the core if timestamps have another origin from now on. It needs life.gate.
-func (p *pull) chooseStamps(ingest port.Ingest) stampReader {
+func (p *pull) chooseStamps(ingest contract.Ingest) stampReader {
 	read := p.life.stampsOf(p.track)
 	if unstamped := read == nil; p.life.session.Version < lite.V05 && unstamped != p.described.Unstamped {
 		p.described.Unstamped = unstamped
@@ -148,7 +148,7 @@ func restamp(frame media.Frame, read stampReader, last int64) (_ media.Frame, st
 const cure = "add period=2s (its time from one group to the next) to the URL, or timestamps=media if its timestamps are those of capture, " +
 	"or events=TRACK if it is captions or the like; or give the channel a period or `timing: guess` in the mesh file"
 
-// Unclocked implements port.Voucher. It speaks once of each source.
+// Unclocked implements contract.Voucher. It speaks once of each source.
 func (l *life) Unclocked(track string, policy lineup.Timing) {
 	if !l.toldUnclocked.CompareAndSwap(false, true) {
 		return

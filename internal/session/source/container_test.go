@@ -8,7 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 	"github.com/quic-go/quic-go/quicvarint"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/lite"
@@ -16,13 +16,13 @@ import (
 )
 
 type infos struct {
-	port.Ingest
+	contract.Ingest
 	unstamped []bool
 }
 
 func (i *infos) Info(_ string, info media.Info) { i.unstamped = append(i.unstamped, info.Unstamped) }
 
-type stateless struct{ port.Origin }
+type stateless struct{ contract.Origin }
 
 func (stateless) IsState(string) bool { return false }
 

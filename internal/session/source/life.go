@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -36,7 +36,7 @@ var (
 )
 
 // life is one life of a source: one announcement of one channel. It is the
-// core's port.Puller.
+// core's contract.Puller.
 type life struct {
 	session *Session
 	id      uint64 // random
@@ -53,7 +53,7 @@ type life struct {
 
 	// gate orders the calls to ingest. The core never waits for it.
 	gate    sync.Mutex
-	ingest  port.Ingest         // nil once the life is over
+	ingest  contract.Ingest     // nil once the life is over
 	broken  map[string]struct{} // tracks that had groups and then were reset
 	refused map[string]struct{} // tracks whose last pull failed before any group
 	// running has the media tracks that have had a group since they last finished, and whether each is still being asked for.
@@ -96,7 +96,7 @@ func (l *life) attach() error {
 }
 
 // tell calls f with the core's end of this life, unless the life is over.
-func (l *life) tell(f func(port.Ingest)) {
+func (l *life) tell(f func(contract.Ingest)) {
 	l.gate.Lock()
 	defer l.gate.Unlock()
 	if l.ingest != nil {
@@ -104,7 +104,7 @@ func (l *life) tell(f func(port.Ingest)) {
 	}
 }
 
-// Pull implements port.Puller.
+// Pull implements contract.Puller.
 func (l *life) Pull(track string) {
 	l.session.mu.Lock()
 	defer l.session.mu.Unlock()
@@ -145,7 +145,7 @@ func (l *life) pullOf(track string) *pull {
 	return l.latest[track]
 }
 
-// Release implements port.Puller.
+// Release implements contract.Puller.
 func (l *life) Release(track string) {
 	l.session.mu.Lock()
 	defer l.session.mu.Unlock()
@@ -154,20 +154,20 @@ func (l *life) Release(track string) {
 	}
 }
 
-// Yields implements port.Yielder.
+// Yields implements contract.Yielder.
 func (l *life) Yields() bool { return l.session.Yields }
 
-// Behind implements port.Movable.
+// Behind implements contract.Movable.
 func (l *life) Behind(link string, all bool) {
 	if l.session.library.Load() {
 		go l.session.Behind(link, all) // the core is waiting
 	}
 }
 
-// HadPartner implements port.Pairer.
+// HadPartner implements contract.Pairer.
 func (l *life) HadPartner() bool { return l.session.Paired }
 
-// Process implements port.Identified. Only our library sends two copies at once, so any other
+// Process implements contract.Identified. Only our library sends two copies at once, so any other
 // announcement is a process of its own. So is the first of a library that states no process.
 func (l *life) Process() (id uint64, stated bool) {
 	s := l.session
@@ -177,13 +177,13 @@ func (l *life) Process() (id uint64, stated bool) {
 	return s.Process, true
 }
 
-// CountOver implements port.Recounter.
+// CountOver implements contract.Recounter.
 func (l *life) CountOver() bool {
 	closed, ok := errors.AsType[*transport.SessionError](context.Cause(l.session.Session.Context()))
 	return ok && closed.Remote && lite.ClosedWith(uint32(closed.Code)) == lite.CodeRenumbered
 }
 
-// Replaced implements port.Puller.
+// Replaced implements contract.Puller.
 func (l *life) Replaced() {
 	l.cancel(errReplaced)
 	go func() {
@@ -222,7 +222,7 @@ func (l *life) leave(ended, connected bool) {
 	}
 	l.cancel(errReleased)
 
-	l.tell(func(ingest port.Ingest) {
+	l.tell(func(ingest contract.Ingest) {
 		clean := (ended || l.finishedItsTracks()) && len(l.broken) == 0
 		ingest.Leave(clean)
 		l.unenrol()

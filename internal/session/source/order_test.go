@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/source"
@@ -23,7 +23,7 @@ type sorter struct {
 	calls  chan string
 }
 
-func (c *sorter) Attach(_, _ string, _ uint32, p port.Puller) (port.Ingest, error) {
+func (c *sorter) Attach(_, _ string, _ uint32, p contract.Puller) (contract.Ingest, error) {
 	p.Pull("cues")
 	return c, nil
 }

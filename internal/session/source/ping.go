@@ -17,7 +17,7 @@ type question struct {
 	answered func() bool // nil once it has been
 }
 
-// Ping implements port.Pinger.
+// Ping implements contract.Pinger.
 func (l *life) Ping() time.Duration {
 	q := &l.session.question
 	q.mu.Lock()

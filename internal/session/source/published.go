@@ -1,6 +1,6 @@
 package source
 
-import "github.com/hitless/hitless/internal/core/port"
+import "github.com/hitless/hitless/internal/core/contract"
 
 // Published returns the channels that the session publishes, by their paths on the wire.
 func (s *Session) Published() map[string]string {
@@ -15,7 +15,7 @@ func (s *Session) Published() map[string]string {
 
 // Confined reports whether the session publishes, and every relay at which its line-up lets it enter is in reach.
 func (s *Session) Confined() bool {
-	entrances, ok := s.Origin.(port.Entrances)
+	entrances, ok := s.Origin.(contract.Entrances)
 	channels := s.Published()
 	for _, channel := range channels {
 		ok = ok && entrances.SeesAllOf(channel, s.Name)

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -127,7 +127,7 @@ func (p *pull) request(message []byte) (transport.Stream, *lite.Reader, error) {
 
 // subscribe returns nil when the publisher has finished the track and its last groups are in.
 func (p *pull) subscribe() error {
-	p.life.tell(func(port.Ingest) {
+	p.life.tell(func(contract.Ingest) {
 		_, p.repeated = p.life.refused[p.track]
 		delete(p.life.refused, p.track)
 		p.life.hasMedia = p.life.hasMedia || !p.isState
@@ -153,7 +153,7 @@ func (p *pull) subscribe() error {
 	if err != nil {
 		return fmt.Errorf("track info: %w", err)
 	}
-	p.life.tell(func(ingest port.Ingest) {
+	p.life.tell(func(ingest contract.Ingest) {
 		delete(p.life.broken, p.track)
 		if d := cmp.Or(info.Declared, p.life.session.Declared.of(p.track).Declaration); d.Period > 0 {
 			ingest.Declare(p.track, d)
@@ -175,8 +175,8 @@ func (p *pull) subscribe() error {
 		case reply.Kind == lite.ReplyEnd:
 			end = lite.At(reply.Group)
 		case reply.Kind == lite.ReplyHeld:
-			p.life.tell(func(ingest port.Ingest) {
-				if waiter, ok := ingest.(port.Waiter); ok {
+			p.life.tell(func(ingest contract.Ingest) {
+				if waiter, ok := ingest.(contract.Waiter); ok {
 					waiter.Holding(p.track, reply.Group, reply.Reach)
 				}
 			})
@@ -288,7 +288,7 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader, tur
 	waited := isEvent && turn.await(p.ctx, stream, p, seq)
 	began := false
 	var stamps stampReader
-	p.life.tell(func(ingest port.Ingest) {
+	p.life.tell(func(ingest contract.Ingest) {
 		if began = !p.over && p.open[seq] == nil; began {
 			p.makeRoom(ingest)
 			if _, known := p.life.running[p.track]; !p.isState && (known || len(p.life.running) < maxRefused) {
@@ -316,7 +316,7 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader, tur
 			turn.begin(p, seq)
 		}
 	})
-	p.life.tell(func(ingest port.Ingest) {
+	p.life.tell(func(ingest contract.Ingest) {
 		if p.open[seq] != stream {
 			return
 		}
@@ -340,15 +340,15 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader, tur
 
 // holdsEvents reports whether the core takes the track for one of events.
 func (p *pull) holdsEvents() (events bool) {
-	p.life.tell(func(ingest port.Ingest) {
-		sorter, ok := ingest.(port.Sorter)
+	p.life.tell(func(ingest contract.Ingest) {
+		sorter, ok := ingest.(contract.Sorter)
 		events = ok && sorter.HoldsEvents(p.track)
 	})
 	return events
 }
 
 // makeRoom gives up the lowest open group if there are too many. It needs life.gate.
-func (p *pull) makeRoom(ingest port.Ingest) {
+func (p *pull) makeRoom(ingest contract.Ingest) {
 	if len(p.open) < maxOpenGroups {
 		return
 	}
@@ -391,7 +391,7 @@ func (p *pull) readFrames(stream transport.RecvStream, seq media.Seq, stamps sta
 		if s.library.Load() {
 			s.Heard()
 		}
-		p.life.tell(func(ingest port.Ingest) {
+		p.life.tell(func(ingest contract.Ingest) {
 			if p.open[seq] == stream {
 				ingest.Frame(p.track, seq, frame)
 			}

@@ -15,8 +15,8 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/contest"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
-	"github.com/hitless/hitless/internal/core/port"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -36,7 +36,7 @@ type Config struct {
 	Session transport.Session
 	Version lite.Version
 	Grant   auth.Grant
-	Origin  port.Origin
+	Origin  contract.Origin
 	Name    string // of the source; may be empty
 	Yields  bool   // it replaces no source of that name that is sending
 	Paired  bool   // it has, or has had, a partner
@@ -170,7 +170,7 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 	switch {
 	case m.Active && m.Track != "":
 		if l != nil && len(m.Track) <= media.MaxName {
-			l.tell(func(ingest port.Ingest) { ingest.Declare(m.Track, m.Declared) })
+			l.tell(func(ingest contract.Ingest) { ingest.Declare(m.Track, m.Declared) })
 		}
 	case !m.Active && l != nil:
 		go l.depart()

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/source"
@@ -27,7 +27,7 @@ type core struct {
 	whole chan int
 }
 
-func (c *core) Attach(_, _ string, _ uint32, p port.Puller) (port.Ingest, error) {
+func (c *core) Attach(_, _ string, _ uint32, p contract.Puller) (contract.Ingest, error) {
 	p.Pull("video")
 	return c, nil
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -29,8 +29,8 @@ func TestASessionCountsOnceUntilItLeavesThoughItsChannelIsUnavailable(t *testing
 		expect("with two tracks each", 3)
 		clients[0].Close(0, "")
 		expect("after one has left", 2)
-		video.Signal(port.Unavailable, "")
-		audio.Signal(port.Unavailable, "")
+		video.Signal(contract.Unavailable, "")
+		audio.Signal(contract.Unavailable, "")
 		if expect("while they wait", 2); r.Hub.Stats().Subscriptions > 0 {
 			r.Error("they are still subscribed")
 		}
@@ -47,7 +47,7 @@ func TestASessionThatDoesNotAskAgainStopsCountingWhenItsChannelReturns(t *testin
 		video := r.Sink("video")
 		r.Connect(0, false).Watch("video", lite.Terms{})
 		hubtest.Sleep(time.Second)
-		video.Signal(port.Unavailable, "")
+		video.Signal(contract.Unavailable, "")
 		r.Directory.Announce("news", false)
 		hubtest.Sleep(5 * time.Second)
 		waiting := r.Hub.Audiences()["news"]

@@ -12,7 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/session/send"
 )
 
-// Lineup is a port.Edge that has one.
+// Lineup is a contract.Edge that has one.
 type Lineup interface {
 	// OwnEntry returns what this relay's line-up says of a channel. It takes no lock.
 	OwnEntry(channel string) lineup.Entry

@@ -14,7 +14,7 @@ import (
 // maxUnreadAnnouncements is how many bytes of changes may wait for one viewer.
 const maxUnreadAnnouncements = 1 << 20
 
-// Directory is the port.Directory that tells viewers which channels can be watched.
+// Directory is the contract.Directory that tells viewers which channels can be watched.
 type Directory struct {
 	inboxMu  sync.Mutex // the core waits for it
 	inbox    []announcement
@@ -50,12 +50,12 @@ func NewDirectory() *Directory {
 	}
 }
 
-// Announce implements port.Directory.
+// Announce implements contract.Directory.
 func (d *Directory) Announce(channel string, active bool) {
 	d.post(announcement{channel: channel, active: active})
 }
 
-// Resumed implements port.Directory.
+// Resumed implements contract.Directory.
 func (d *Directory) Resumed(channel, track string) {
 	d.post(announcement{channel: channel, active: true, resumed: track})
 }

@@ -3,7 +3,7 @@ package viewer
 import (
 	"slices"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/send"
@@ -32,7 +32,7 @@ func (d *Directory) noteLack(v *Viewer, held fanout.Hold) {
 	}
 	if !d.addLack(v, l) {
 		l.release()
-	} else if c := held.Look().Condition; c != now.Condition && c <= port.CutOff {
+	} else if c := held.Look().Condition; c != now.Condition && c <= contract.CutOff {
 		d.Resumed(key.Channel, key.Name) // it came back meanwhile
 	}
 }

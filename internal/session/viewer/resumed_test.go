@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -26,11 +26,11 @@ func TestOnlyAStockViewerWhoLostATrackIsInvitedBackToIt(t *testing.T) {
 		clients["asks again"].Watch("video", lite.Terms{})
 		clients["library"].WatchWithNotices(lite.Terms{})
 		hubtest.Play(sink, 0, 0)
-		sink.Signal(port.Unavailable, "")
+		sink.Signal(contract.Unavailable, "")
 		hubtest.Sleep(3 * time.Second)
 		clients["asks again"].Watch("video", lite.Terms{})
 		hubtest.Sleep(time.Second)
-		sink.Signal(port.Flowing, "")
+		sink.Signal(contract.Flowing, "")
 		for range 2 {
 			r.Directory.Resumed("news", "video")
 			hubtest.Sleep(time.Second)
@@ -48,7 +48,7 @@ func TestOnlyAStockViewerWhoLostATrackIsInvitedBackToIt(t *testing.T) {
 func TestATrackThatHasYetToBeginIsWatchedForAStockViewerWhoWaits(t *testing.T) {
 	for _, then := range []string{"it begins", "its source leaves"} {
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-			watched := func() port.Sink {
+			watched := func() contract.Sink {
 				r.Mu.Lock()
 				defer r.Mu.Unlock()
 				return r.Sinks["catalog.json"]
@@ -60,7 +60,7 @@ func TestATrackThatHasYetToBeginIsWatchedForAStockViewerWhoWaits(t *testing.T) {
 			c.Announcements(heard, lite.AnnounceRequest{})
 			control := c.Watch("catalog.json", lite.Terms{})
 			hubtest.Sleep(6 * time.Second)
-			watched().Signal(port.Unavailable, "")
+			watched().Signal(contract.Unavailable, "")
 			hubtest.Sleep(time.Hour)
 			control.ExpectEnd("unavailable", 6*time.Second)
 			sink := watched()
@@ -68,7 +68,7 @@ func TestATrackThatHasYetToBeginIsWatchedForAStockViewerWhoWaits(t *testing.T) {
 				r.Fatal("nobody would notice the track's start")
 			}
 			if then == "it begins" {
-				sink.Signal(port.Flowing, "")
+				sink.Signal(contract.Flowing, "")
 				r.Directory.Resumed("news", "catalog.json")
 			} else {
 				r.Directory.Announce("news", false)

@@ -3,7 +3,7 @@ package viewer
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/cursor"
@@ -24,7 +24,7 @@ func ownTimescale(key fanout.Key) uint64 {
 
 // makesUpTimescale reports whether to do that for a track with none, which was asked about at some time.
 func (v *Viewer) makesUpTimescale(key fanout.Key, now *fanout.View, asked time.Time) bool {
-	rests := now.Condition < port.CutOff && (now.Rests || time.Since(asked) >= cursor.HoldUnavailable && v.hub.Live(key.Channel))
+	rests := now.Condition < contract.CutOff && (now.Rests || time.Since(asked) >= cursor.HoldUnavailable && v.hub.Live(key.Channel))
 	// Only its subscription can show that a library had been watching, and is owed the end. One is enough for that.
 	mayBeOwedEnd := !now.OverAt.IsZero() && v.notices.Taken()
 	v.madeUpMu.Lock()

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -22,8 +22,8 @@ func TestALibraryMaySubscribeOnceToHearOfAnOldEnd(t *testing.T) {
 		time.AfterFunc(time.Second, func() {
 			r.Mu.Lock()
 			defer r.Mu.Unlock()
-			r.Sinks["video"].Signal(port.Unavailable, "no source")
-			r.Sinks["video"].(port.Concluder).Over(time.Now().Add(-time.Minute))
+			r.Sinks["video"].Signal(contract.Unavailable, "no source")
+			r.Sinks["video"].(contract.Concluder).Over(time.Now().Add(-time.Minute))
 		})
 		// It would take longer if the track had begun anew in between.
 		if first, second := ask(), ask(); first != "fin" || second != "unavailable" || time.Since(r.Start) > 4*time.Second {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/core/port"
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
@@ -30,7 +30,7 @@ func TestASessionIsInUseOnlyWhileItWatchesOrItsChannelIsDown(t *testing.T) {
 			expect("once it has left", false)
 			c.Watch("video", lite.Terms{})
 			hubtest.Play(sink, 2, 3)
-			sink.Signal(port.Unavailable, "")
+			sink.Signal(contract.Unavailable, "")
 			hubtest.Sleep(12 * time.Second)
 			expect("in an outage", true)
 		})

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
@@ -25,7 +25,7 @@ type expiry struct {
 
 // expiries are those that the peer is not yet known to have met, by rising offset.
 type expiries struct {
-	timer   *cores.Timer
+	timer   *machine.Timer
 	due     time.Time // of the timer, while any is pending
 	pending []expiry
 	lost    uint64 // packets, by the last check

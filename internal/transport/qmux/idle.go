@@ -3,7 +3,7 @@ package qmux
 import (
 	"time"
 
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 
@@ -13,7 +13,7 @@ const (
 	minIdle   = time.Second // a peer cannot make the checks more frequent than this
 )
 
-func (s *Session) untilTick() time.Duration { return cores.Coarse(s.tick, s.tick/16) }
+func (s *Session) untilTick() time.Duration { return machine.Coarse(s.tick, s.tick/16) }
 
 // checkIdle counts ticks rather than time, so a process that was paused does not
 // blame its peers for the silence.

@@ -19,7 +19,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
@@ -46,7 +46,7 @@ type Config struct {
 	// Gathers makes packets wait for mux.GatherFor when a client's request begins or is given up.
 	Gathers bool
 	// Timers, if set, are shared with other sessions.
-	Timers *cores.Timers
+	Timers *machine.Timers
 }
 
 // window is flow control in one direction, in bytes or in streams.
@@ -80,7 +80,7 @@ type Session struct {
 	sock    *socket.Conn
 	framing framing
 	gathers bool
-	timers  *cores.Timers
+	timers  *machine.Timers
 	side    uint64 // the lowest bit of the ids of streams that this end opens
 	limits  Limits
 	ctx     context.Context
@@ -115,7 +115,7 @@ type Session struct {
 	writers   []*stream // those with credit, in the order of their turns
 	waiting   []*stream // those that wait for anything else
 
-	ticker       *cores.Timer
+	ticker       *machine.Timer
 	tick         time.Duration
 	heard, spoke bool   // since the last tick
 	silent, mute int    // whole ticks since the peer was heard, and since this end spoke
@@ -133,7 +133,7 @@ func Start(cfg Config) *Session {
 		framing: framing{conn: cfg.Conn, websocket: cfg.Over == mux.WebSocket, client: cfg.Client},
 		limits:  cfg.Limits,
 		gathers: cfg.Gathers,
-		timers:  cmp.Or(cfg.Timers, new(cores.Timers)),
+		timers:  cmp.Or(cfg.Timers, new(machine.Timers)),
 		streams: map[uint64]*stream{},
 	}
 	if s.Held = cfg.Socket.Account; !cfg.Client {

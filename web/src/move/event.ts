@@ -1,4 +1,4 @@
-// What goes into the policy and what comes out. internal/clients/move/event.go describes each kind and field.
+// What goes into the policy and what comes out. internal/policy/move/event.go describes each kind and field.
 
 /** A moment on a monotonic clock, or a length of time, in whole milliseconds. */
 export type Time = number;

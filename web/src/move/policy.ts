@@ -1,5 +1,5 @@
 // Decides which relay a viewer watches from. It is a pure state machine, and the twin of the Go package
-// internal/clients/move, file for file. That has the reason for each rule and constant, and the traces that both
+// internal/policy/move, file for file. That has the reason for each rule and constant, and the traces that both
 // must answer alike, so change the two together.
 import { Conn, silenceGrace } from "./conn.ts";
 import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";

@@ -11,12 +11,12 @@ import (
 
 	"github.com/hitless/hitless/internal/check/drill/plan"
 	"github.com/hitless/hitless/internal/check/drill/record"
-	"github.com/hitless/hitless/internal/cores"
+	"github.com/hitless/hitless/internal/machine"
 )
 
 // host follows the time that a virtual machine's host withholds from it.
 type host struct {
-	stolen func() time.Duration // as cores.Stolen
+	stolen func() time.Duration // as machine.Stolen
 
 	read       bool
 	at, before time.Duration // the last reading
@@ -27,7 +27,7 @@ func (m *Mesh) stolen() func() time.Duration {
 	if m.Network != nil {
 		return func() time.Duration { return 0 }
 	}
-	return cores.Stolen
+	return machine.Stolen
 }
 
 // withheld returns, once a second, the time since it last did and the share of the cores that was withheld in it. Otherwise the share is 0.
@@ -52,7 +52,7 @@ type Fitness struct {
 
 // MeasureMachine keeps every core busy for a time, since only a core that has work can be withheld.
 func MeasureMachine(ctx context.Context, length time.Duration) Fitness {
-	return measure(ctx, length, cores.Stolen)
+	return measure(ctx, length, machine.Stolen)
 }
 
 func measure(ctx context.Context, length time.Duration, stolen func() time.Duration) Fitness {

@@ -12,7 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 )
 
-// withholding returns what cores.Stolen would at a host that withholds a share of the cores for a time.
+// withholding returns what machine.Stolen would at a host that withholds a share of the cores for a time.
 func withholding(clock plan.Clock, share float64, during record.Period) func() time.Duration {
 	return func() time.Duration {
 		return time.Hour + time.Duration(share*float64(record.Periods{during}.Within(0, clock.Now())))

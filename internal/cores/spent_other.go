@@ -1,8 +1,0 @@
-//go:build !unix
-
-package cores
-
-import "time"
-
-// Spent is not measured on this system.
-func Spent() time.Duration { return 0 }

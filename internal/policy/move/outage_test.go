@@ -1,0 +1,133 @@
+package move_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hitless/hitless/internal/policy/move"
+)
+
+// Every relay but one is cut off, and that one is silent for a while: with the viewer's whole line, or alone.
+func TestTheOnlyRelayWithAPathIsFoundAgainAfterASilence(t *testing.T) {
+	fromF := func(event string) bool { return strings.HasSuffix(event, "@f") }
+	for _, silent := range []string{"abcdef", "f"} {
+		for _, browser := range []bool{false, true} {
+			for lasts := move.Time(3000); lasts < 40_000; lasts += 300 {
+				w := newWorld(t, "abcdef", "abcdef", inOrder)
+				w.browser = browser
+				w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+				w.tell(move.Event{Kind: move.Watch, Sub: 3, Channel: "tv", Budget: 4000})
+				w.watch()
+				w.until(4000)
+				w.each("abcde", func(r *relay) { r.cutOff = true })
+				w.until(12_500)
+				w.pause(silent, lasts)
+				w.until(12_500 + lasts)
+				w.story, w.others = nil, nil
+				if w.until(15_500 + lasts); !slices.ContainsFunc(w.story, fromF) || !slices.ContainsFunc(w.others, fromF) {
+					t.Errorf("%s silent for %d ms, browser %v: got %v and %v", silent, lasts, browser, w.story, w.others)
+				}
+				if silent != "f" && !browser && lasts == 9000 {
+					w.share("line-freezes-among-cut-off-relays")
+				}
+			}
+		}
+	}
+}
+
+// Every relay is cut off, the viewer's line freezes meanwhile, and later one of them heals.
+func TestARelayThatHealsIsFoundThoughTheLineFrozeInTheOutage(t *testing.T) {
+	for _, healed := range []string{"a", "c", "f"} {
+		for _, browser := range []bool{false, true} {
+			for lasts := move.Time(3000); lasts < 12_000; lasts += 1000 {
+				w := newWorld(t, "abcdef", "abcdef", inOrder)
+				w.browser = browser
+				w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+				w.watch()
+				w.until(4000)
+				w.each("abcdef", func(r *relay) { r.cutOff = true })
+				w.until(14_000)
+				w.pause("abcdef", lasts)
+				w.until(40_000)
+				w.relay(healed).cutOff, w.story = false, nil
+				if w.until(43_000); len(w.story) == 0 {
+					t.Errorf("frozen for %d ms, browser %v: nothing came from %s", lasts, browser, healed)
+				}
+				if healed == "c" && !browser && lasts == 7000 {
+					w.share("relay-heals-after-the-line-froze")
+				}
+			}
+		}
+	}
+}
+
+const longList = "abcdefghijklmnop"
+
+// Once the viewer's relay has said that there is no source, with no word of a cut, a silence hides nothing.
+func TestAPauseInAnOutageCostsNoConnectionsAfterwards(t *testing.T) {
+	for _, listed := range []string{longList[:8], longList} {
+		for _, viewers := range []int{0, 5000} {
+			for _, pause := range []struct{ from, lasts move.Time }{{5000, 4000}, {20_000, 30_000}} {
+				w := newWorld(t, listed, listed, inOrder)
+				w.each(listed, func(r *relay) { r.viewers = viewers })
+				w.tell(move.Event{Kind: move.Watch, Sub: catalog, Channel: "tv", Budget: 4000})
+				w.watch()
+				w.until(5000)
+				w.each(listed, func(r *relay) { r.verdict = move.Unavailable })
+				w.until(pause.from)
+				w.pause("a", pause.lasts)
+				if w.until(30_000); len(listed) == 8 && viewers == 0 && pause.from == 5000 && pause.lasts == 4000 {
+					w.share("pause-in-an-outage")
+				}
+				w.until(150_000)
+				held := len(w.conns)
+				w.each(listed, func(r *relay) { r.verdict = "" })
+				if took := w.resumed(); held > 5 || took > 3000 {
+					t.Errorf("%d relays of %d viewers, %+v: held %d connections, and took %d ms", len(listed), viewers, pause, held, took)
+				}
+			}
+		}
+	}
+}
+
+// A relay speaks of a cut only until it says unavailable, so a viewer that heard nothing then must allow for one.
+func TestACutThatASilenceHidIsWaitedOutAtEveryRelay(t *testing.T) {
+	for _, healed := range []string{"h", "p"} {
+		for _, silence := range []move.Time{9000, 20_000} {
+			w := newWorld(t, longList, longList, inOrder)
+			w.watch()
+			w.until(5000)
+			w.pause(longList, silence)
+			w.each(longList, func(r *relay) { r.verdict = move.Unavailable })
+			w.until(150_000)
+			w.relay(healed).verdict = ""
+			if took := w.resumed(); took > 3000 {
+				t.Errorf("after a silence of %d ms, %s was found in %d ms", silence, healed, took)
+			}
+		}
+	}
+}
+
+// One that reaches the whole mesh has nothing to hide, so the viewer need wait only there.
+func TestAnOutageThatBeganInASilenceIsWaitedOutAtFewRelays(t *testing.T) {
+	for _, whole := range []string{longList, "h"} {
+		for _, silence := range []move.Time{9000, 20_000} {
+			w := newWorld(t, longList, longList, inOrder)
+			w.each(whole, func(r *relay) { r.whole = true })
+			w.watch()
+			w.until(5000)
+			w.pause(longList, silence)
+			w.each(longList, func(r *relay) { r.verdict = move.Unavailable })
+			if w.until(30_000); whole == "h" && silence == 9000 {
+				w.share("outage-seen-whole")
+			}
+			w.until(150_000)
+			held := len(w.conns)
+			w.each(whole, func(r *relay) { r.verdict = "" })
+			if took := w.resumed(); held > 5 || took > 3000 {
+				t.Errorf("after a silence of %d ms, with %s whole: held %d connections, and took %d ms", silence, whole, held, took)
+			}
+		}
+	}
+}
