@@ -109,3 +109,7 @@ The seven faults of relays cost their own viewers no skip in the 6 s that follow
 | P2: 123 after the transit relay's crash | As in the first run, the next group had to arrive within 1 s of its end. The one story read had it 18 ms too late, at the tail of a burst. |
 | P5: 713 viewers changed source four times with no fault, and there were 20,753 needless switches | Not traced. The first came during the joins. |
 | One stock viewer skipped two groups | Its relay had crashed 15 s before, and restarted. Not traced. |
+
+## The third run
+
+The question: since the second run, viewers have one fixed age and one queue, admission is one test, and a site settles. Where does the time go at full size, and what still breaks only there?
