@@ -214,7 +214,7 @@ Speeds are in multiples of the channel's bitrate.
 | Shaka that [joins a few groups into an outage](bugs/shaka-that-joins-in-an-outage-never-starts.md) fails to load, with error 1001. | Load it again until that succeeds. | "Shaka that joins in an outage plays after it" |
 | Without steering or a balancer, hls.js [stops when its relay dies](bugs/hls-js-gives-up-at-a-refused-connection.md), since it does not retry a refused connection. | Set `public-address`, or put a cache in front. | "hls.js with no steering plays on when its relay restarts" |
 | In an outage, a relay that was not serving the channel [answers 503](bugs/steered-hls-js-stops-at-an-outage.md), and a player that is kept there gives up. Steered players are spared, and so are browsers with no cache in front that have seen a gap. | Keep a player on one relay, or use steering. | `TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage` |
-| If a source other than `hitless publish` restarts its numbering, or a channel's first source takes over from [a slate](../docs/slate.md) with other numbers, the playlist ends at a relay that missed that. | Reload the index. | `TestAPlayerGoesOnAtARelayThatMissedANewCount` |
+| If a channel's numbering restarts, as with a source other than `hitless publish`, a relay that missed that [refuses the playlist](bugs/hls-playlist-of-a-live-channel-ends.md) with 410. A player that began in Unix time is spared. | Reload the index. | `TestAPlayerGoesOnAtARelayThatMissedANewCount` |
 | After a failover to a standby with another codec of sound, players [get silence](bugs/hls-js-stops-at-a-new-sound-codec.md) until the failback. They get gaps if their sound is AC-3 or there is no picture. AC-3 also gets 404 at a relay that has seen only a standby without it. | Name the codec in the line-up. Reload the index. | `TestAStandbysSoundThatSilenceCannotReplaceIsGapsUntilTheFailback` |
 | A relay that starts [serves an ended playlist's URL as live](bugs/ended-playlist-is-live-at-a-relay-that-starts.md), once the channel is back. | | `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` |
 | A relay that is cut off just after a channel ends refuses the index. But for two target durations it [gives that end](bugs/cut-off-edge-repeats-ended.md) to a new player that has the index from elsewhere, though the channel may be back. | Reload the index. | None: it arrives as a reload does, which is owed the end |

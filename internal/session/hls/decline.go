@@ -46,6 +46,8 @@ func (h *Handler) openOrDecline(ctx context.Context, n name, l links) (file, err
 	switch {
 	case cutOff && !h.table.underWay(n.channel), errors.Is(err, errMayBeBack):
 		return file{}, errElsewhere
+	case errors.Is(err, errCannotGoOn): // one that saw the change may
+		return file{}, refusal{http.StatusForbidden, err.Error()}
 	case ctx.Err() != nil:
 		return file{}, errNotYet
 	}

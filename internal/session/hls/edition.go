@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -9,7 +10,10 @@ import (
 
 // A channel starts a new edition of its playlists when they cannot list the next group as it is: they have said EXT-X-ENDLIST, or
 // the source's numbers have fallen, or its codec or its period has changed. New players get that edition, which is what a relay
-// that missed the change lists too. Earlier players keep theirs, which carries on with the new groups if it can, and else ends.
+// that missed the change lists too. Earlier players keep theirs, which carries on with the new groups if it can. If not it is
+// refused: only a programme that is over has EXT-X-ENDLIST.
+
+var errCannotGoOn = refusal{http.StatusGone, "the channel is live, but its source has changed so that this relay cannot go on with this playlist: load the index again"}
 
 // maxPast bounds a channel's past editions, each of which may hold a copy of the media.
 const maxPast = 8
@@ -23,7 +27,8 @@ type edition struct {
 	ended   bool // for that reason, or since no player could go on
 	asked   time.Time
 
-	origin time.Time     // when its timestamps were 0
+	origin time.Time     // when its timestamps were 0, if this relay saw them,
+	dated  time.Time     // and the date that its playlists give that
 	grid   time.Duration // of which shift is a multiple, so that relays agree on it
 	shift  time.Duration // from the present timestamps to its own,
 	fitted bool          // if that is known
@@ -71,7 +76,7 @@ func (c *channel) startEdition(now time.Time) {
 		served = served || t.served
 		if !t.empty() {
 			e.sequels[t.name], next = &sequel{window: t.window}, max(next, t.reached+1)
-			e.origin, e.grid = t.newest().zero(), t.target
+			e.origin, e.dated, e.grid = t.newest().zero(), t.newest().origin, t.target
 		}
 		t.listing, t.since = listing{}, now
 	}
@@ -90,10 +95,10 @@ func (c *channel) startEdition(now time.Time) {
 // pastFor returns the past edition that a URL asks for, or nil for the present one.
 func (c *channel) pastFor(v variant) *edition {
 	switch e := c.remembered(v); {
-	case e != nil && !e.departs(v.period):
+	case e != nil && !e.departs(v.period) && (e.inUnixTime() || !c.hasLeftUnixTime(v)):
 		return e
-	case c.departs(v.period):
-		return c.recutFor(v.period)
+	case c.departs(v.period), c.hasLeftUnixTime(v):
+		return c.recutFor(v)
 	}
 	return nil
 }
@@ -141,14 +146,14 @@ func (e *edition) window(track string) *window {
 // windowFor returns the window that a URL asks for, which may be empty, and its edition unless that is the present one.
 func (t *track) windowFor(v variant) (*window, *edition) {
 	if e := t.channel.pastFor(v); e != nil {
-		if e.window(t.name) == nil && !e.ended && !t.empty() && t.channel.departs(e.period) {
+		if e.window(t.name) == nil && !e.ended && !t.empty() && e.period > 0 && t.channel.period > 0 {
 			e.begin(t)
 		}
 		if e.carryOn(t); e.window(t.name) != nil {
 			return e.window(t.name), e
 		}
 	}
-	if t.channel.departs(v.period) {
+	if t.channel.departs(v.period) || t.channel.hasLeftUnixTime(v) {
 		return &window{}, nil
 	}
 	return &t.window, nil

@@ -15,7 +15,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-func TestAPlaylistThatCannotGoOnEndsForGoodAndTheIndexNamesAnother(t *testing.T) {
+func TestAPlaylistThatCannotGoOnEndsOrIsRefusedAndTheIndexNamesAnother(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*relay)
 		seq    media.Seq
@@ -56,7 +56,11 @@ func TestAPlaylistThatCannotGoOnEndsForGoodAndTheIndexNamesAnother(t *testing.T)
 				send(3)
 				fresh := r.lists(t)
 				for i := range old {
-					equal(t, r.outlineAt(t, old[i]), "100 101 102 103 end")
+					if name == "another codec" { // the channel has not ended
+						expect(t, r.get(old[i]), http.StatusGone)
+					} else {
+						equal(t, r.outlineAt(t, old[i]), "100 101 102 103 end")
+					}
 					equal(t, strings.Count(r.outlineAt(t, fresh[i]), "_e104"), 3)
 					equal(t, strings.Contains(r.outlineAt(t, fresh[i]), "end"), false)
 				}

@@ -180,14 +180,13 @@ func TestAPlayerIsToldOfANewCountByARelayThatMissedIt(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		list, cold := r.join(t, "video"), newRelay()
 		play(0, 2, "a", cold)
-		if outline := cold.outlineAt(t, list); !strings.HasSuffix(outline, "end") {
-			t.Fatalf("the media sequence fell, to %s", outline)
-		}
+		expect(t, cold.get(list), http.StatusGone, "Cache-Control", "no-store")
+		expect(t, cold.get(list, failoverHeader, string(trying)), http.StatusForbidden)
 	})
 }
 
 func TestAPlayerGoesOnAtARelayThatMissedANewCount(t *testing.T) {
-	knownbug.Always(t, "has ended")
+	knownbug.Always(t, "cannot go on")
 	onAir(t, func(t *testing.T, r *relay) {
 		lists, cold := r.lists(t), newRelay()
 		play(0, 2, "a", cold)

@@ -142,6 +142,9 @@ func (n *name) readFrom(query url.Values) (err error) {
 	default:
 		n.counted = v.period
 	}
+	if n.copied {
+		n.floor = n.number
+	}
 	return err
 }
 

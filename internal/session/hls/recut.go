@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -42,28 +43,51 @@ func (c count) departs(period time.Duration) bool {
 // otherPeriod reports whether two periods are both known, and differ.
 func otherPeriod(a, b time.Duration) bool { return min(a, b) > 0 && (a-b).Abs() > b/100 }
 
-// recutFor returns the edition for players of another period than the present one, or nil if there is no room for it.
-func (c *channel) recutFor(period time.Duration) *edition {
+// inUnixTime reports whether the timestamps are so large that they count from 1970, as a slate's do before any source has come.
+func (c count) inUnixTime() bool { return c.start > 20*365*24*time.Hour }
+
+// count returns one of the groups that the player of a URL has passed, if that states a period.
+func (v variant) count() count {
+	if v.period == 0 || v.floor > media.Seq(math.MaxInt64/v.period) {
+		return count{period: v.period}
+	}
+	return count{v.period, v.floor, time.Duration(v.floor) * v.period}
+}
+
+// hasLeftUnixTime reports whether a URL is in Unix time, and the channel's publisher is not. Its dates then say where its groups belong.
+func (c *channel) hasLeftUnixTime(v variant) bool {
+	return v.count().inUnixTime() && c.period > 0 && !c.inUnixTime()
+}
+
+// recutFor returns the edition for players of another period or clock than the present one, or nil if there is no room for it.
+func (c *channel) recutFor(v variant) *edition {
+	serves := func(e *edition) bool {
+		return e.period == v.period && (c.inUnixTime() || e.inUnixTime() == v.count().inUnixTime())
+	}
 	for _, e := range slices.Concat(c.past, c.recut) {
-		if e.period == period && !e.ended {
+		if serves(e) && !e.ended {
 			return e
 		}
 	}
-	i := slices.IndexFunc(c.recut, func(e *edition) bool { return e.period == period })
-	if i < 0 && len(c.recut) < maxRecut {
-		i, c.recut = len(c.recut), append(c.recut, &edition{identity: identity{count: count{period: period}}, sequels: map[string]*sequel{}, asked: time.Now()})
+	if i := slices.IndexFunc(c.recut, serves); i >= 0 {
+		return c.recut[i]
 	}
-	if i < 0 {
+	if len(c.recut) == maxRecut {
 		return nil
 	}
-	return c.recut[i]
+	e := &edition{identity: identity{count: count{period: v.period}}, sequels: map[string]*sequel{}, asked: time.Now()}
+	if c.hasLeftUnixTime(v) {
+		e.count, e.dated, e.grid = v.count(), time.Unix(0, 0), targetFor(v.period)
+	}
+	c.recut = append(c.recut, e)
+	return e
 }
 
 // begin starts the sequel of a track that the edition has no segment of.
 func (e *edition) begin(t *track) {
 	q := &sequel{window: window{target: targetFor(e.period), period: e.period}}
 	if e.sequels[t.name] = q; e.grid == 0 {
-		e.origin, e.grid, e.fitted = t.newest().zero(), q.target, true
+		e.origin, e.dated, e.grid, e.fitted = t.newest().zero(), t.newest().origin, q.target, true
 	}
 }
 

@@ -42,7 +42,7 @@ func (e *edition) carryOn(t *track) {
 				return
 			}
 			e.fit(q, s, t)
-			e.ended = q.take(s) != nil
+			e.ended = q.take(s, e.dated) != nil
 			for _, c := range t.channel.cues {
 				if e.shift == 0 || c.At >= s.shown() && c.At < s.shown()+2*s.duration {
 					e.cues.add(c.At+e.shift, c.Section)
@@ -86,7 +86,7 @@ func (e *edition) fit(q *sequel, s *segment, t *track) {
 	// A relay that missed the change shifts nothing, so this one doesn't where the times have gone on.
 	recut := present.departs(e.period)
 	goesOn := recut && (q.empty() || s.start+e.shift > q.newest().start)
-	if shift := s.zero().Sub(e.origin); !e.fitted && !goesOn || (shift-e.shift).Abs() > maxSlip+e.grid/2 {
+	if shift := e.shiftTo(s); !e.fitted && !goesOn || (shift-e.shift).Abs() > maxSlip+e.grid/2 {
 		e.shift = shift.Round(e.grid)
 	}
 	e.fitted = true
@@ -104,24 +104,39 @@ func (e *edition) fit(q *sequel, s *segment, t *track) {
 		}
 		q.to = q.from
 	}
-	if q.empty() {
+	known := e.count
+	switch {
+	case !q.empty():
+		known = countOf(q.newest())
+	case recut:
 		return
 	}
-	newest := q.newest()
-	byClock := max(0, int64(newest.number)+int64((s.start+e.shift-newest.start).Round(q.period)/q.period))
+	byClock := max(0, int64(known.number)+int64((s.start+e.shift-known.start).Round(q.period)/q.period))
 	stated := recut || e.shift == 0 && e.period > 0 && present.period > 0
 	if ahead := int64(q.to) - byClock; !stated || ahead < -nameSlack || ahead > maxListed/2 {
 		q.to = media.Seq(byClock)
 	}
 }
 
-func (q *sequel) take(s *segment) (err error) {
+// shiftTo returns how far the edition's timestamps are ahead of those of s. In Unix time it goes
+// by the publisher's date, on which a relay that missed the change can agree, unless it has seen that to be wrong.
+func (e *edition) shiftTo(s *segment) time.Duration {
+	stated, measured := s.origin.Sub(e.dated), s.zero().Sub(e.origin)
+	if e.origin.IsZero() || e.inUnixTime() && (stated-measured).Abs() < maxSlip/2 {
+		return stated
+	}
+	return measured
+}
+
+func (q *sequel) take(s *segment, dated time.Time) (err error) {
 	q.taken = s.number
 	if s, err = s.later(q.shift); err != nil {
 		return err
 	}
 	if s.origin = s.origin.Add(-q.shift); q.shift != 0 && !q.empty() {
 		s.origin = q.newest().origin
+	} else if q.shift != 0 {
+		s.origin = dated
 	}
 	pieces, err := q.piecesOf(s)
 	for _, piece := range pieces {

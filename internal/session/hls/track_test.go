@@ -342,6 +342,10 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 	t.Helper()
 	list := cmp.Or(a.list, track+listSuffix)
 	w := r.get(list)
+	if w.Code == http.StatusGone {
+		a.startAgain(t, r, track, list)
+		return
+	}
 	expect(t, w, http.StatusOK)
 	fail := func(why string) { t.Helper(); t.Fatalf("%s:\n%s", why, w.Body) }
 	var number, era int
@@ -391,18 +395,23 @@ func (a *auditor) check(t *testing.T, r *relay, track string) {
 		fail("the end went back")
 	}
 	a.next = number
-	if strings.HasSuffix(w.Body.String(), "#EXT-X-ENDLIST\n") {
-		if !a.mayEnd {
-			fail("it has ended with no new count")
-		}
-		a.mayEnd = false
-		if a.list = (links{variant: r.table.channels["news/one"].present()}).list(rendition{track: track}); a.list == list {
-			fail("it has ended, and has no successor")
-		}
-		a.first, a.next, a.target = 0, 0, 0
-		clear(a.entries)
-		clear(a.bodies)
+	if strings.Contains(w.Body.String(), "#EXT-X-ENDLIST") {
+		fail("it has ended, though the channel has not")
 	}
+}
+
+// startAgain does what a player does whose playlist is refused for good.
+func (a *auditor) startAgain(t *testing.T, r *relay, track, refused string) {
+	t.Helper()
+	if !a.mayEnd {
+		t.Fatal("the playlist is refused with no new count")
+	}
+	if a.list = (links{variant: r.table.channels["news/one"].present()}).list(rendition{track: track}); a.list == refused {
+		t.Fatal("the playlist is refused, and has no successor")
+	}
+	a.mayEnd, a.first, a.next, a.target = false, 0, 0, 0
+	clear(a.entries)
+	clear(a.bodies)
 }
 
 func TestPlaylistsOnlyGrowAndKeepPaceWhateverHappens(t *testing.T) {
