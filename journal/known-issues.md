@@ -50,7 +50,6 @@
 
 | What happens | What to do | Test |
 |---|---|---|
-| A stock viewer that subscribes again just after `ended` can get a recent cue a second time, under a raised number. | Know a cue by its event id. | None: seen once, on real processes |
 | A cue that comes just before the first picture after a step of under 12 s [can be out by that step](bugs/cue-at-a-step-lands-on-another-picture.md), if the step is a whole number of pictures, and the cue is no repeat and has a notice that the feed has not lately given. | | `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` |
 | If a source's media has no clock and it returns late, its captions pass for fresh. | Declare a period. | `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` |
 | If a standby words its captions differently, with other timestamps, and sends them seconds late, [a few can come twice](events-by-content.md#what-it-costs). | Give both copies one timestamp. | None: it is like a standby that counts lower |

@@ -49,7 +49,7 @@ func (l *Ledger) Hear(e *Event) bool {
 	l.heard, l.index[key{e.Sender, e.Seq}] = append(l.heard, e), e
 	l.pair(e, l.heard)
 	for len(l.heard) > maxHeard || len(l.heard) > fewHeard && e.Made.Sub(l.heard[0].Made) > 2*lasts {
-		l.forgetFirst()
+		l.forgetFirst(e.Made)
 	}
 	return true
 }
@@ -66,14 +66,17 @@ func (l *Ledger) Redate(e *Event, born, made time.Time) {
 // Forget drops the copies that can have no twin from a time on, when a programme may start again from its beginning.
 func (l *Ledger) Forget(from time.Time) {
 	for len(l.heard) > 0 && l.heard[0].Made.Before(from.Add(-2*skew)) {
-		l.forgetFirst()
+		l.forgetFirst(from)
 	}
 }
 
-func (l *Ledger) forgetFirst() {
+// forgetFirst drops the oldest copy. Another path or sender may date it later, so the ledger
+// stops reaching a little after it, but well before a time that must stay in reach.
+func (l *Ledger) forgetFirst(kept time.Time) {
 	old := l.heard[0]
-	if l.heard[0], l.heard = nil, l.heard[1:]; old.Made.After(l.forgotten) {
-		l.forgotten = old.Made
+	l.heard[0], l.heard = nil, l.heard[1:]
+	if until := old.Made.Add(min(max(kept.Sub(old.Made)/2, 0), skew)); until.After(l.forgotten) {
+		l.forgotten = until
 	}
 	delete(l.index, key{old.Sender, old.Seq})
 	if t := old.twin; t != nil { // which may stay for long

@@ -50,9 +50,10 @@ func TestEachEventIsNewOnceAcrossAMove(t *testing.T) {
 
 func TestWhatAFloodHasPushedOutIsNotNewAgain(t *testing.T) {
 	var l event.Ledger
-	for _, relay := range []string{"a", "b"} {
+	for i, relay := range []string{"a", "b"} {
+		later := time.Duration(i) * 20 * time.Millisecond // its dates are
 		for n := range 3000 {
-			if at := time.Duration(n) * time.Millisecond; offer(&l, relay, "main", media.Seq(n), at, at, fmt.Sprint(n)) != (relay == "a") {
+			if at := time.Duration(n) * time.Millisecond; offer(&l, relay, "main", media.Seq(n), at+later, at, fmt.Sprint(n)) != (relay == "a") {
 				t.Fatalf("wrong at %d from %s", n, relay)
 			}
 		}
