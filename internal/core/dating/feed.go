@@ -13,6 +13,16 @@ import (
 // SourceID tells sources apart within a channel.
 type SourceID = route.SourceID
 
+// Role is why a route is held.
+type Role uint8
+
+// The roles of a route.
+const (
+	Planned Role = iota
+	Detour       // the witness, or tried because every planned route failed
+	Retired      // no longer in the plan
+)
+
 // Feed is one route's feed of a track, and what it has shown of its source.
 type Feed struct {
 	Source  SourceID
@@ -20,6 +30,8 @@ type Feed struct {
 	Reserve bool // its source has a cost of its own
 
 	// The splicer sets these.
+	Role      Role
+	Created   time.Time
 	Want      wire.Want
 	CouldSend time.Time // since when: it was asked to carry then, or this relay woke
 	Astray    bool      // on a track of events or state, its source's media is misaligned
@@ -38,6 +50,9 @@ type Feed struct {
 
 // NewFeed returns a feed that has reported nothing. It counts once it is among the edge's Feeds.
 func (e *Edge) NewFeed(source SourceID) *Feed { return &Feed{Source: source, edge: e} }
+
+// Planned reports whether its route is in the plan.
+func (c *Feed) Planned() bool { return c.Role == Planned }
 
 // Live reports whether its source is connected, and the path to it is up.
 func (c *Feed) Live() bool { return c.Report.State == wire.Live }

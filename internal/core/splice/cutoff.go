@@ -30,7 +30,7 @@ func (s *Splicer) stranded(now time.Time) bool {
 	if !helplessFor(cutOffAfter) || s.isState || s.channel.InFullView() {
 		return false
 	}
-	mayLive := func(name string) bool { return !slices.Contains(s.condition.gone, name) }
+	mayLive := func(name string) bool { return !s.end.Left(name) }
 	unseen := func(listed lineup.Source) bool {
 		return !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.route.Source == listed.Name })
 	}
@@ -45,7 +45,7 @@ func (s *Splicer) isCutOff(now time.Time) bool {
 		if (c.Live() || c.Waiting() && c.Report.Rests) && !c.Report.Doubt && (c.Aligned() || c.answered) {
 			return false
 		}
-		if c.Usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.created) < slowAnswer) {
+		if c.Usable() && (c.answered && now.Sub(c.heard) < cutOffAfter || c.pending() && now.Sub(c.Created) < slowAnswer) {
 			s.lookAgain(now)
 			return s.condition.now == contract.CutOff && !c.answered
 		}

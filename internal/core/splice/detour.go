@@ -59,7 +59,7 @@ func (s *Splicer) keepWitness(now time.Time) {
 	}
 	f.witness, f.witnessAt = nil, time.Time{}
 	if len(active.route.Hops) == 1 || slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return c != active && c.role == planned && c.Source == active.Source
+		return c != active && c.Planned() && c.Source == active.Source
 	}) {
 		return
 	}
@@ -67,13 +67,13 @@ func (s *Splicer) keepWitness(now time.Time) {
 		if f.witness = s.find(r); f.witness == nil {
 			f.witness = s.addDetour(now, r)
 		}
-		f.witness.role = detour
+		f.witness.Role = dating.Detour
 	}
 }
 
 func (s *Splicer) addDetour(now time.Time, r route.Route) *candidate {
 	d := s.newCandidate(now, r)
-	d.role = detour
+	d.Role = dating.Detour
 	s.setCandidates(append(s.candidates, d))
 	s.observe(now, d)
 	return d
@@ -103,7 +103,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 	tried := map[dating.SourceID]bool{}
 	for _, c := range s.candidates {
 		reachable := c.Usable() || c.Report.State == wire.Broken || c.returned && c.Aligned()
-		if c.role != planned || tried[c.Source] || !reachable || len(s.candidates) >= maxCandidates && s.idleDetour(c.Source) == nil {
+		if !c.Planned() || tried[c.Source] || !reachable || len(s.candidates) >= maxCandidates && s.idleDetour(c.Source) == nil {
 			continue
 		}
 		tried[c.Source] = true
@@ -114,7 +114,7 @@ func (s *Splicer) tryDetours(now time.Time) (added bool) {
 		if found && s.mayOpen(now) {
 			if len(s.candidates) >= maxCandidates {
 				old := s.idleDetour(c.Source)
-				old.role, old.needed = retired, time.Time{} // it goes at the end of this step
+				old.Role, old.needed = dating.Retired, time.Time{} // it goes at the end of this step
 			}
 			s.addDetour(now, r)
 			added = true
@@ -132,7 +132,7 @@ func (s *Splicer) idleDetour(source dating.SourceID) *candidate {
 	for _, c := range s.candidates {
 		if c.Source == source {
 			own++
-		} else if c.role == detour && s.duty(c) == watching && c != s.failover.witness {
+		} else if c.Role == dating.Detour && s.duty(c) == watching && c != s.failover.witness {
 			others = append(others, c)
 		}
 	}

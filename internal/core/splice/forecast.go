@@ -76,7 +76,7 @@ func (s *Splicer) byReports(now time.Time, c *candidate, f *forecast) {
 		return
 	}
 	if limit := first.Add(lateAllowance); !c.Finished(s.output.Next) || s.finishedAt(c, s.output.Next).After(limit) {
-		f.lateAt(latest(limit, c.created.Add(lateAllowance)))
+		f.lateAt(latest(limit, c.Created.Add(lateAllowance)))
 	}
 	if c.hedged() && s.offered(now, c, true) == nil {
 		f.lateAt(latest(first, c.askedAt, s.lastFrame(s.active)).Add(slowAllowance))

@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/core/dating"
+	"github.com/hitless/hitless/internal/core/splice/ending"
 )
 
 // countIsGone reports whether no source is left that could go on with the numbers delivered:
 // none is lost or has just left, and each has been seen to take up others. Nothing is then gained by waiting.
 func (s *Splicer) countIsGone(now time.Time) bool {
 	return !slices.ContainsFunc(s.candidates, func(c *candidate) bool {
-		return (c.role != detour || c.Live()) && (c.Aligned() || !c.Progressing(now) || !s.passed(now, c.Clock.Appeared.Add(endedAfter)))
+		return (c.Role != dating.Detour || c.Live()) && (c.Aligned() || !c.Progressing(now) || !s.passed(now, c.Clock.Appeared.Add(ending.Settles)))
 	}) && len(s.channel.Absent(now.Add(-unavailableAfter))) == 0
 }
 
@@ -46,7 +48,7 @@ func (s *Splicer) countsAfresh(now time.Time) bool {
 // awaitsRival reports whether c's count has only just been heard of, and another source has yet to answer.
 func (s *Splicer) awaitsRival(now time.Time, c *candidate) bool {
 	return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.Source != c.Source && other.pending() }) &&
-		!s.passed(now, c.Clock.Appeared.Add(endedAfter))
+		!s.passed(now, c.Clock.Appeared.Add(ending.Settles))
 }
 
 // renumberMedia starts the track again with a new count.

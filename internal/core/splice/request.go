@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/feed"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
@@ -32,7 +33,7 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 	want := wire.Want{Keep: s.budget}
 	// An ingress need not hear it by every detour. Until the counts have been compared, a lag would deny that one is astray.
-	if s.settledAtStart && (c.role == planned || c == s.active) {
+	if s.settledAtStart && (c.Planned() || c == s.active) {
 		want.Lag, want.Measured = s.edge.Lag(now, c.Clock, c.Want.Lag), s.edge.Measured(now, c.Feed)
 		if c.Clock != nil && c.Clock.Reinstated(now) {
 			want.Lag = max(want.Lag, wire.NoLag) // its ingress would remember the lag for that long
@@ -44,7 +45,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		if want.Stray = s.output.Started && now.Sub(c.alignedAt) > shortestHedge; s.output.Started && c.Aligned() && c.Report.Stray {
 			want.Lag = max(want.Lag, wire.NoLag) // which denies that, where silence would leave it standing
 		}
-	} else if c.role == retired {
+	} else if c.Role == dating.Retired {
 		want.Lag, want.Stray, want.Measured = c.Want.Lag, c.Want.Stray, c.Want.Measured // it is about to be closed, which is not worth an update
 	}
 	if c.Aligned() && s.duty(c) != watching {

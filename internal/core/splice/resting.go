@@ -21,7 +21,7 @@ func (s *Splicer) allowRest(now time.Time) {
 		}
 		return // a period says that the track never rests
 	}
-	if s.eventsRest(now) || !s.edge.Events() && slices.ContainsFunc(s.candidates, s.statedToRest) {
+	if s.events.Rest(now) || !s.edge.Events() && slices.ContainsFunc(s.candidates, s.statedToRest) {
 		k.since = now
 		return
 	}

@@ -28,7 +28,7 @@ func (s *Splicer) tooLate(c *candidate, within time.Duration) bool {
 // relieves reports whether c would serve viewers who get nothing from the active route. They can't wait for it to prove itself.
 func (s *Splicer) relieves(c *candidate) bool {
 	a := s.active
-	return s.output.Started && !a.taken() && c.role == planned && c.Source != a.Source && c.healthy() && c.Report.Steady &&
+	return s.output.Started && !a.taken() && c.Planned() && c.Source != a.Source && c.healthy() && c.Report.Steady &&
 		s.tooLate(a, 0) && s.timeLeft(c) > 0 && s.edge.Trails(a.Feed)-s.edge.Trails(c.Feed) > lagStep
 }
 
@@ -75,7 +75,7 @@ func (s *Splicer) meetsTight(c *candidate) *candidate {
 		return nil
 	}
 	for _, other := range s.candidates {
-		if other.role == planned && other.healthy() && other.Report.Steady && !other.route.Draining && s.tightLeft(other) > 0 &&
+		if other.Planned() && other.healthy() && other.Report.Steady && !other.route.Draining && s.tightLeft(other) > 0 &&
 			s.edge.Trails(c.Feed)-s.edge.Trails(other.Feed) > lagStep {
 			return other
 		}

@@ -28,7 +28,7 @@ func (s *Splicer) awaitsOwnCount(now time.Time) bool {
 		if c.Stray() && c.Report.Head+near > *s.resumesAt && *s.resumesAt+near > c.Report.Head {
 			return false // that is the viewer's
 		}
-		mayReturn = mayReturn || !c.Report.Stray && c.role != retired
+		mayReturn = mayReturn || !c.Report.Stray && c.Role != dating.Retired
 	}
 	return mayReturn
 }
@@ -153,7 +153,7 @@ func (s *Splicer) startsInTime(now time.Time, c *candidate) bool {
 // Encoders that start together connect in any order, and the viewer would be moved a few groups later.
 func (s *Splicer) startsAsSoon(now time.Time, c *candidate) bool {
 	a := s.active
-	untried := c.CouldSend.IsZero() && c.created.After(a.created) && slices.Index(s.candidates, c) < slices.Index(s.candidates, a)
+	untried := c.CouldSend.IsZero() && c.Created.After(a.Created) && slices.Index(s.candidates, c) < slices.Index(s.candidates, a)
 	asFarOn := c.healthy() && c.InProgress() == a.InProgress() && c.Report.Born.Sub(a.Report.Born).Abs() < lateAllowance
 	return untried && asFarOn && a.Live() && s.offered(now, a, true) == nil
 }
@@ -167,7 +167,7 @@ func (s *Splicer) startsBeside(now time.Time, c *candidate) bool {
 // Receivers of one feed hold their first group until they have found its keyframes, so the race between them says nothing of either.
 func (s *Splicer) aboutToOpen(now time.Time, c, rival *candidate) bool {
 	opened := func(c *candidate) bool {
-		return c.Live() && c.Clock != nil && c.Clock.Appeared.Sub(c.created) > answerWithin && !s.passed(now, c.Clock.Appeared.Add(unknownSkew))
+		return c.Live() && c.Clock != nil && c.Clock.Appeared.Sub(c.Created) > answerWithin && !s.passed(now, c.Clock.Appeared.Add(unknownSkew))
 	}
 	if c.Source == rival.Source || slices.Index(s.candidates, c) > slices.Index(s.candidates, rival) || !opened(rival) {
 		return false

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -55,7 +56,7 @@ func (s *Splicer) Feeds(yield func(status.Route) bool) {
 }
 
 func (s *Splicer) inUse(c *candidate) bool {
-	return c == s.active || c.role != retired && (c.role != detour || c.hedged())
+	return c == s.active || c.Role != dating.Retired && (c.Role != dating.Detour || c.hedged())
 }
 
 func (s *Splicer) describeRoute(c *candidate) status.Route {
@@ -78,5 +79,5 @@ func (s *Splicer) describeRoute(c *candidate) status.Route {
 
 // standing reports whether a route works, or has yet to be heard from.
 func (s *Splicer) standing(c *candidate) bool {
-	return c.healthy() || c.pending() && s.due.Sub(c.created) < workingSlack
+	return c.healthy() || c.pending() && s.due.Sub(c.Created) < workingSlack
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/dating"
 	"github.com/hitless/hitless/internal/core/route"
 )
 
@@ -47,7 +48,7 @@ func (k *take) reported(cause string) string {
 
 // taken holds for the path that the source had as a standby too. That can supply a group before its best path has answered.
 func (c *candidate) taken() bool {
-	return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.role != detour
+	return c.splicer.take.routed && c.route.Source == c.splicer.take.source && c.Role != dating.Detour
 }
 
 // toTake returns the route to go on with from the next group, if the track is not on the taken source and can be.
@@ -136,7 +137,7 @@ func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
 func (s *Splicer) rejoins(now time.Time, c *candidate) bool {
 	past := s.failback.failures[c.key()]
 	keepsPlace := !s.channel.Entry.Manual || s.take.outage && s.take.byOperator || s.siblingHears(now, c)
-	return c.insisted() && keepsPlace && c.role == planned && !past.queued && c.DoneAt.After(past.at) && s.delay(now, c) <= c.allowing(lateAllowance)
+	return c.insisted() && keepsPlace && c.Planned() && !past.queued && c.DoneAt.After(past.at) && s.delay(now, c) <= c.allowing(lateAllowance)
 }
 
 // noteSupply comes with each delivery, before the position moves on.
