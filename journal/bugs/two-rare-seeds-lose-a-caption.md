@@ -15,7 +15,7 @@
 | 9401905, with declared sources | The same early date ended the wait for a live standby's next value too soon. | That wait counts from the last value's arrival. |
 | 9300702 | A standby on another count sent cues but no picture, so it never showed as misaligned. Each of the lead's next cues then brought `renumbered`. | A standby's cue that is over 30 s ahead of the lead's times is left out. |
 
-**Test.** Each seed has one, in `internal/check/sim/rare_events_test.go`.
+**Test.** Each seed has one, in `internal/check/sim/events_once_test.go`.
 
 **Cost.** The two waits above, and one more report when events wait for a group of media. Behind a slow link, a lost standby's last state is served less readily.
 
