@@ -32,6 +32,9 @@ func (*Conn) Rest(time.Time) {}
 // RTT is the kernel's smoothed round-trip time, or 0.
 func (*Conn) RTT() time.Duration { return 0 }
 
+// SplitsDatagrams is true only on Linux.
+const SplitsDatagrams = false
+
 // UDP is a socket for quic-go.
 type UDP struct {
 	*net.UDPConn

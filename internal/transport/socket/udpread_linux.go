@@ -16,6 +16,9 @@ import (
 // readAtOnce is how many datagrams one system call returns. Under GRO each may be 64 KB.
 const readAtOnce = 8
 
+// SplitsDatagrams says that UDP takes a datagram of over fullPacket bytes, which quic-go would cut short, for packets of that size.
+const SplitsDatagrams, fullPacket = true, 1452
+
 // datagrams is the arguments and results of one recvmmsg.
 type datagrams struct {
 	headers [readAtOnce]struct {
@@ -99,7 +102,7 @@ func (r *udpReader) take(m *ipv4.Message) {
 	header := &r.in.headers[r.next]
 	data, control := r.in.data[r.next][:header.size], r.in.control[r.next][:header.Controllen]
 	if r.offset == 0 {
-		r.step = packetSize(control, len(data))
+		r.step = min(packetSize(control, len(data)), fullPacket)
 	}
 	end := min(r.offset+r.step, len(data))
 	m.N, m.NN, m.Addr = copy(m.Buffers[0], data[r.offset:end]), copy(m.OOB, control), r.addr(&r.in.from[r.next])

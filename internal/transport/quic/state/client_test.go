@@ -43,6 +43,7 @@ type client struct {
 	answered   map[Route]bool // the client has shown that it can read there
 	heard      []heard
 	crowded    bool  // probes are denied
+	splits     bool  // see AllowJumbo
 	apart      int64 // each stream's pattern is shifted by its ID times this
 	// carries says whether a datagram arrives, and may change its mark.
 	carries func(size int, mark *packet.ECN) bool
@@ -204,19 +205,23 @@ func (c *client) wait(d time.Duration) {
 
 func (c *client) listen() {
 	for b := c.conn.Send(c.now, &c.buffer); len(b.Bytes) > 0; b = c.conn.Send(c.now, &c.buffer) {
-		if c.took[b.To] += len(b.Bytes); !c.answered[b.To] && c.took[b.To] > 3*c.gave[b.To] || b.Size > MaxSize {
+		if c.took[b.To] += len(b.Bytes); !c.answered[b.To] && c.took[b.To] > 3*c.gave[b.To] || b.Size > MaxSize && !c.splits {
 			c.Fatalf("%v has sent %d bytes, and got %d, in datagrams of %d", b.To.Remote, c.gave[b.To], c.took[b.To], b.Size)
 		}
 		for datagram := range slices.Chunk(b.Bytes, b.Size) {
 			if mark := b.Mark; c.carries(len(datagram), &mark) {
 				c.marks[mark]++
-				c.read(datagram, b.To)
+				for p := range slices.Chunk(datagram, MaxSize) {
+					if p[0] != 0 {
+						c.read(p, b.To, len(datagram))
+					}
+				}
 			}
 		}
 	}
 }
 
-func (c *client) read(datagram []byte, at Route) {
+func (c *client) read(datagram []byte, at Route, size int) {
 	for rest := datagram; len(rest) > 0; {
 		idSize := 1
 		if rest[1] == 'm' {
@@ -239,7 +244,7 @@ func (c *client) read(datagram []byte, at Route) {
 		c.got[level].add(u.Number, u.Number+1)
 		frames, ok := c.open[level].Open(&u)
 		for frames = slices.Clone(frames); ok && len(frames) > 0; {
-			f := heard{number: u.Number, size: len(datagram), at: at, id: string(h.Destination)}
+			f := heard{number: u.Number, size: size, at: at, id: string(h.Destination)}
 			frames, ok = f.Parse(frames)
 			c.heard = append(c.heard, f)
 			ok = ok && (f.Type != packet.Stream && f.Type != packet.Crypto || slices.Equal(f.Data, pattern(f.Offset+c.apart*f.Stream, int64(len(f.Data)))))

@@ -17,7 +17,7 @@ const (
 	// IDSize is the length of the server's connection IDs. It is under packet.MinFirstID,
 	// so the length alone tells a newcomer's packet from one that has had an answer.
 	IDSize = 7
-	// MaxSize is the largest datagram that is sent or taken. It fits Ethernet, under IPv6.
+	// MaxSize is the largest packet that is sent or taken. It fits Ethernet, under IPv6.
 	MaxSize = 1452
 )
 

@@ -223,6 +223,29 @@ func TestPacketsFitThePathAsItChanges(t *testing.T) {
 	}
 }
 
+func TestJumboDatagramsAreUsedOnlyWhileThePathCarriesThem(t *testing.T) {
+	for _, group := range []int64{10_000, 200_000} {
+		c := connect(t)
+		c.splits = true
+		c.conn.AllowJumbo()
+		for _, sizes := range [][2]int{{9000, JumboSize}, {1472, MaxSize}, {9000, JumboSize}, {4000, MaxSize}, {1252, safeSize}} {
+			c.carries = func(size int, _ *packet.ECN) bool { return size <= sizes[0] }
+			for until := c.now + searchAgain + 20*time.Second; c.now < until; c.wait(2 * time.Second) {
+				began := c.now
+				c.serve(group)
+				if c.drain(); c.now-began > time.Second {
+					t.Errorf("%d bytes took %v on a path of %d", group, c.now-began, sizes[0])
+				}
+			}
+			c.heard = nil
+			if c.serve(group); c.take(packet.Stream)[0].size != sizes[1] {
+				t.Errorf("a path of %d bytes gets datagrams of %d", sizes[0], c.conn.mtu.size)
+			}
+			c.drain()
+		}
+	}
+}
+
 func TestPacketsStayLargeThroughAnOutageAndASearchThatMetOneIsRepeated(t *testing.T) {
 	for _, during := range []string{"the search", "a group"} {
 		c := connect(t)

@@ -9,7 +9,9 @@ import (
 const (
 	// safeSize fits the least MTU of IPv6. A connection starts with it, unless the client's first datagram was smaller.
 	safeSize = 1232
-	// mtuProbe is the kind of a probe's record.
+	// JumboSize is the datagram for a client that splits them: as many full packets as fit a jumbo frame.
+	JumboSize = 6 * MaxSize
+	// mtuProbe is the kind of a probe's record. Its length is the datagram's.
 	mtuProbe = packet.Padding
 	// blackHoleAfter is how many acknowledgements may miss large packets, with none arriving, before the path is taken to have narrowed.
 	// Timeouts don't count: a port that drops everything for a while would then be sent a fifth more packets.
@@ -21,7 +23,7 @@ const (
 )
 
 // probeSizes are tried in turn until one arrives. Most paths take the first, so a search is one packet. The rest fit common tunnels.
-var probeSizes = [...]int{MaxSize, MaxSize, 1392, 1392, 1332, safeSize}
+var probeSizes = [...]int{JumboSize, MaxSize, MaxSize, 1392, 1392, 1332, safeSize}
 
 // mtuSearch finds how large a datagram the path carries (RFC 9000, section 14.3).
 type mtuSearch struct {
@@ -33,10 +35,12 @@ type mtuSearch struct {
 	probedAt time.Duration
 }
 
-func (m *mtuSearch) onAcked(size int) {
-	if size >= m.size {
-		m.misses = 0
-	}
+// AllowJumbo says that the client splits a datagram of over MaxSize into packets of that size. That is no part of QUIC.
+func (c *Conn) AllowJumbo() { c.path.jumbo = true }
+
+// isFull reports whether the arrival of some packets shows that the size in use still passes.
+func (m *mtuSearch) isFull(r *record) bool {
+	return int(r.size) >= m.size || r.size == MaxSize && r.more > 0
 }
 
 func (m *mtuSearch) onProbeAcked(size int) { m.size, m.probing = max(m.size, size), false }
@@ -63,7 +67,15 @@ func (c *Conn) packetSize() int {
 	if c.timeouts > 0 {
 		return packet.MinSize
 	}
-	return c.mtu.size
+	return min(c.mtu.size, MaxSize)
+}
+
+// datagramSize is that for packets of a size.
+func (c *Conn) datagramSize(packets int) int {
+	if packets == MaxSize {
+		return c.mtu.size
+	}
+	return packets
 }
 
 // sendMTUProbe returns a probe if one is due.
@@ -72,19 +84,26 @@ func (c *Conn) sendMTUProbe(now time.Duration, b []byte) []byte {
 	if now > m.probedAt+searchAgain {
 		m.tried = 0
 	}
+	if m.tried == 0 && (!c.path.jumbo || c.peer.MaxSize < MaxSize) {
+		m.tried++
+	}
 	if !m.wanted || m.probing || m.tried == len(probeSizes) || c.timeouts > 0 {
 		return b
 	}
-	size := int(min(int64(probeSizes[m.tried]), c.peer.MaxSize))
+	size := probeSizes[m.tried]
+	if size != JumboSize {
+		size = int(min(int64(size), c.peer.MaxSize))
+	}
 	if size <= m.size || !c.sender.CanSend(c.inFlight) {
 		return b
 	}
 	m.tried++
 	m.wanted, m.probing, m.probedAt = false, true, now
 	var d draft
-	c.begin(&d, now, &c.app, b, size, &c.path)
+	c.begin(&d, now, &c.app, b, min(size, MaxSize), &c.path)
 	d.b = append(d.b, packet.Ping)
-	d.record(record{kind: mtuProbe})
+	d.record(record{kind: mtuProbe, length: uint16(size)})
 	d.pad(d.limit)
-	return b[:c.finish(&d)]
+	clear(b[c.finish(&d):size]) // zeros are no packet
+	return b[:size]
 }

@@ -29,6 +29,7 @@ type path struct {
 	proven    bool         // the client has answered here
 	wide      bool         // and that was to a challenge of the least size that QUIC needs
 	preferred bool         // the client's newest packet came this way, and was no probe
+	jumbo     bool         // see AllowJumbo
 	// Bytes, for the threefold limit.
 	received, sent int
 

@@ -224,7 +224,9 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 		case arrived > 0:
 			if c.onFrameAcked(s, r); r.size > 0 {
 				c.onPacketAcked(now, s, r)
-				largeArrived = largeArrived || int(r.size) >= c.mtu.size
+				if c.mtu.isFull(r) {
+					largeArrived, c.mtu.misses = true, 0
+				}
 			}
 			if r.marked {
 				marked += r.packets()
@@ -251,7 +253,7 @@ func (c *Conn) resolve(now time.Duration, s *space, acked []packet.Span) (marked
 
 func (c *Conn) onPacketAcked(now time.Duration, s *space, r *record) {
 	c.timeouts = 0
-	if c.mtu.onAcked(int(r.size)); s.level != Application {
+	if s.level != Application {
 		return
 	}
 	c.stats.Acked += uint64(r.packets()) * uint64(r.size)
@@ -285,7 +287,7 @@ func (c *Conn) onFrameAcked(s *space, r *record) {
 	case packet.RetireConnectionID:
 		c.ids.retiring = slices.DeleteFunc(c.ids.retiring, func(id retiringID) bool { return id.sequence == r.stream })
 	case mtuProbe:
-		c.mtu.onProbeAcked(int(r.size))
+		c.mtu.onProbeAcked(int(r.length))
 	}
 }
 

@@ -56,7 +56,7 @@ func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 	if batch := c.sendOnPaths(now, b); len(batch.Bytes) > 0 {
 		return batch
 	}
-	if c.sendAt = 0; now < c.heldUntil && c.unsent < int64(c.mtu.size) {
+	if c.sendAt = 0; now < c.heldUntil && c.unsent < int64(c.packetSize()) {
 		c.sendAt = c.heldUntil
 		return Batch{}
 	}
@@ -76,7 +76,7 @@ func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 		return single(c.sendMTUProbe(now, b), c.path.Route)
 	}
 	c.mtu.wanted = c.mtu.wanted || len(b) > size
-	return Batch{b, size, c.path.Route, mark}
+	return Batch{b, c.datagramSize(size), c.path.Route, mark}
 }
 
 // HasFrames reports whether anything but an acknowledgement may be waiting to be sent.
