@@ -170,7 +170,11 @@ func BenchmarkAdmitAmongManyChannels(b *testing.B) {
 		p.Whole = time.Duration(random.IntN(2000)) * ms
 		r.Admit(new(room.Class), p, false, now)
 	}
-	for class := new(room.Class); b.Loop(); {
+	class := new(room.Class)
+	for range 500 { // it is a popular one
+		r.Admit(class, library(period, 0), false, now)
+	}
+	for b.Loop() {
 		seat, _ := r.Admit(class, library(period, 0), false, now)
 		r.Leave(&seat)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/machine/latch"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -52,7 +53,7 @@ type Meter struct {
 	signs       atomic.Int64 // that are not booked yet
 
 	others sync.Mutex // see Locked
-	mu     sync.Mutex
+	mu     latch.Latch
 	room   *room.Room
 	queues queues
 }

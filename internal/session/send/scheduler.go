@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/machine/latch"
 	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
@@ -40,7 +41,8 @@ type scheduler struct {
 	saturated  atomic.Bool  // turns have waited for the cores alone for saturatedAfter
 
 	// Requests and handshakes come in thousands, and take others first, so that a runner waits for one of them at most.
-	others, mu sync.Mutex
+	others sync.Mutex
+	mu     latch.Latch
 	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
 	tcp, quic queue
 	players   queue // of tickets
