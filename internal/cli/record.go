@@ -46,6 +46,7 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 	)
 	readMesh, flags := clientFlags(cmd), cmd.Flags()
 	to := flags.String("to", "", "the `place` for the recordings: a folder, or s3://BUCKET/PREFIX")
+	// See record.Config.Keep for what --keep gains, and why it is off.
 	flags.DurationVar(&cfg.Keep, "keep", 0, "remove what is older than this, such as 2h or 168h (default: keep everything)")
 	flags.StringVar(&door.address, "listen", "", "the `address` for HLS, which is HTTPS with --config (default: none)")
 	flags.StringVar(&door.file, "config", "", "the mesh `file`; --listen admits the viewers that the relay --name would")

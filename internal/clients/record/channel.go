@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,14 @@ const (
 // A channel is a play.Sink, which reads each group and queues it for its writer.
 type channel struct {
 	*Recorder
-	name   string
-	log    *slog.Logger
-	counts counts
-	warned atomic.Int64 // when, in Unix ns
-	runs   runLog
-	tracks map[string]*track
-	queue  chan arrival
+	name    string
+	log     *slog.Logger
+	counts  counts
+	warned  atomic.Int64 // when, in Unix ns
+	runs    runLog
+	damaged sync.Map // the names of files that have had a wrong sum
+	tracks  map[string]*track
+	queue   chan arrival
 }
 
 type track struct {

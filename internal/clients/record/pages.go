@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,11 +36,12 @@ type listed struct {
 	copy string
 }
 
-// listGroups returns them in order, and the copies of one in order of preference. A file that was cut short is none.
+// listGroups returns them in order, and the copies of one in order of preference. A file that was cut short, or found damaged, is none.
 func (c *channel) listGroups(ctx context.Context, number media.Seq, track string) (groups []listed, err error) {
 	items, err := c.Store.List(ctx, pageKey(c.name, number, escape(track)))
 	for _, item := range items {
-		if g, ok := parseGroup(item.Name); ok && g.size == item.Size && g.number/pageSize == number/pageSize {
+		_, damaged := c.damaged.Load(item.Name)
+		if g, ok := parseGroup(item.Name); ok && !damaged && g.size == item.Size && g.number/pageSize == number/pageSize {
 			_, rest, _ := strings.Cut(item.Name, "_")
 			groups = append(groups, listed{g, strings.TrimSuffix(rest, groupSuffix)})
 		}
@@ -78,6 +80,7 @@ func (c *channel) listCues(ctx context.Context, number media.Seq) (cues []cue, e
 func (c *channel) checked(ctx context.Context, key, sum string) ([]byte, error) {
 	data, err := c.Store.Get(ctx, key)
 	if err == nil && sumOf(data) != sum {
+		c.damaged.Store(path.Base(key), nil)
 		c.counts.damaged.Inc()
 		c.warn("a stored file is damaged", "key", key)
 		return nil, fs.ErrNotExist

@@ -34,9 +34,11 @@ const (
 // Config describes a recorder.
 type Config struct {
 	Store    store.Store
-	Channels []string      // see CheckChannel
-	Keep     time.Duration // 0 is for ever
-	Log      *slog.Logger
+	Channels []string // see CheckChannel
+	// Keep bounds the store by removing what is older. It is off (0) by default, since what it removes can't be had again. Set it
+	// for a rewind window, or wherever the store could fill, which stops new groups being saved. See journal/recording.md.
+	Keep time.Duration
+	Log  *slog.Logger
 }
 
 // A Recorder is an hls.Recording.

@@ -214,6 +214,10 @@ func TestATornFileIsAGapAndAChangedOneIsNotServed(t *testing.T) {
 		if shape, status := r.shape(items[:4]), r.ask(items[4].link).Code; shape != "m.mm" || status != http.StatusNotFound {
 			t.Errorf("the list is %s, and the changed file gives %d", shape, status)
 		}
+		time.Sleep(2 * fresh)
+		if shape := r.shape(r.list("video", all)); shape != "m.mm." {
+			t.Errorf("later players get %s", shape)
+		}
 
 		r.stop()
 		m.objects[r.channel.runs.key(0)] = []byte(`{"index":0,"num`)

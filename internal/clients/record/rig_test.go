@@ -167,6 +167,7 @@ type rig struct {
 	channel *channel
 	handler http.Handler
 	stop    func()
+	agent   string // the player's User-Agent
 }
 
 func start(t testing.TB, s store.Store, keep time.Duration) *rig {
@@ -178,12 +179,13 @@ func start(t testing.TB, s store.Store, keep time.Duration) *rig {
 	running.Go(func() { _ = r.run(ctx, func(ctx context.Context, _ *channel) error { <-ctx.Done(); return nil }) })
 	stop := func() { cancel(); running.Wait() }
 	t.Cleanup(stop)
-	return &rig{t, r.channels[news], hls.Recorded(r, auth.Dev("test").AuthorizeRequest, nil, log), stop}
+	return &rig{t, r.channels[news], hls.Recorded(r, auth.Dev("test").AuthorizeRequest, nil, log), stop, ""}
 }
 
 func (r *rig) ask(link string) *httptest.ResponseRecorder {
-	w := httptest.NewRecorder()
-	r.handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/hls/"+news+"/"+link, nil))
+	w, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/hls/"+news+"/"+link, nil)
+	request.Header.Set("User-Agent", r.agent)
+	r.handler.ServeHTTP(w, request)
 	return w
 }
 
@@ -250,9 +252,10 @@ func (r *rig) shape(items []item) (shape string) {
 	r.t.Helper()
 	for i, it := range items {
 		if i > 0 && it.run != items[i-1].run {
-			shape += "|"
+			shape += strings.Repeat("|", it.run-items[i-1].run)
 		}
-		if i > 0 && !it.date.Equal(items[i-1].date.Add(items[i-1].duration)) {
+		skipped := i > 0 && r.agent != "" && it.run > items[i-1].run
+		if i > 0 && !skipped && !it.date.Equal(items[i-1].date.Add(items[i-1].duration)) {
 			r.t.Errorf("%+v does not follow %+v", it, items[i-1])
 		}
 		if it.gap {

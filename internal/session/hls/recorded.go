@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -24,6 +25,8 @@ import (
 // A Recording is the past of some channels. Its methods fail with fs.ErrNotExist for what it lacks.
 type Recording interface {
 	Offer(ctx context.Context, channel string, s Span) (Offer, error)
+	// Holes returns at most MostHoles, in each of which every track of one kind is missing.
+	Holes(ctx context.Context, channel string, s Span, kinds ...[]string) (Holes, error)
 	List(ctx context.Context, channel, track string, s Span) (Listing, error)
 	// Header returns the one that an Entry names.
 	Header(channel, track string, number media.Seq, id string) (catalog.Rendition, error)
@@ -134,7 +137,7 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 		vary(w.Header(), "User-Agent")
 		fallthrough
 	case listSuffix:
-		f, err = h.playlist(ctx, n, query, p.links)
+		f, err = h.playlist(ctx, n, query, p.links, strings.HasPrefix(r.UserAgent(), "Mozilla/"))
 	default:
 		f, err = h.media(ctx, n, query)
 	}
@@ -154,7 +157,7 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (h *recorded) playlist(ctx context.Context, n name, query url.Values, l links) (file, error) {
+func (h *recorded) playlist(ctx context.Context, n name, query url.Values, l links, browser bool) (file, error) {
 	span, kept, err := parseSpan(query)
 	if err != nil {
 		return file{}, refusal{http.StatusBadRequest, err.Error()}
@@ -173,6 +176,7 @@ func (h *recorded) playlist(ctx context.Context, n name, query url.Values, l lin
 		return file{}, err
 	}
 	var video, audio []rendition
+	var pictures, sounds []string
 	for _, t := range offer.Tracks {
 		head, err := newHeader(t.Rendition)
 		if err != nil {
@@ -181,13 +185,21 @@ func (h *recorded) playlist(ctx context.Context, n name, query url.Values, l lin
 		r := rendition{Rendition: t.Rendition, track: t.Track, peak: t.Peak, average: t.Average}
 		if head.mp4.Codec.IsVideo() {
 			r.videoRange = head.videoRange()
-			video = append(video, r)
+			video, pictures = append(video, r), append(pictures, r.track)
 		} else {
 			r.timescale, r.packed, r.common = head.mp4.Timescale, head.mpegAudio() != nil, head.mp4.PlaysInBrowsers()
-			audio = append(audio, r)
+			audio, sounds = append(audio, r), append(sounds, r.track)
 		}
 	}
 	kept.Set("first", strconv.FormatUint(uint64(offer.First), 10))
+	if span.First = offer.First; browser {
+		holes, err := h.from.Holes(ctx, n.channel, span, pictures, sounds)
+		if err != nil {
+			return file{}, err
+		} else if len(holes) > 0 {
+			kept.Set(holesParam, holes.text(span.First))
+		}
+	}
 	l.span = kept.Encode()
 	b := indexPlaylist(video, audio, l)
 	if !l.ffmpeg { // which would take it for an empty playlist's
@@ -222,8 +234,11 @@ func (h *recorded) list(ctx context.Context, n name, span Span, l links) (file, 
 	if err != nil {
 		return file{}, err
 	}
-	entries, target := listing.Entries, time.Second
-	headers, homes := map[string]*header{}, map[string]media.Seq{}
+	entries, sequence := span.holes.skip(listing.Entries)
+	if len(entries) == 0 {
+		return file{}, fs.ErrNotExist
+	}
+	headers, homes, target := map[string]*header{}, map[string]media.Seq{}, time.Second
 	s := segment{header: &header{mp4: new(fmp4.Track)}, origin: time.Unix(0, 0)}
 	for _, e := range entries {
 		if target = max(target, e.Duration.Round(time.Second)); e.Copy == "" || headers[e.Header] != nil {
@@ -245,7 +260,7 @@ func (h *recorded) list(ctx context.Context, n name, span Span, l links) (file, 
 	}
 	last := entries[len(entries)-1]
 	ranges := cues(listing.Cues).between(entries[0].Date.Sub(s.origin), last.Date.Add(last.Duration).Sub(s.origin))
-	b := append(playlistHeadAfter(entries[0].Run, target, entries[0].Number), startTag(span)...)
+	b := append(playlistHeadAfter(entries[0].Run, target, sequence), startTag(span)...)
 	if !listing.Slides { // or else Shaka takes it to slide, and skips its first seconds
 		b = append(b, "#EXT-X-PLAYLIST-TYPE:EVENT\n"...)
 	}

@@ -17,6 +17,7 @@ type Span struct {
 	Window     time.Duration
 	First      media.Seq // the lowest number, which an index gives so that its playlists begin together
 	offered    bool      // it comes from an index
+	holes      Holes     // that its playlists leave out
 }
 
 // leastWindow leaves a player its three segments.
@@ -26,6 +27,9 @@ const leastWindow = 6 * time.Second
 func parseSpan(query url.Values) (s Span, kept url.Values, err error) {
 	first, _ := strconv.ParseUint(query.Get("first"), 10, 63)
 	s.First, s.offered, kept = media.Seq(first), query.Has("first"), url.Values{}
+	if s.holes, err = parseHoles(query.Get(holesParam), s.First); err != nil {
+		return s, nil, err
+	}
 	for key, date := range map[string]*time.Time{"start": &s.Start, "end": &s.End} {
 		if !query.Has(key) {
 			continue
