@@ -27,6 +27,7 @@ func TestRecordRefusesBadInputAndAnOpenDoor(t *testing.T) {
 		"news":                                          "--to: it must be a folder or s3://",
 		"--to ftp://archive news":                       "--to: it must be a folder or s3://",
 		"--to s3://archive news":                        "AWS_ENDPOINT_URL",
+		"--to kept news/*":                              "name each channel",
 		"--to kept --keep 1s news":                      "--keep must be at least",
 		"--to kept " + strings.Repeat("n/", 100):        "at most 255 bytes",
 		"--to kept --listen :0 news":                    "--listen needs --config",

@@ -27,7 +27,10 @@ var ErrNoURL = errors.New("not the URL of a feed")
 func ParseURL(rawURL string, udpOptions ...string) (*url.URL, url.Values, error) {
 	// A stream id may hold #, which is no fragment here, and a passphrase +, which is no space.
 	u, err := url.Parse(strings.NewReplacer("#", "%23", "+", "%2B", ";", "%3B").Replace(rawURL))
-	if err != nil || u.Port() == "" || u.Scheme != "srt" && u.Scheme != "udp" && u.Scheme != "rtp" {
+	if err == nil {
+		_, err = strconv.ParseUint(u.Port(), 10, 16)
+	}
+	if err != nil || u.Scheme != "srt" && u.Scheme != "udp" && u.Scheme != "rtp" {
 		return nil, nil, ErrNoURL
 	}
 	query, err := url.ParseQuery(u.RawQuery)

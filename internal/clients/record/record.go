@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,6 +57,8 @@ func CheckChannel(name string) error {
 	switch {
 	case name == "" || name == formatKey:
 		return fmt.Errorf("a recorded channel can't be named %q", name)
+	case strings.Contains(name, "*"):
+		return fmt.Errorf("%q is a pattern; name each channel", name)
 	case len(escape(name)) > longestName:
 		return fmt.Errorf("a recorded channel's name has at most %d bytes, where any but a letter, a digit, - or _ counts as three", longestName)
 	}

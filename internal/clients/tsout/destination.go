@@ -25,8 +25,8 @@ import (
 type Destination interface {
 	// send takes some whole datagrams. An error ends the programme.
 	send([]byte) error
-	// every is how often to send.
-	every() time.Duration
+	// pace returns how often to send, and the most that is made up for after a hold-up. The rest costs pictures.
+	pace() (every, burst time.Duration)
 	receivers() int
 	Close()
 }
@@ -35,9 +35,7 @@ type Destination interface {
 // Errors never quote a passphrase or a stream id.
 func Open(output, passphrase string, log *slog.Logger) (Destination, error) {
 	if strings.HasSuffix(output, ".ts") && !strings.Contains(output, "://") {
-		// A recorder that restarts must not wipe its recording.
-		f, err := os.OpenFile(output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-		return file{f}, err
+		return openFile(output)
 	}
 	u, query, err := ingest.ParseURL(output, "interface", "ttl")
 	switch {
@@ -54,14 +52,32 @@ func Open(output, passphrase string, log *slog.Logger) (Destination, error) {
 
 type file struct{ f *os.File }
 
+// openFile adds to a file, so that a restart wipes no recording. It first fills up a last packet that a full disk has cut short.
+func openFile(name string) (Destination, error) {
+	f, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err == nil && info.Size()%packetSize > 0 {
+		_, err = f.Write(paddingPacket[info.Size()%packetSize:])
+	}
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return file{f}, nil
+}
+
 func (f file) send(b []byte) error {
 	_, err := f.f.Write(b)
 	return err
 }
 
-func (file) every() time.Duration { return 100 * time.Millisecond }
-func (file) receivers() int       { return 1 }
-func (f file) Close()             { f.f.Close() }
+// pace lets a disk stall, since a file has no decoder to overflow.
+func (file) pace() (every, burst time.Duration) { return 100 * time.Millisecond, 20 * time.Second }
+func (file) receivers() int                     { return 1 }
+func (f file) Close()                           { f.f.Close() }
 
 // udp's socket is not connected, so a receiver that is down costs no datagram after it returns.
 type udp struct {
@@ -123,7 +139,7 @@ func (u udp) send(b []byte) error {
 	return nil
 }
 
-// every is long because waking costs more than sending.
-func (udp) every() time.Duration { return 20 * time.Millisecond }
-func (udp) receivers() int       { return 1 }
-func (u udp) Close()             { u.port.Close() }
+// pace is slow because waking costs more than sending.
+func (udp) pace() (every, burst time.Duration) { return 20 * time.Millisecond, liveBurst }
+func (udp) receivers() int                     { return 1 }
+func (u udp) Close()                           { u.port.Close() }

@@ -240,7 +240,7 @@ func TestBadOutputsAreRefused(t *testing.T) {
 	for output, says := range map[string]string{
 		"out.mp4": "want srt://", "rtp://127.0.0.1:4000": "want srt://", "srt://127.0.0.1/a.ts": "want srt://",
 		"udp://:4000": "the receiver's host", "udp://127.0.0.1:4000?pkt_size=1316": "only the options", "udp://127.0.0.1:4000?ttl=3": "multicast",
-		"srt://:4000": "needs a host", "srt://127.0.0.1:4000?passphrase=short": "10 to 79", filepath.Join(t.TempDir(), "no/such.ts"): "no such file",
+		"srt://127.0.0.1:99999": "want srt://", "srt://:4000": "needs a host", "srt://127.0.0.1:4000?passphrase=short": "10 to 79", filepath.Join(t.TempDir(), "no/such.ts"): "no such file",
 	} {
 		if _, err := Open(output, "", slog.Default()); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("%s: %v", output, err)

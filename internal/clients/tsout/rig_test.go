@@ -2,6 +2,7 @@ package tsout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -101,6 +102,7 @@ type studio struct {
 	ts    []byte
 	start time.Time
 	stall atomic.Int64 // how long the next write takes
+	burst atomic.Int64 // in place of liveBurst
 	pass  func([]byte) // if set, it takes the output
 }
 
@@ -114,9 +116,12 @@ func (s *studio) send(b []byte) error {
 	return nil
 }
 
-func (*studio) every() time.Duration { return 10 * time.Millisecond }
-func (*studio) receivers() int       { return 1 }
-func (*studio) Close()               {}
+func (s *studio) pace() (every, burst time.Duration) {
+	return 10 * time.Millisecond, cmp.Or(time.Duration(s.burst.Load()), liveBurst)
+}
+
+func (*studio) receivers() int { return 1 }
+func (*studio) Close()         {}
 
 func newStudio(t *testing.T, cfg Config) *studio {
 	s := &studio{t: t, start: time.Now()}

@@ -2,6 +2,8 @@ package tsout
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"net/url"
 	"slices"
@@ -16,7 +18,7 @@ import (
 // maxReceivers bounds a listener's. Each costs the programme's whole rate.
 const maxReceivers = 16
 
-// srtOutput sends to each receiver from when it connects. A write never blocks, and one that fails ends that receiver alone.
+// srtOutput sends to each receiver from when it connects. A write never waits for the network, and one that fails ends that receiver alone.
 type srtOutput struct {
 	end  *ingest.SRTEnd
 	log  *slog.Logger
@@ -82,7 +84,7 @@ func (o *srtOutput) send(b []byte) error {
 	defer o.mu.Unlock()
 	o.conns = slices.DeleteFunc(o.conns, func(conn srt.Conn) bool {
 		for datagram := range slices.Chunk(b, datagramSize) {
-			if _, err := conn.Write(datagram); err != nil {
+			if write(conn, datagram) != nil {
 				o.log.Warn("a receiver has gone", "remote", conn.RemoteAddr().String(), "why", conn.CloseReason())
 				go conn.Close()
 				select {
@@ -97,8 +99,18 @@ func (o *srtOutput) send(b []byte) error {
 	return nil
 }
 
-// every is the library's own tick.
-func (*srtOutput) every() time.Duration { return 10 * time.Millisecond }
+// write waits for the library's queue of 1,024 datagrams, which gives the same error when it is full as when it is closed.
+func write(conn srt.Conn, datagram []byte) error {
+	for {
+		if _, err := conn.Write(datagram); !errors.Is(err, io.EOF) || conn.CloseReason() != nil {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// pace is the library's own tick.
+func (*srtOutput) pace() (every, burst time.Duration) { return 10 * time.Millisecond, liveBurst }
 
 func (o *srtOutput) receivers() int {
 	o.mu.Lock()

@@ -31,9 +31,9 @@ const (
 	never  = -1 << 62
 
 	datagramSize = 7 * packetSize
-	// longestBurst is the most that is made up for after this process has been held up.
-	longestBurst = 500 * time.Millisecond
-	warnEvery    = 10 * time.Second
+	// liveBurst is the most that a decoder is sent at once.
+	liveBurst = 500 * time.Millisecond
+	warnEvery = 10 * time.Second
 )
 
 func ticks(d time.Duration) int64 { return d.Microseconds() * ms / 1000 }
@@ -90,7 +90,8 @@ func (p *Programme) Run(ctx context.Context, watch func(context.Context) error) 
 }
 
 func (p *Programme) pace(ctx context.Context, ended <-chan struct{}) error {
-	tick := time.NewTicker(p.to.every())
+	every, _ := p.to.pace()
+	tick := time.NewTicker(every)
 	defer tick.Stop()
 	var packets []byte
 	for over := false; ended != nil || !over; {
@@ -131,7 +132,8 @@ func (p *Programme) owed(b []byte) (_ []byte, over bool) {
 // catchUp returns the multiplex's time at this moment.
 func (p *Programme) catchUp() int64 {
 	now := time.Now()
-	p.due = min(p.due+now.Sub(p.paced).Seconds()*second*(1+p.times.haste), longestBurst.Seconds()*second)
+	_, burst := p.to.pace()
+	p.due = min(p.due+now.Sub(p.paced).Seconds()*second*(1+p.times.haste), burst.Seconds()*second)
 	p.paced = now
 	return p.mux.now + int64(p.due)
 }

@@ -1,0 +1,61 @@
+package tsout
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	srt "github.com/datarhei/gosrt"
+
+	"github.com/hitless/hitless/internal/check/localmesh"
+	"github.com/hitless/hitless/internal/check/meshtest"
+)
+
+func TestAFileThatWasCutShortIsAddedToInWholePackets(t *testing.T) {
+	name := filepath.Join(t.TempDir(), "news.ts")
+	must(t, os.WriteFile(name, bytes.Repeat(paddingPacket, 2)[:packetSize+50], 0o600))
+	for range 2 {
+		to, err := Open(name, "", slog.Default())
+		must(t, err)
+		must(t, to.send(paddingPacket))
+		to.Close()
+	}
+	got, err := os.ReadFile(name)
+	must(t, err)
+	want(t, "the file", got, bytes.Repeat(paddingPacket, 4))
+}
+
+func TestAFileLosesNothingWhileItsDiskStalls(t *testing.T) {
+	c := encode(t, "16", plain)
+	s := broadcast(t, Config{}, func(s *studio) {
+		_, burst := file{}.pace()
+		s.burst.Store(int64(burst))
+		s.list(c)
+		s.play(c, epoch, 0, 4)
+		s.stall.Store(int64(10 * time.Second))
+		s.play(c, epoch, 4, 16)
+	})
+	a := analyse(t, s.ts)
+	want(t, "pictures", len(a.frames[picturePID]), 16*25)
+	want(t, "pauses", a.pauses(firstSoundPID, 0.05), nil)
+}
+
+func TestAnSRTReceiverOutlastsTheLongestBurst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as machine.Frugal sets it
+	address, claim, err := localmesh.ReserveAddr()
+	must(t, err)
+	defer claim.Close()
+	to, err := Open("srt://"+address+"?mode=listener", "", slog.Default())
+	must(t, err)
+	defer to.Close()
+	receiver, err := srt.DialWithContext(meshtest.Context(t), "srt", address, srt.DefaultConfig())
+	must(t, err)
+	defer receiver.Close()
+	meshtest.Eventually(t, func() error { return map[bool]error{true: os.ErrNotExist}[to.receivers() == 0] })
+	must(t, to.send(make([]byte, 3000*datagramSize))) // half a second of 63 Mbit/s
+	want(t, "receivers", to.receivers(), 1)
+}
