@@ -31,6 +31,7 @@ type channel struct {
 	log     *slog.Logger
 	counts  counts
 	warned  atomic.Int64 // when, in Unix ns
+	clock   clock
 	runs    runLog
 	damaged sync.Map // the names of files that have had a wrong sum
 	tracks  map[string]*track
@@ -55,7 +56,7 @@ type arrival struct {
 	group
 	track  string
 	seq    media.Seq
-	born   time.Time // by this recorder's clock
+	born   time.Time // by the machine's clock
 	stated fmp4.Run
 	head   *header // nil for a cue
 	data   []byte
@@ -104,7 +105,7 @@ func (c *channel) read(name string, g *client.Group) (a arrival, err error) {
 	if len(g.Frames) == 0 {
 		return a, errors.New("it is empty")
 	}
-	a = arrival{track: name, seq: media.Seq(g.Seq), born: time.Now().Add(-g.Age).Round(0)}
+	a = arrival{track: name, seq: media.Seq(g.Seq), born: c.clock.machine().Add(-g.Age)}
 	if name == catalog.CueTrack {
 		a.start, a.data = media.TimeOf(g.Frames[0].Timestamp, cmp.Or(g.Timescale, catalog.VideoTimescale)), bytes.Clone(g.Frames[0].Payload)
 		return a, nil

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/hls"
@@ -17,7 +16,7 @@ func (r *Recorder) Holes(ctx context.Context, channel string, span hls.Span, kin
 		return nil, err
 	}
 	// A later hole is not listed yet, and may be no more than a slow write.
-	if v.to = min(v.to, v.known.numberAt(time.Now().Add(-gapWait))); v.to <= v.from {
+	if v.to = min(v.to, v.known.numberAt(v.clock.now().Add(-gapWait))); v.to <= v.from {
 		return nil, nil
 	}
 	unplayable := make([]bool, v.to-v.from+1)

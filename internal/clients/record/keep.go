@@ -17,7 +17,7 @@ const grace = 30 * time.Second
 // keep removes what is older than Keep, until ctx is done.
 func (c *channel) keep(ctx context.Context) {
 	const every, limit = 20 * time.Second, 5 * time.Minute
-	for pause := rand.N(time.Second); sleep(ctx, pause); pause = every/2 + rand.N(every/2) {
+	for sleep(ctx, every/2+rand.N(every/2)) { // the first groups check the clock first
 		attempt, cancel := context.WithTimeout(ctx, limit)
 		if err := c.sweep(attempt); err != nil && ctx.Err() == nil {
 			c.counts.errors.Inc()
@@ -32,7 +32,7 @@ func (c *channel) sweep(ctx context.Context) error {
 	if err != nil || len(known) == 0 {
 		return err
 	}
-	oldest := known.numberAt(time.Now().Add(-c.Keep - grace))
+	oldest := known.numberAt(c.clock.machine().Add(-c.Keep - grace - max(c.clock.ahead(), 0)))
 	items, err := c.Store.List(ctx, escape(c.name))
 	if err != nil {
 		return err

@@ -96,7 +96,7 @@ func readPages[T any](c *channel, known runs, from, to media.Seq, kind string, r
 	reads.SetLimit(atOnce)
 	for i := range pages {
 		first, lifetime := (from/pageSize+media.Seq(i))*pageSize, fresh
-		if time.Since(known.dateOf(first+pageSize)) > retryFor {
+		if c.clock.now().Sub(known.dateOf(first+pageSize)) > retryFor {
 			lifetime = settledLifetime
 		}
 		reads.Go(func() (err error) {

@@ -44,7 +44,7 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (v view
 	} else if len(v.known) == 0 {
 		return v, fs.ErrNotExist
 	}
-	now := time.Now()
+	now := v.clock.now()
 	v.span, v.start = span, span.Start
 	if span.Window > 0 {
 		v.start = now.Add(-span.Window - gapWait - v.known[len(v.known)-1].Period) // trim cuts it to its length
@@ -87,7 +87,7 @@ func (v view) entry(g *listed) hls.Entry {
 
 // entries returns a track's groups and gaps within the span, as far as they are settled, and reports whether that is to its end.
 func (v view) entries(groups []*listed) (entries []hls.Entry, ended bool) {
-	now, reached := time.Now(), v.known.dateOf(v.from)
+	now, reached := v.clock.now(), v.known.dateOf(v.from)
 	for number := v.from; number <= v.to; number++ {
 		r, wait := v.known[v.known.of(number)], gapWait
 		e := hls.Entry{Number: number, Run: r.Index, Date: reached, Duration: r.Period}
@@ -150,7 +150,7 @@ func (r *Recorder) Offer(ctx context.Context, channel string, span hls.Span) (of
 			groups = slices.DeleteFunc(groups, func(g *listed) bool {
 				e := v.entry(g)
 				end := e.Date.Add(e.Duration)
-				return !end.After(v.start) || time.Since(end) < groupWait || !span.End.IsZero() && !e.Date.Before(span.End)
+				return !end.After(v.start) || v.clock.now().Sub(end) < groupWait || !span.End.IsZero() && !e.Date.Before(span.End)
 			})
 			if len(groups) == 0 {
 				continue

@@ -76,6 +76,7 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	for _, name := range cfg.Channels {
 		r.channels[name] = &channel{
 			Recorder: r, name: name, log: cfg.Log.With("channel", name), counts: r.metrics.of(name),
+			clock:  clock{machine: func() time.Time { return time.Now().Round(0) }},
 			runs:   runLog{store: cfg.Store, folder: path.Join(escape(name), runsFolder)},
 			tracks: map[string]*track{}, queue: make(chan arrival, queueLength),
 		}

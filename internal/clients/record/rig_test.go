@@ -104,6 +104,7 @@ type source struct {
 	cues      fmp4.Cues
 	subtitles []fmp4.Subtitle
 	padding   int
+	ahead     time.Duration // its clock
 }
 
 // newSource begins now, at some timestamp.
@@ -136,7 +137,7 @@ func (s *source) group(t testing.TB, name string) *client.Group {
 	must(t, err)
 	init, err := fmp4.Init(track)
 	must(t, err)
-	frame = fmp4.WithInit(fmp4.WithRun(frame, fmp4.Run{ID: 1, Origin: s.origin, Period: s.period, Cues: s.cues}), init)
+	frame = fmp4.WithInit(fmp4.WithRun(frame, fmp4.Run{ID: 1, Origin: s.origin.Add(s.ahead), Period: s.period, Cues: s.cues}), init)
 	for _, subtitle := range s.subtitles {
 		frame = fmp4.WithSubtitle(frame, subtitle)
 	}
@@ -170,10 +171,14 @@ type rig struct {
 	agent   string // the player's User-Agent
 }
 
-func start(t testing.TB, s store.Store, keep time.Duration) *rig {
+func start(t testing.TB, s store.Store, keep time.Duration) *rig { return startAhead(t, s, keep, 0) }
+
+// startAhead gives the recorder a wrong clock.
+func startAhead(t testing.TB, s store.Store, keep, ahead time.Duration) *rig {
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
 	r, err := Open(t.Context(), Config{Store: s, Channels: []string{news}, Keep: keep, Log: log})
 	must(t, err)
+	r.channels[news].clock.machine = func() time.Time { return time.Now().Add(ahead).Round(0) }
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = r.run(ctx, func(ctx context.Context, _ *channel) error { <-ctx.Done(); return nil }) })

@@ -87,7 +87,7 @@ func (c *channel) retry(ctx context.Context, born time.Time, try func(context.Co
 		}
 		c.counts.errors.Inc()
 		c.warn("cannot write to the store", "error", err)
-		if time.Since(born) > retryFor || !sleep(ctx, pause/2+rand.N(pause/2)) {
+		if c.clock.machine().Sub(born) > retryFor || !sleep(ctx, pause/2+rand.N(pause/2)) {
 			return err
 		}
 	}
@@ -98,6 +98,9 @@ func (w *writer) prepare(ctx context.Context, a *arrival) error {
 	r, err := w.place(ctx, a)
 	if err != nil {
 		return err
+	}
+	if ahead := a.born.Sub(r.Origin.Add(a.start)); w.clock.set(ahead) {
+		w.warn("this machine's clock differs from the recording's and the publisher's; using theirs", "ahead", ahead.Round(time.Second))
 	}
 	if err := w.saveOnce(ctx, pageKey(w.name, a.number, escape(a.track), a.header+headerSuffix), a.head.text); err != nil {
 		return err
@@ -139,17 +142,18 @@ func (w *writer) place(ctx context.Context, a *arrival) (run, error) {
 			return run{}, err
 		}
 		last, seen := w.last[a.track]
-		next := run{Number: a.seq, Seq: a.seq, Start: a.start, Period: a.stated.Period, Origin: a.origin()}
+		born := a.born.Add(-w.clock.ahead())
+		next := run{Number: a.seq, Seq: a.seq, Start: a.start, Period: a.stated.Period, Origin: a.origin(born)}
 		follows, between := false, false // it has the latest run's count; it has a run's count, but is outside that run
 		for i := len(known) - 1; i >= 0; i-- {
 			r, latest := known[i], i == len(known)-1
 			a.number = r.Number + a.seq - r.Seq
 			switch sameRun := seen && last.run == r.Index; {
-			case !a.fits(r), sameRun && last.recounted(a), seen && last.run > r.Index:
+			case !a.fits(r, born), sameRun && last.recounted(a), seen && last.run > r.Index:
 			case a.seq < r.Seq:
 				between = true
 			case !latest && a.number >= known[i+1].Number:
-				between = between || a.born.Before(known[i+1].dateOf(known[i+1].Number).Add(r.Period/2))
+				between = between || born.Before(known[i+1].dateOf(known[i+1].Number).Add(r.Period/2))
 			case latest && sameRun && last.format != a.head.format:
 				follows, next.Number, next.Origin = true, a.number, r.Origin
 			default:
@@ -173,15 +177,17 @@ func (w *writer) place(ctx context.Context, a *arrival) (run, error) {
 	}
 }
 
-func (a *arrival) fits(r run) bool {
-	return a.stated.Period == r.Period && r.holds(r.Number+a.seq-r.Seq, a.start) && r.Origin.Add(a.start).Sub(a.born).Abs() <= maxSlip
+// fits takes the publisher's word for the group's date, or else the recorder's, which is born.
+func (a *arrival) fits(r run, born time.Time) bool {
+	dated := r.Origin.Sub(a.stated.Origin).Abs() <= maxSlip/2 || r.Origin.Add(a.start).Sub(born).Abs() <= maxSlip
+	return dated && a.stated.Period == r.Period && r.holds(r.Number+a.seq-r.Seq, a.start)
 }
 
 // origin returns the date of the group's timestamp 0, as relays give it unless the publisher's clock is wrong.
-func (a *arrival) origin() time.Time {
-	measured := a.born.Add(-a.start)
+func (a *arrival) origin(born time.Time) time.Time {
+	measured := born.Add(-a.start)
 	for _, origin := range []time.Time{time.Unix(0, 0), a.stated.Origin} {
-		if origin.Sub(measured).Abs() <= maxSlip/2 {
+		if min(origin.Sub(measured).Abs(), origin.Add(a.start).Sub(a.born).Abs()) <= maxSlip/2 {
 			return origin.UTC()
 		}
 	}

@@ -1,0 +1,38 @@
+package record
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAWrongClockHarmsNoRecording(t *testing.T) {
+	for _, ahead := range []time.Duration{30 * s, -30 * s, time.Hour, -time.Hour} {
+		for _, alone := range []bool{true, false} {
+			story(t, 5*time.Minute, func(t *testing.T, m *memory, good *rig, src *source, began time.Time) {
+				src.play(t, 10*s, good)
+				wrong := startAhead(t, m, 5*time.Minute, ahead)
+				rigs := []*rig{wrong, good}
+				if alone {
+					rigs = rigs[:1]
+				}
+				src.play(t, 40*s, rigs...)
+				newSource(t, 0).play(t, 10*s, rigs...)
+				all, want := settled(began), strings.Repeat("m", 25)+"|mmmmm"
+				good.expect(all, want)
+				wrong.expect(all, want)
+			})
+		}
+	}
+}
+
+func TestAPublishersWrongClockIsNotBelieved(t *testing.T) {
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.ahead = time.Hour
+		src.play(t, 6*s, r)
+		src = newSource(t, 0)
+		src.ahead = time.Hour
+		src.play(t, 6*s, r)
+		r.expect(settled(began), "mmm|mmm")
+	})
+}
