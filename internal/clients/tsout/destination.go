@@ -25,10 +25,16 @@ import (
 type Destination interface {
 	// send takes some whole datagrams. An error ends the programme.
 	send([]byte) error
-	// pace returns how often to send, and the most that is made up for after a hold-up. The rest costs pictures.
-	pace() (every, burst time.Duration)
+	pace() pace
 	receivers() int
 	Close()
+}
+
+// A pace is how a destination takes the programme.
+type pace struct {
+	every time.Duration // how often to send
+	burst time.Duration // the most that is made up for after a hold-up; the rest costs pictures
+	held  time.Duration // how long a receiver holds a datagram, which it drops if the connection closes first
 }
 
 // Open opens a destination, whose forms are in docs/mpegts-out.md. passphrase is for an SRT URL that has none.
@@ -75,9 +81,9 @@ func (f file) send(b []byte) error {
 }
 
 // pace lets a disk stall, since a file has no decoder to overflow.
-func (file) pace() (every, burst time.Duration) { return 100 * time.Millisecond, 20 * time.Second }
-func (file) receivers() int                     { return 1 }
-func (f file) Close()                           { f.f.Close() }
+func (file) pace() pace     { return pace{every: 100 * time.Millisecond, burst: 20 * time.Second} }
+func (file) receivers() int { return 1 }
+func (f file) Close()       { f.f.Close() }
 
 // udp's socket is not connected, so a receiver that is down costs no datagram after it returns.
 type udp struct {
@@ -140,6 +146,6 @@ func (u udp) send(b []byte) error {
 }
 
 // pace is slow because waking costs more than sending.
-func (udp) pace() (every, burst time.Duration) { return 20 * time.Millisecond, liveBurst }
-func (udp) receivers() int                     { return 1 }
-func (u udp) Close()                           { u.port.Close() }
+func (udp) pace() pace     { return pace{every: 20 * time.Millisecond, burst: liveBurst} }
+func (udp) receivers() int { return 1 }
+func (u udp) Close()       { u.port.Close() }

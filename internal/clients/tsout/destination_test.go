@@ -32,8 +32,7 @@ func TestAFileThatWasCutShortIsAddedToInWholePackets(t *testing.T) {
 func TestAFileLosesNothingWhileItsDiskStalls(t *testing.T) {
 	c := encode(t, "16", plain)
 	s := broadcast(t, Config{}, func(s *studio) {
-		_, burst := file{}.pace()
-		s.burst.Store(int64(burst))
+		s.like.Store(new(file{}.pace()))
 		s.list(c)
 		s.play(c, epoch, 0, 4)
 		s.stall.Store(int64(10 * time.Second))
@@ -44,18 +43,40 @@ func TestAFileLosesNothingWhileItsDiskStalls(t *testing.T) {
 	want(t, "pauses", a.pauses(firstSoundPID, 0.05), nil)
 }
 
-func TestAnSRTReceiverOutlastsTheLongestBurst(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as machine.Frugal sets it
+// connectSRT returns a listener that has a receiver with some latency.
+func connectSRT(t *testing.T, latency time.Duration) Destination {
 	address, claim, err := localmesh.ReserveAddr()
 	must(t, err)
-	defer claim.Close()
+	t.Cleanup(func() { claim.Close() })
 	to, err := Open("srt://"+address+"?mode=listener", "", slog.Default())
 	must(t, err)
-	defer to.Close()
-	receiver, err := srt.DialWithContext(meshtest.Context(t), "srt", address, srt.DefaultConfig())
+	t.Cleanup(to.Close)
+	cfg := srt.DefaultConfig()
+	cfg.Latency = latency
+	receiver, err := srt.DialWithContext(meshtest.Context(t), "srt", address, cfg)
 	must(t, err)
-	defer receiver.Close()
+	t.Cleanup(func() { receiver.Close() })
 	meshtest.Eventually(t, func() error { return map[bool]error{true: os.ErrNotExist}[to.receivers() == 0] })
+	return to
+}
+
+func TestTheProgrammesEndWaitsForAnSRTReceiversLatency(t *testing.T) {
+	c, slow := encode(t, "3", plain), connectSRT(t, 4*time.Second).pace()
+	var took time.Duration
+	broadcast(t, Config{}, func(s *studio) {
+		s.like.Store(&slow)
+		s.pass = func([]byte) { took = time.Since(s.start) }
+		s.list(c)
+		s.play(c, epoch, 0, 3)
+	})
+	if lastShown := 3*time.Second + 4700*time.Millisecond; took < lastShown+4*time.Second {
+		t.Errorf("the last datagram left after %v", took)
+	}
+}
+
+func TestAnSRTReceiverOutlastsTheLongestBurst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // as machine.Frugal sets it
+	to := connectSRT(t, 120*time.Millisecond)
 	must(t, to.send(make([]byte, 3000*datagramSize))) // half a second of 63 Mbit/s
 	want(t, "receivers", to.receivers(), 1)
 }

@@ -101,9 +101,9 @@ type studio struct {
 	t     *testing.T
 	ts    []byte
 	start time.Time
-	stall atomic.Int64 // how long the next write takes
-	burst atomic.Int64 // in place of liveBurst
-	pass  func([]byte) // if set, it takes the output
+	stall atomic.Int64         // how long the next write takes
+	like  atomic.Pointer[pace] // a real destination's
+	pass  func([]byte)         // if set, it takes the output
 }
 
 func (s *studio) send(b []byte) error {
@@ -116,8 +116,8 @@ func (s *studio) send(b []byte) error {
 	return nil
 }
 
-func (s *studio) pace() (every, burst time.Duration) {
-	return 10 * time.Millisecond, cmp.Or(time.Duration(s.burst.Load()), liveBurst)
+func (s *studio) pace() pace {
+	return *cmp.Or(s.like.Load(), &pace{every: 10 * time.Millisecond, burst: liveBurst})
 }
 
 func (*studio) receivers() int { return 1 }

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	srt "github.com/datarhei/gosrt"
@@ -24,6 +25,8 @@ type srtOutput struct {
 	log  *slog.Logger
 	stop context.CancelFunc
 	lost chan struct{} // tells a caller to call again
+
+	latency atomic.Uint64 // the longest that a receiver has had, in ms
 
 	mu    sync.Mutex
 	conns []srt.Conn
@@ -76,6 +79,9 @@ func (o *srtOutput) listen() {
 func (o *srtOutput) add(conn srt.Conn) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	var stats srt.Statistics
+	conn.Stats(&stats)
+	o.latency.Store(max(o.latency.Load(), stats.Instantaneous.MsSendTsbPdDelay))
 	o.conns = append(o.conns, conn)
 }
 
@@ -109,8 +115,10 @@ func write(conn srt.Conn, datagram []byte) error {
 	}
 }
 
-// pace is the library's own tick.
-func (*srtOutput) pace() (every, burst time.Duration) { return 10 * time.Millisecond, liveBurst }
+// pace has the library's own tick.
+func (o *srtOutput) pace() pace {
+	return pace{every: 10 * time.Millisecond, burst: liveBurst, held: time.Duration(o.latency.Load()) * time.Millisecond}
+}
 
 func (o *srtOutput) receivers() int {
 	o.mu.Lock()

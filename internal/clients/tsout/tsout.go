@@ -90,8 +90,7 @@ func (p *Programme) Run(ctx context.Context, watch func(context.Context) error) 
 }
 
 func (p *Programme) pace(ctx context.Context, ended <-chan struct{}) error {
-	every, _ := p.to.pace()
-	tick := time.NewTicker(every)
+	tick := time.NewTicker(p.to.pace().every)
 	defer tick.Stop()
 	var packets []byte
 	for over := false; ended != nil || !over; {
@@ -112,7 +111,7 @@ func (p *Programme) pace(ctx context.Context, ended <-chan struct{}) error {
 	return nil
 }
 
-// owed appends the datagrams that are due, and reports whether the last picture's time has passed.
+// owed appends the datagrams that are due, and reports whether the last picture's time has passed at the receivers.
 func (p *Programme) owed(b []byte) (_ []byte, over bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -126,14 +125,13 @@ func (p *Programme) owed(b []byte) (_ []byte, over bool) {
 		}
 		p.due -= float64(p.mux.now - before)
 	}
-	return b, p.mux.now > p.times.end+pictureLead
+	return b, p.mux.now > p.times.end+pictureLead+ticks(p.to.pace().held)
 }
 
 // catchUp returns the multiplex's time at this moment.
 func (p *Programme) catchUp() int64 {
 	now := time.Now()
-	_, burst := p.to.pace()
-	p.due = min(p.due+now.Sub(p.paced).Seconds()*second*(1+p.times.haste), burst.Seconds()*second)
+	p.due = min(p.due+now.Sub(p.paced).Seconds()*second*(1+p.times.haste), p.to.pace().burst.Seconds()*second)
 	p.paced = now
 	return p.mux.now + int64(p.due)
 }
