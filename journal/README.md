@@ -1006,6 +1006,9 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [`hitless status` shows no risk for a standby that has sent nothing](bugs/status-shows-no-risk-for-a-standby-with-no-input.md)
 - [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
 - [Two sounds with one label change places when their sender reconnects](bugs/sounds-with-one-label-swap-at-a-reconnect.md)
+- [MPEG-TS out takes every destination for a decoder that keeps up](bugs/mpegts-out-loses-what-it-was-given.md)
+- [One recorder's wrong clock spoils a shared recording](bugs/recorder-wrong-clock.md)
+- [hls.js stops at a gap in a recording](bugs/hls-js-stops-at-a-gap-in-a-recording.md)
 - [`hitless watch` records one language, and says nothing](bugs/watch-records-one-language.md)
 - [`hitless watch --track` writes text into its pipe if a named track is missing at the start](bugs/watch-writes-text-for-a-missing-track.md)
 - [`hitless watch` leaves sound out in silence, or waits for ever for cues](bugs/watch-leaves-sound-out-in-silence.md)

@@ -220,6 +220,8 @@ Speeds are in multiples of the channel's bitrate.
 | A relay that starts serving a channel [lacks recent groups](bugs/starting-relay-lacks-the-other-sources-past.md) that only the other source has. | | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
 | For 12 s after a track's first moq-lite viewer came or its ingress restarted, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). A player that moves there gets 404 for them: hls.js skips, and Shaka can stop. After a crash, Shaka can skip a group at a neighbour that lacked the channel (P2). | Leave 15 s between restarts. | `TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted`, `TestNoShakaSkipsAtANeighbourThatLackedItsChannel` |
 | If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
+| A recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that starts just at a new count dates it wrongly, and hides as much of the recording as it is ahead. | Run NTP. | `TestAWrongClockThatStartsAtANewCountHidesNothing` |
+| After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |
 | Playlists bend four rules: an update can be 4 s late, a new size or codec has no discontinuity, a segment can exceed the target duration if it has no declared period or a keyframe came late, and the first playlist can have under six segments. On the later steering pathways, which native players are not given, they also stand still in an outage. Apple's players are untested. | | `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity`, `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` |
 
 ## Sources with no clock

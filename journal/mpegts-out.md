@@ -33,6 +33,11 @@ A channel of 6 Mbit/s ran for 85 s through a source's crash, a relay's crash, 17
 
 Another run went through `renumbered` with no hole between pictures, and then to `ended`.
 
+`bench/tsout/first-priority.sh` holds what tstools, ffmpeg and GStreamer read to the limits of the first priority. It fails on a capture with packets cut out.
+A file, UDP and SRT each passed it over 143 s, through a source's crash and return, a paused ingress, an edge's crash, pause and drain, and 17 s with no encoder.
+There was no sync or continuity error. The PAT and the PMT came every 0.1 s, and each PID at least every 0.5 s. All 2,900 pictures decoded, which is all but the outage.
+Trying real destinations found [four bugs](bugs/mpegts-out-loses-what-it-was-given.md).
+
 ## Cost
 
 The aim was 3% of a core for 6 Mbit/s. These ran side by side for 20 s, on 32 cores with a load average near 60.
@@ -46,3 +51,22 @@ The aim was 3% of a core for 6 Mbit/s. These ran side by side for 20 s, on 32 co
 | SRT with a passphrase, every **10 ms** or 20 ms | **9.8%**, 8.8% |
 
 The guess that the muxer would be the cost was wrong: it is a tenth. The rest is waking and sending. SRT misses the aim: gosrt has its own tick of 10 ms, and makes a call for each datagram. UDP pays for its saving with 20 ms of jitter.
+
+### The floor
+
+Those shares swing with the machine. These ran side by side four times for 25 s, with a programme of 8 Mbit/s. The lower rows are small programs that only send that rate.
+
+| Process | Share of a core |
+|---|---|
+| MP4 to `/dev/null` | 0.9-1.1% |
+| File | 1.2% |
+| UDP | 1.6-1.8% |
+| SRT with a passphrase | 4.1-4.3% |
+| Only a tick of 10 ms | 0.5% |
+| That, and a call for each datagram | 1.0-1.1% |
+| Only gosrt | 2.6-2.9% |
+| Only libsrt, as `srt-live-transmit` from UDP | 2.2-2.5% |
+
+Receiving the channel and gosrt alone make 3.4 to 4.0%, so SRT can't meet the aim on this library. In a profile, gosrt's sending was a third of the time, and parsing and muxing a fifth.
+The rest was flat: waking, acknowledgements and allocation. gosrt takes no socket from its caller, so its datagrams can't be batched from outside.
+Starting our tick with the library's saved 0.05 to 0.3 points in three runs. It was left out, since each datagram may then wait a whole tick.

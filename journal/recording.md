@@ -27,7 +27,7 @@ A sliding window needs media sequence and discontinuity numbers that are the sam
   recorder decides and the other adopts it. Only this needs agreement, and it is rare.
 
 A group belongs to a run if its period is the same, its timestamp is within three periods of its number's, and its date within 10 s of the
-recorder's clock. That alone took a count that moved one group ahead for an outage, and gave wrong dates from then on. So a track
+recorder's clock or [5 s of its publisher's](bugs/recorder-wrong-clock.md). That alone took a count that moved one group ahead for an outage, and gave wrong dates from then on. So a track
 whose numbers skip while its stated origin moves also begins a run.
 
 A recorder that restarts just as the count moves by under 10 s can't see that. It then lists a short false gap, or has two groups for one number and lists one.
@@ -41,7 +41,7 @@ directions, and passed a change of picture size and sample rate. The ended span 
 
 - Shaka takes `TIME-OFFSET=0` for no offset, and began at the live edge. It is now 0.001. It then skipped the first 5 s, until the playlist said `EVENT`.
 - A last gap of 2.5 s raised the target duration in mid-stream. Gaps now stop short of that.
-- hls.js waits 1 s at each gap. After it had loaded to the end and was sought back into a buffered part, it loaded nothing more and stopped at the gap, in 2 runs of 2. With one seek it passed. That is left as a limit.
+- hls.js stopped at a gap after a seek back, so [a browser is not shown past gaps](bugs/hls-js-stops-at-a-gap-in-a-recording.md).
 - A copy's name is in the query, since hls.js stops if a number's path changes when a gap is filled.
 
 ## Figures
@@ -57,9 +57,16 @@ These are from a machine with three times as much work as cores, and a warm page
 | 24 hours | 647 ms | |
 
 A request's memory grows with its playlist, and is freed with it. What stays is a cache of at most 2,048 listings.
+A real process on ext4 that had just been mounted gave these in three runs, to a browser, with groups of 3 Mbit/s. It began with 25 MB.
+
+| Window | First start | Later starts | Resident after 10, 20 and 30 starts |
+|---|---|---|---|
+| 1 minute | 23-76 ms | 7-15 ms | 27-29 MB |
+| 2 hours | 177-289 ms | 45-50 ms | 33-35 MB |
+| 24 hours | 1.3-1.7 s | 0.3 s | 72-80 MB |
 
 `bench/record/run.sh` records 100 channels to a folder with `GOMAXPROCS=1`, over WebSocket without TLS. Ten have 12 Mbit/s and the rest 2.
-In three runs of 316 to 320 Mbit/s it took 0.18 to 0.19 of a core and 232 to 281 MB, and every video playlist was whole.
+In three runs of 316 to 320 Mbit/s it took 0.18 to 0.19 of a core and 232 to 281 MB, and every video playlist was whole. A later check gave 0.20 and 217 MB.
 
 ## Faults on real processes
 
@@ -69,7 +76,24 @@ Each of these ran once, and left no gap.
 - A lone recorder's main source was killed, its relay was killed, its next relay was paused, and it was itself paused for 8 s.
 - SeaweedFS was paused for 20 s.
 
-A power loss and a full disk are modelled in the tests, and were not tried on a real disk.
+A later check polled every playlist five times a second, and fetched each group as it was listed. At the end a new recorder had to list each with the same date, and serve the same bytes.
+On a folder, most kills waited for a half-written file. The encoder was restarted halfway.
+
+| Fault | Groups listed | Lost | Gaps, apart from the encoder's |
+|---|---|---|---|
+| A lone recorder of 8 channels, killed and restarted 45 times | 1,056 | 0 | None |
+| Two of one folder on different relays, 23 kills in turn | 1,296 | 0 | None |
+| The same on SeaweedFS, with 18 kills and a pause of 20 s | 1,312 | 0 | None |
+| A tmpfs that was full for 20 s, and again while the recorder was killed and restarted | 196 | 0 | The two groups that were in memory at the kill |
+
+For a power loss, it recorded to ext4 on a loop file with `commit=600`. It was paused at random, and a copy of that file was mounted, which lacks all that was not synced.
+In 20 cuts no listed group was lost. A build that syncs nothing lost all 48 in two cuts.
+
+A kill can leave an `.unfinished-` file, 8 in those 45. It stays until `--keep` removes its folder. A file in `runs` that is damaged later makes its whole run a gap.
+
+## `--keep`
+
+It is off by default. A recording can't be had again, and no length suits both rewind and compliance. Without it a store that fills keeps what it has and stops taking more, which the metrics show.
 
 ## S3
 

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestAWrongClockHarmsNoRecording(t *testing.T) {
@@ -34,5 +36,16 @@ func TestAPublishersWrongClockIsNotBelieved(t *testing.T) {
 		src.ahead = time.Hour
 		src.play(t, 6*s, r)
 		r.expect(settled(began), "mmm|mmm")
+	})
+}
+
+func TestAWrongClockThatStartsAtANewCountHidesNothing(t *testing.T) {
+	knownbug.Always(t, "is mmm.")
+	story(t, 0, func(t *testing.T, m *memory, good *rig, src *source, began time.Time) {
+		src.play(t, 6*s, good)
+		wrong, next := startAhead(t, m, 0, time.Hour), newSource(t, 0)
+		next.play(t, period, wrong)
+		next.play(t, 4*s, good, wrong)
+		good.expect(settled(began), "mmm|mmm")
 	})
 }

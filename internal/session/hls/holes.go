@@ -13,7 +13,8 @@ import (
 //
 // A browser can't play those, and hls.js passes EXT-X-GAP slowly, and after a seek backwards not at all. So a browser's playlists
 // have one discontinuity in its place. The index writes the holes into their URLs, which keeps their numbering the same for every
-// track, reload and recorder, even if a hole is filled later. See journal/recording.md.
+// track, reload and recorder, even if a hole is filled later.
+// See journal/bugs/hls-js-stops-at-a-gap-in-a-recording.md.
 type Hole struct {
 	From, To media.Seq // To is the first number after it
 	Runs     int       // how many begin from From to To, both included
