@@ -20,7 +20,7 @@ silence() {
 
 report=$(tsreport -b "$file" 2>&1)
 decoded=$(ffmpeg -nostdin -v debug -err_detect crccheck -i "$file" -map 0:v? -map 0:a? -f null - 2>&1)
-demuxed=$(GST_DEBUG=tsdemux:2,mpegts*:2 gst-launch-1.0 -q filesrc "location=$file" ! tsdemux name=d d. ! queue ! fakesink async=false d. ! queue ! fakesink async=false 2>&1)
+demuxed=$(GST_DEBUG='tsdemux:2,mpegts*:2' gst-launch-1.0 -q filesrc "location=$file" ! tsdemux name=d d. ! queue ! fakesink async=false d. ! queue ! fakesink async=false 2>&1)
 
 verdict "1.1, 1.2 sync errors, by tstools" "$(grep -ciE 'not 0x47|###' <<<"$report")" 0
 verdict "1.3 seconds without a PAT" "$(silence 0)" 0.5
