@@ -1,0 +1,41 @@
+# Where the time goes at full size
+
+`scenarios/scale/full-size.yaml` on 200 virtual machines of 8 cores: 60 relays, 135 for the viewers and 5 for the sources. In each site, the relays had the 12 of 43 machines whose hosts withheld least beforehand. They had `--egress 1000Mbit`. Groups are 5 KB, and cross a tunnel that uses the machine's own cores.
+
+A live job has no end, so its time is how long a whole group waits for its turn. `bench/spent` makes the rows, from readings that are 2 s apart.
+
+## The limit
+
+Two fifths of a relay's 26,000 viewers watch one channel. Their group is 10,400 × 5.3 KB, which takes **465 ms** at the port's 950 Mbit/s, and some viewer must wait that long. A neighbour's viewers add a tenth, which gives 510 ms.
+A bare loop needs about 22 µs of CPU for such a group, or 0.3 of a core for them all.
+
+## The third run, of 1b66abbb
+
+**It failed, and was void:** 40,498 viewers froze, 297,383 skipped, and P1 to P5 were breached. With nothing set aside, 1.53 million groups were skipped. The [second run](full-size.md#the-second-run) had done far better, on an older build and steadier hosts.
+
+Each relay has one longest wait in a phase. The shares are means over the relays up to 90%. None waited for a disk.
+
+| Phase | Limit | Half; 90%; the last, in ms | Port in use | Cores: the relay; tunnel and kernel; withheld; idle | Why the last six were last |
+|---|---|---|---|---|---|
+| Joins, 5-90 s | 465 | 869; 1,049; 1,607 | 31% | 26; 12; 10; 52% | Slow hosts, which withheld 19 to 61% |
+| No fault, 92-100 s | 465 | 896; 996; 1,090 | 60% | 25; 13; 11; 50% | Hardly a tail: three slow hosts, and three fuller relays |
+| The hottest source dies | 465 | 935; 998; 1,059 | 60% | 24; 15; 8; 54% | Likewise |
+| 400 sources die, stall and flap | 465 | 972; 1,269; 1,933 | 60% | 24; 15; 9; 52% | Slow hosts |
+| An ingress and a transit relay crash | 510 | 1,029; 1,797; 2,648 | 61% | 27; 13; 15; 45% | Four slow hosts. Two had 35,000 viewers, shed by such relays. |
+| An edge crashes, and two relays pause | 510 | 1,428; 1,858; 2,495 | 62% | 31; 14; 13; 43% | Three slow hosts, and three with 32,000 to 36,000 viewers |
+| An edge pauses | 510 | 1,147; 2,708; 4,206 | 63% | 33; 15; 9; 44% | Its neighbours [waited for their own locks](latch.md). Their ports were only a third used. |
+| An edge drains | 510 | 1,174; 2,208; 3,177 | 60% | 33; 16; 9; 42% | The same |
+
+| Single requests | Typical | Slowest 1% |
+|---|---|---|
+| A group's raw lateness, away from faults | 224 ms | 890 ms |
+| A join to a channel that the mesh carries | 18 ms | 670 ms |
+
+## What that says
+
+- **The usual wait is for the port, and twice its limit.** The hot channel's last viewers give way to every other channel. The cores are half idle.
+- **The worst tail was waiting for others,** within the relay. That is [fixed](latch.md).
+- **The other tail is slow hosts.** A third of the relays lost 40 to 80% of their cores for tens of seconds. They shed viewers, the rest filled up, and the next fault found no room. There were 2.1 million moves.
+- **A relay spends 150 µs on a group,** seven times the bare loop. Of that, sending is 38%, the Go scheduler 14%, the channels 14%, and QUIC's receiving 10%.
+- **The load is dearer still,** at 480 µs a group, with its tunnel. One of its machines lost two thirds of its cores from 140 s on, and had two fifths of all the harm.
+- The four breaches of P1 were on that machine. In the story read, the stalled process took two old groups in one millisecond, the newer first, from a connection that the viewer had left. Neither was delivered.
