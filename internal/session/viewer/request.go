@@ -5,6 +5,7 @@ import (
 
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/machine/footprint"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/notice"
 	"github.com/hitless/hitless/internal/transport"
@@ -24,6 +25,8 @@ type request struct {
 	leave  func(freeAt time.Time) // gives its token's seat back
 	track  *fanout.Track
 }
+
+func (r *request) AddFootprint(l *footprint.List) { l.Add(&r.viewer.anyMadeUp, &r.viewer.Version) }
 
 func (r *request) AppendHeader(b []byte, seq media.Seq) []byte {
 	return lite.GroupHeader{Subscription: r.id, Seq: seq}.Append(b)

@@ -20,6 +20,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/hitless/hitless/internal/machine"
+	"github.com/hitless/hitless/internal/machine/footprint"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
@@ -79,6 +80,7 @@ type Session struct {
 	mux.Info
 	sock    *socket.Conn
 	framing framing
+	below   footprint.List // of those two
 	gathers bool
 	timers  *machine.Timers
 	side    uint64 // the lowest bit of the ids of streams that this end opens
@@ -147,6 +149,7 @@ func Start(cfg Config) *Session {
 	s.recv.limit = s.limits.Session
 	s.accepted[bidi].limit, s.accepted[uni].limit = s.limits.Streams, s.limits.Streams
 	s.sock.Cork()
+	s.listLayersBelow()
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,9 @@
+package socket
+
+import "github.com/hitless/hitless/internal/machine/footprint"
+
+// AddFootprint implements footprint.Owner, for a write.
+func (c *Conn) AddFootprint(l *footprint.List) {
+	l.Add(c)
+	l.AddField(c.stack, "raw", "fd")
+}
