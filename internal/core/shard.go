@@ -125,6 +125,7 @@ func (s *Shard) step(now time.Time) {
 	count := len(s.woken)
 	for i := range count {
 		sp := s.woken[i]
+		s.watches[sp.Index].fetch()
 		sp.Queued = false
 		ch, w := s.watches[sp.Index].channel, s.watches[sp.Index].filled()
 		if !ch.planned || now.Before(ch.listing.WaitUntil) {

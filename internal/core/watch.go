@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/core/slate"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/format/media"
@@ -33,6 +34,8 @@ type Watch struct {
 	track   string
 	splicer *splice.Splicer
 	closed  time.Time // when its sink left; zero while it has one
+
+	footprint footprint.List
 
 	filler        *slate.Filler // nil for a preview or a slate, and while it has no sink
 	wantsSlate    bool
@@ -110,7 +113,7 @@ func (w *Watch) ResumeAt(seq media.Seq) { w.splicer.ResumeAt(seq) }
 
 // Close takes the sink away.
 func (w *Watch) Close(now time.Time) {
-	w.closed, w.filler = now, nil
+	w.closed, w.filler, w.footprint = now, nil, footprint.List{}
 	w.splicer.SetSink(nil)
 	w.dropSlates()
 	if !w.lingers(now) {

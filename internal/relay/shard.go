@@ -102,6 +102,10 @@ func (s *shard) applyArrivals(now time.Time) {
 	s.arrivals = s.spare
 	s.inbox.Unlock()
 	for _, a := range batch {
+		s.core.Feeds.Expect(a.peer, a.Message)
+	}
+	s.core.Feeds.FetchExpected()
+	for _, a := range batch {
 		s.outbox.Heed(a.peer, a.Message)
 		if err := s.core.Feeds.Receive(now, a.peer, a.Message); err != nil {
 			s.links.Fail(a.peer, err)

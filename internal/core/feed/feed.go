@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/wire"
 )
@@ -51,6 +52,7 @@ type Feed struct {
 	// What each frame needs lies together. A relay gets to a feed's next frame only
 	// after hundreds of others', so its cost is the number of places that it is fetched from.
 	cache
+	perFrame footprint.List
 	timed    bool       // its frames are marked
 	open     []*Copy    // being received
 	carrying []Listener // the listeners that carry
@@ -352,6 +354,7 @@ func (f *Feed) heard(now time.Time) {
 
 func (f *Feed) listCarrying() {
 	clear(f.carrying)
+	f.perFrame = footprint.List{}
 	f.carrying = f.room.carrying[:0]
 	for _, r := range f.listeners {
 		if r.want.Carry {

@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/format/wire"
 )
 
@@ -80,6 +81,9 @@ type link struct {
 
 // Table holds the feeds of one shard of a relay.
 type Table struct {
+	expected   []*Feed           // see Expect
+	footprints []*footprint.List // theirs
+
 	cfg      Config
 	links    map[string]*link
 	feeds    []*Feed // a slice, so that runs repeat exactly

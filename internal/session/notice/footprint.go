@@ -1,6 +1,6 @@
 package notice
 
-import "github.com/hitless/hitless/internal/machine/footprint"
+import "github.com/hitless/hitless/internal/core/footprint"
 
 // AddFootprint implements footprint.Owner, for a notice. It leaves out the session.
 func (s *Stream) AddFootprint(l *footprint.List) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
-	"github.com/hitless/hitless/internal/machine/footprint"
 	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/cursor"
 	"github.com/hitless/hitless/internal/session/fanout"
@@ -52,31 +52,30 @@ type Subscription struct {
 	signalled         atomic.Bool
 
 	// These belong to whoever moved turn from idle.
-	footprint       footprint.List // of a turn
-	turns, listedAt int
-	queuedAt        time.Time
-	owedFrom        time.Time     // that, or when its group will be whole, if that is later
-	begunBefore     int64         // Meter.Begun, at queuedAt
-	waited          time.Duration // from then for the latest turn
-	earlyCopy       int           // cursor.Cursor.EarlyCopy, at queuedAt
-	grown           int64         // fanout.Track.Grown, at the last turn that left nothing to send
-	prepaid         int           // bytes booked on the port for this turn
-	packed          int           // and on the cores, for QUIC
-	cursor          cursor.Cursor
-	hold            fanout.Hold
-	seen            fanout.Seen   // as its terms show
-	askedLatency    time.Duration // the max latency that the viewer gave
-	epoch           uint64
-	opened          lite.Bound  // the last group that had a stream
-	reopened        bool        // it had had one before
-	awaited         lite.Bound  // the one after the last that was finished, or the first that was asked for
-	cleared         func() bool // see cursor.Host
-	head            [20]byte
-	asked           time.Time // it subscribed
-	finishAt        time.Time // it has been told of the end, and then gets the FIN
-	rttAt           time.Time
-	advice          advice
-	warnedAt        time.Time // of the fanout.Behind that it was last told of
+	footprint    footprint.List // of a turn
+	queuedAt     time.Time
+	owedFrom     time.Time     // that, or when its group will be whole, if that is later
+	begunBefore  int64         // Meter.Begun, at queuedAt
+	waited       time.Duration // from then for the latest turn
+	earlyCopy    int           // cursor.Cursor.EarlyCopy, at queuedAt
+	grown        int64         // fanout.Track.Grown, at the last turn that left nothing to send
+	prepaid      int           // bytes booked on the port for this turn
+	packed       int           // and on the cores, for QUIC
+	cursor       cursor.Cursor
+	hold         fanout.Hold
+	seen         fanout.Seen   // as its terms show
+	askedLatency time.Duration // the max latency that the viewer gave
+	epoch        uint64
+	opened       lite.Bound  // the last group that had a stream
+	reopened     bool        // it had had one before
+	awaited      lite.Bound  // the one after the last that was finished, or the first that was asked for
+	cleared      func() bool // see cursor.Host
+	head         [20]byte
+	asked        time.Time // it subscribed
+	finishAt     time.Time // it has been told of the end, and then gets the FIN
+	rttAt        time.Time
+	advice       advice
+	warnedAt     time.Time // of the fanout.Behind that it was last told of
 
 	seat       admit.Seat
 	firstAsked time.Time // for a seat

@@ -3,9 +3,9 @@ package viewer
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
-	"github.com/hitless/hitless/internal/machine/footprint"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/notice"
 	"github.com/hitless/hitless/internal/transport"

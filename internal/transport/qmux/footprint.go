@@ -1,6 +1,6 @@
 package qmux
 
-import "github.com/hitless/hitless/internal/machine/footprint"
+import "github.com/hitless/hitless/internal/core/footprint"
 
 // AddFootprint implements footprint.Owner, for a write.
 func (s *Session) AddFootprint(l *footprint.List) {

@@ -19,8 +19,8 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/machine"
-	"github.com/hitless/hitless/internal/machine/footprint"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
 )

@@ -1,6 +1,6 @@
 package socket
 
-import "github.com/hitless/hitless/internal/machine/footprint"
+import "github.com/hitless/hitless/internal/core/footprint"
 
 // AddFootprint implements footprint.Owner, for a write.
 func (c *Conn) AddFootprint(l *footprint.List) {

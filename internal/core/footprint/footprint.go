@@ -18,7 +18,10 @@ const (
 )
 
 // List is a set of objects, which it keeps alive. One that is out of date costs time, and does no other harm.
-type List struct{ spans []span }
+type List struct {
+	spans       []span
+	uses, after uint32 // see Renew
+}
 
 type span struct {
 	first unsafe.Pointer
@@ -28,10 +31,16 @@ type span struct {
 // An Owner adds itself to a List, with whatever else its part of the work touches.
 type Owner interface{ AddFootprint(*List) }
 
-// Clear empties the list.
-func (l *List) Clear() {
+// Renew counts one piece of the work, and now and then has its owner fill the list anew. Buffers grow early in an object's
+// life, so that is ever rarer.
+func (l *List) Renew(owner Owner) {
+	const growth, rarest = 4, 256
+	if l.uses++; l.uses <= max(l.after, growth/2) {
+		return
+	}
 	clear(l.spans)
-	l.spans = l.spans[:0]
+	l.spans, l.uses, l.after = l.spans[:0], 0, min(growth*l.uses, rarest)
+	owner.AddFootprint(l)
 }
 
 // Add adds what pointers, slices and strings refer to.
@@ -90,17 +99,34 @@ func (l *List) add(v reflect.Value) {
 }
 
 // Fetch reads a byte of each cache line, and uses none of them. So others may be writing to the objects.
+func (l *List) Fetch() { FetchAll([]*List{l}) }
+
+// FetchAll is Fetch for many short lists, and overlaps the waits for the lists themselves too.
 //
 //go:norace
-func (l *List) Fetch() {
+func FetchAll(lists []*List) {
 	var sum byte
-	for _, s := range l.spans { // the pages first: few of their addresses can be looked up at once
-		sum += *(*byte)(s.first)
+	for _, l := range lists {
+		if len(l.spans) > 0 {
+			sum += byte(l.spans[0].size + l.spans[len(l.spans)/2].size + l.spans[len(l.spans)-1].size)
+		}
 	}
-	for _, s := range l.spans {
-		for at := line - uintptr(s.first)%line; at < s.size; at += line {
-			sum += *(*byte)(unsafe.Add(s.first, at))
+	for _, l := range lists {
+		for _, s := range l.spans { // the pages first: few of their addresses can be looked up at once
+			sum += *(*byte)(s.first)
+		}
+	}
+	for _, l := range lists {
+		for _, s := range l.spans {
+			for at := line - uintptr(s.first)%line; at < s.size; at += line {
+				sum += *(*byte)(unsafe.Add(s.first, at))
+			}
 		}
 	}
 	runtime.KeepAlive(sum)
 }
+
+// Touch fetches the line in which an object begins. It waits for nothing, so many in a row overlap.
+//
+//go:norace
+func Touch[T any](p *T) { runtime.KeepAlive(*(*byte)(unsafe.Pointer(p)) + 1) }
