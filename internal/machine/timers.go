@@ -19,7 +19,10 @@ type Timers struct {
 }
 
 // SharedTimers returns Timers for a crowd.
-func SharedTimers() *Timers { return &Timers{grain: timerGrain} }
+func SharedTimers() *Timers { return TimersEvery(timerGrain) }
+
+// TimersEvery returns Timers that may fire so much late.
+func TimersEvery(grain time.Duration) *Timers { return &Timers{grain: grain} }
 
 type slot struct {
 	at     time.Duration

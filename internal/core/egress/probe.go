@@ -62,12 +62,11 @@ type finder struct {
 	sent   float64 // bits, ever
 	starts []start
 
-	sampler sampler
-	probes  []Probe
-	sorted  sorted
-	before  float64 // the rate before the latest run of cuts
-	fitAt   time.Time
-	cutAt   time.Time // probes from before this tell of another pace
+	probes []Probe
+	sorted sorted
+	before float64 // the rate before the latest run of cuts
+	fitAt  time.Time
+	cutAt  time.Time // probes from before this tell of another pace
 
 	foundAt   time.Time // when it was first filled
 	refusedAt time.Time // and when it last kept a viewer out
@@ -79,32 +78,32 @@ type finder struct {
 // start is a moment at which a queue may have begun: so many seconds in, after so many bits.
 type start struct{ at, sent float64 }
 
-// Send takes a write that is about to begin. If it returns true, the caller should watch
-// that write, and give the Probe to Observe. Writes that cannot be watched are not offered.
-func (p *Port) Send(bits float64, offered bool, now time.Time) (Probe, bool) {
+// Send takes a write that is about to begin. If a Sampler has picked it, the caller should watch
+// that write, and give the Probe to Observe.
+func (p *Port) Send(bits float64, picked bool, now time.Time) Probe {
 	p.noteBacklog(now)
 	p.noteStart(start{now.Sub(p.began).Seconds(), p.sent})
 	defer func() { p.sent += bits }()
-	if !offered || !p.sampler.pick(now) {
-		return Probe{}, false
+	if !picked {
+		return Probe{}
 	}
 	probe, last := Probe{at: now, pace: p.pace, inTrial: now.Sub(p.trialAt) < trialLength*3/2}, p.starts[len(p.starts)-1]
 	for _, s := range p.starts {
 		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+unseenQueue.Seconds()))
 	}
-	return probe, true
+	return probe
 }
 
-// sampler picks the sends that are probes.
-type sampler struct {
+// Sampler picks the sends that are probes, among those that can be watched.
+type Sampler struct {
 	next        time.Time
 	sends, skip int     // since the last probe, and to pass over before the next
 	dither      float64 // in [0, 1)
 }
 
-// pick counts a send, and reports whether it is a probe. Time alone would always pick the first
+// Pick counts a send, and reports whether it is a probe. Time alone would always pick the first
 // send after a timer, which finds the queue at its shortest.
-func (s *sampler) pick(now time.Time) bool {
+func (s *Sampler) Pick(now time.Time) bool {
 	if s.sends++; now.Before(s.next) {
 		return false
 	}
@@ -189,6 +188,9 @@ func (p *Port) Answered(probe Probe, now time.Time) (jam time.Duration) {
 // fit lowers the rate if sends at the usual pace meet a limit, and otherwise raises it as far
 // as sends have fared well.
 func (p *Port) fit(now time.Time) {
+	if p.rate == 0 && !slices.ContainsFunc(p.probes, func(probe Probe) bool { return probe.Late || probe.Lost }) {
+		return // which saves sorting them
+	}
 	s := &p.sorted
 	s.sort(p.probes, p.trialAt)
 	p.judgeTrial(s.tried, s.losses)

@@ -157,7 +157,7 @@ func TestAGatewayKeepsRoomForItsSiblingsFeeds(t *testing.T) {
 
 // A receiver may delay its answer to a lone packet, so that every probe of a thin group is late.
 func TestLateAnswersAloneAreNoFullPort(t *testing.T) {
-	now := time.Now()
+	now, sampler := time.Now(), new(egress.Sampler)
 	r, class := room.New(room.Config{Cores: 2}, now), new(room.Class)
 	const size = 40e3
 	for range 1000 {
@@ -167,7 +167,7 @@ func TestLateAnswersAloneAreNoFullPort(t *testing.T) {
 		var probes []egress.Probe
 		for range 1000 {
 			now = now.Add(100 * time.Microsecond)
-			if probe, ok := r.Send(room.Write{Bits: size, Work: size, Began: now}, true); ok {
+			if probe, ok := offer(r, sampler, room.Write{Bits: size, Work: size, Began: now}); ok {
 				probe.Late = true
 				probes = append(probes, probe)
 			}
@@ -224,10 +224,10 @@ func TestARateFoundUnderALightLoadRefusesNoMovers(t *testing.T) {
 
 // Newcomers start together, and each overshoots its own line.
 func TestNewcomersOwnLossesAreNoFullPort(t *testing.T) {
-	now := time.Now()
+	now, sampler := time.Now(), new(egress.Sampler)
 	r := room.New(room.Config{Cores: 2}, now)
 	send := func(bits float64, first bool) {
-		if probe, ok := r.Send(room.Write{Bits: bits, Work: bits, Began: now}, true); ok {
+		if probe, ok := offer(r, sampler, room.Write{Bits: bits, Work: bits, Began: now}); ok {
 			probe.Timely, probe.First, probe.Lost = true, first, first
 			r.Observe(probe, now)
 		}
@@ -259,11 +259,11 @@ func pacedRoom() (*room.Room, time.Time, float64) {
 
 // burst sends at the Room's pace for so long, some writes at a time. late says which probes are.
 func burst(r *room.Room, now time.Time, length time.Duration, together int, bits float64, late func(since time.Duration, n int) bool) time.Time {
-	began := now
+	began, sampler := now, new(egress.Sampler)
 	for n := 0; now.Sub(began) < length; now = now.Add(r.Wait(now)) {
 		for range together {
 			r.Book(bits, now)
-			if probe, ok := r.Send(room.Write{Bits: bits, Work: bits, Began: now}, true); ok {
+			if probe, ok := offer(r, sampler, room.Write{Bits: bits, Work: bits, Began: now}); ok {
 				n++
 				probe.Late = late(now.Sub(began), n)
 				probe.Timely = !probe.Late

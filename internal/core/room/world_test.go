@@ -38,6 +38,7 @@ type machine struct {
 // world runs a Room in virtual time, in steps of a millisecond. It serves viewers as a relay does:
 // the earliest deadline first, at the Room's pace and the cores' speed.
 type world struct {
+	sampler egress.Sampler
 	machine
 	room   *room.Room
 	random *rand.Rand
@@ -205,7 +206,7 @@ func (w *world) write(v *viewer, bits float64) time.Duration {
 
 	w.room.Book(bits, w.time())
 	write := room.Write{Bits: bits, Work: work, Began: w.time()}
-	probe, watched := w.room.Send(write, true)
+	probe, watched := offer(w.room, &w.sampler, write)
 	queued := max(w.portFree-w.now, 0)
 	w.portFree = max(w.portFree, w.now-seconds(w.burst/w.port)) + seconds(bits/w.port)
 	w.after(queued, func() { w.room.Done(write, w.time()) })
@@ -253,4 +254,10 @@ func (w *world) harm() (froze, skipped int) {
 		v.late = []time.Duration{0, earliest}
 	}
 	return froze, skipped
+}
+
+// offer gives a Room a write that can be watched.
+func offer(r *room.Room, sampler *egress.Sampler, w room.Write) (probe egress.Probe, picked bool) {
+	picked = sampler.Pick(w.Began)
+	return r.Send(w, picked), picked
 }

@@ -20,11 +20,11 @@ func (r *Room) Wait(now time.Time) time.Duration { return r.egress.Wait(now) }
 func (r *Room) Book(bits float64, now time.Time) { r.port().Book(bits*(1+r.brake.stretch), now) }
 
 // Send is egress.Port.Send, for the cores too.
-func (r *Room) Send(w Write, offered bool) (egress.Probe, bool) {
+func (r *Room) Send(w Write, picked bool) egress.Probe {
 	r.cores.done += w.Work
 	r.sent += w.Bits
 	r.backlog.send(w)
-	return r.port().Send(w.Bits, offered, w.Began)
+	return r.port().Send(w.Bits, picked, w.Began)
 }
 
 // SendToPlayer books and counts as many of an HLS player's bytes as should go in one turn, and returns that number.

@@ -71,6 +71,7 @@ func (m *Meter) Sign() {
 		return
 	}
 	defer m.mu.Unlock()
+	m.replay()
 	now := time.Now()
 	for range m.signs.Swap(0) {
 		m.room.Sign(now)

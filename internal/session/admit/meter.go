@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/machine/latch"
 	"github.com/hitless/hitless/internal/transport"
 )
@@ -42,6 +42,10 @@ func extraHeaders(size int) int {
 	return headers
 }
 
+func newMeter(cfg room.Config) *Meter {
+	return &Meter{room: room.New(cfg, time.Now()), answers: machine.TimersEvery(answerGrain), losses: machine.TimersEvery(lossGrain)}
+}
+
 // Meter runs a relay's room.Room: it has the lock, the clock and the measurements.
 type Meter struct {
 	arrivals    atomic.Int64              // the CPU time that they are taken to have cost
@@ -56,6 +60,10 @@ type Meter struct {
 	mu     latch.Latch
 	room   *room.Room
 	queues queues
+
+	writes journal
+	// The probes' two looks.
+	answers, losses *machine.Timers
 }
 
 // Locked calls f with the Room and the time. Its callers come in thousands, and queue
@@ -70,6 +78,7 @@ func (m *Meter) Locked(f func(r *room.Room, now time.Time)) {
 func (m *Meter) ForSend(f func(r *room.Room, now time.Time)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.replay()
 	f(m.room, time.Now())
 }
 
@@ -108,38 +117,4 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 		}
 		m.Locked(func(r *room.Room, now time.Time) { r.Read(reading, now) })
 	}
-}
-
-// Send takes a write of size bytes that is about to begin, of which prepaid are booked already.
-// It may be of the viewer's first group.
-func (m *Meter) Send(session transport.Session, size, prepaid int, kind WriteKind, first bool) room.Write {
-	m.begun.Add(int64(size))
-	transport.AccountOf(session).Wrote(size)
-	w := room.Write{Bits: 8 * float64(size)}
-	opens := kind == OpeningWrite
-	if w.Work = kind.work(w.Bits, weight(session.Kind())); !opens {
-		w.Bits += 8 * float64(extraHeaders(size))
-	}
-	var probe egress.Probe
-	var wanted bool
-	m.ForSend(func(r *room.Room, now time.Time) {
-		w.Began = now
-		r.Book(r.Padded(w.Bits)-8*float64(prepaid), now)
-		if probe, wanted = r.Send(w, size >= leastProbe); opens {
-			m.signSpacing.Store(int64(r.SignSpacing()))
-		}
-	})
-	if wanted {
-		probe.First = first
-		m.watch(session, probe, size)
-	}
-	return w
-}
-
-// Done takes a write that has returned. One that failed may have done none of its work.
-func (m *Meter) Done(w room.Write, err error) {
-	if err != nil {
-		w.Work = 0
-	}
-	m.ForSend(func(r *room.Room, now time.Time) { r.Done(w, now) })
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
-	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -14,8 +13,8 @@ const (
 	leastProbe = 3000
 	// lossWait is how long a connection takes to find that a last packet was lost.
 	lossWait = 300 * time.Millisecond
-	// Probes are then looked at together, every lossGrain, which saves waking idle cores.
-	lossGrain = 20 * time.Millisecond
+	// Probes are looked at together, which saves waking idle cores: every answerGrain for their first answers, and every lossGrain for losses.
+	answerGrain, lossGrain = time.Millisecond, 20 * time.Millisecond
 	// usualLoss is the share of a send's packets that a poor line may lose by itself.
 	usualLoss = 0.05
 )
@@ -40,7 +39,7 @@ func (q *queues) atPort() bool { return q.late > 0.1 }
 func (m *Meter) watch(session transport.Session, probe egress.Probe, size int) {
 	before, began := session.Progress(), time.Now()
 	allowed := before.MinRTT + before.MinRTT/8 + egress.QueueAllowance
-	time.AfterFunc(allowed, func() {
+	m.answers.AfterFunc(allowed, func() {
 		after := session.Progress()
 		idle, late := before.InFlight < leastProbe, after.Answered == before.Answered
 		switch {
@@ -61,13 +60,13 @@ func (m *Meter) watch(session transport.Session, probe egress.Probe, size int) {
 				r.Answered(probe, now)
 			}
 		})
-		time.AfterFunc(machine.Coarse(2*before.MinRTT+lossWait, lossGrain), func() {
+		m.losses.AfterFunc(2*before.MinRTT+lossWait, func() {
 			after := session.Progress()
 			if after.Answered == before.Answered { // the viewer has gone
 				return
 			}
 			probe.Lost = float64(after.Lost)-float64(before.Lost) > usualLoss*float64(after.Sent-before.Sent)
-			queued := !idle || session.RTT() > allowed
+			queued := probe.Lost && (!idle || session.RTT() > allowed)
 			m.Locked(func(r *room.Room, now time.Time) {
 				if queued && !m.queues.atPort() {
 					probe.Lost = false // by its own line

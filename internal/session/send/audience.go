@@ -3,6 +3,7 @@ package send
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/session/admit"
@@ -15,6 +16,8 @@ type audience struct {
 	*admit.Prices
 	sender *Sender
 	track  *fanout.Track
+	size   atomic.Int64
+	joined atomic.Pointer[joinedGroup] // the latest
 
 	waking sync.Mutex
 	woken  []*Subscription // its buffer
@@ -70,6 +73,7 @@ func (a *audience) add(s *Subscription) {
 	c := a.circleOf(s)
 	s.index = len(c.members)
 	c.members = append(c.members, s)
+	a.size.Add(1)
 	a.track.CountTakers(s.delivery, 1)
 }
 
@@ -82,6 +86,7 @@ func (a *audience) remove(s *Subscription) {
 	c.members[s.index].index = s.index
 	c.members[last] = nil
 	c.members = c.members[:last]
+	a.size.Add(-1)
 	a.track.CountTakers(s.delivery, -1)
 }
 

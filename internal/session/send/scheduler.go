@@ -135,25 +135,25 @@ func (s *scheduler) take(first bool, waited time.Duration) (j job) {
 	if first {
 		s.runners--
 	}
-	switch more := s.alarms.due(now) || j != nil && s.waiting()+len(s.players)+len(s.signs.owed) > 0; {
+	alarmAt := s.alarms.next()
+	switch more := alarmAt <= now || j != nil && s.waiting()+len(s.players)+len(s.signs.owed) > 0; {
 	case more && first:
 		s.addRunners(s.runners + 2)
 	case more:
 		s.addRunners(1)
 	}
-	if len(s.alarms) > 0 && !s.alarms.due(now) {
-		s.wakeBy(s.alarms[0].at, now)
+	if alarmAt > now && alarmAt != never {
+		s.wakeBy(alarmAt, now)
 	}
 	return j
 }
 
 func (s *scheduler) next(waited, now time.Duration) job {
-	if s.alarms.due(now) {
-		a, _ := heap.Pop(&s.alarms).(*alarm)
+	if a := s.alarms.pop(now); a != nil {
 		return a
 	}
 	if s.signs.earned >= 1 {
-		if sign := s.signs.pop(); sign != nil {
+		if sign := s.popSign(); sign != nil {
 			return sign
 		}
 	}
@@ -179,7 +179,9 @@ func (s *scheduler) takeTurn(waited time.Duration) (j job, coresFree bool) {
 		} else if j = s.popPlayer(r, now); j == nil && s.waiting() > 0 {
 			j, wait = s.pop(r, waited, now)
 		}
-		s.saturated.Store(s.waiting() > 0 && now.Sub(s.caughtUp) > saturatedAfter)
+		if saturated := s.waiting() > 0 && now.Sub(s.caughtUp) > saturatedAfter; saturated != s.saturated.Load() {
+			s.saturated.Store(saturated)
+		}
 		if s.expected = now.Add(wait); j == nil {
 			s.wakeBy(s.expected.Sub(s.started), now.Sub(s.started))
 		}

@@ -43,7 +43,7 @@ func (s *scheduler) pacedSign(now time.Duration) job {
 		s.wakeBy(q.freeAt-grain/2, now)
 		return nil
 	}
-	sign := q.pop()
+	sign := s.popSign()
 	if sign != nil {
 		spacing := s.meter.SignSpacing()
 		if s.waiting() == 0 {
@@ -59,12 +59,13 @@ func (q *signs) earn(size int) {
 	q.earned = min(q.earned+signShare*(1+float64(size)/signBytes), float64(len(q.owed)))
 }
 
-// pop returns the next sign that is still owed, or nil.
-func (q *signs) pop() job {
+// popSign returns the next sign that is still owed, or nil.
+func (s *scheduler) popSign() job {
+	q := &s.signs
 	for len(q.owed) > 0 {
 		sub := q.owed[0]
 		q.owed[0], q.owed, sub.awaitsSign = nil, q.owed[1:], false
-		if sub.pulse.place == 0 { // every notice sets it again
+		if !s.alarms.isSet(&sub.pulse) { // every notice sets it again
 			q.earned = max(q.earned-1, 0)
 			return (*sign)(sub)
 		}
