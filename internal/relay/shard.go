@@ -101,10 +101,12 @@ func (s *shard) applyArrivals(now time.Time) {
 	batch := s.arrivals
 	s.arrivals = s.spare
 	s.inbox.Unlock()
-	for _, a := range batch {
-		s.core.Feeds.Expect(a.peer, a.Message)
+	if len(batch) > 1 {
+		for _, a := range batch {
+			s.core.Feeds.Expect(a.peer, a.Message)
+		}
+		s.core.Feeds.FetchExpected()
 	}
-	s.core.Feeds.FetchExpected()
 	for _, a := range batch {
 		s.outbox.Heed(a.peer, a.Message)
 		if err := s.core.Feeds.Receive(now, a.peer, a.Message); err != nil {

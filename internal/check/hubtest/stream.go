@@ -6,6 +6,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/quic-go/quic-go/quicvarint"
+
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport"
@@ -45,7 +47,9 @@ func (s *Stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 	s.Data = append(s.Data, head...)
 	for _, f := range frames {
 		// Only notices need their payloads, and they come as head.
-		s.Data = media.AppendFrame(s.Data, 0, nil)
+		for range framesIn(f) {
+			s.Data = media.AppendFrame(s.Data, 0, nil)
+		}
 		before -= len(f)
 	}
 	c.sendPackets(len(s.Data) - before)
@@ -149,3 +153,16 @@ func (*Stream) SetReadDeadline(time.Time) error { return nil }
 
 // Stop implements transport.Stream.
 func (*Stream) Stop(transport.Code) {}
+
+// framesIn counts the frames that a sender has joined into b.
+func framesIn(b []byte) (n int) {
+	for ; len(b) > 0; n++ {
+		_, stamp, _ := quicvarint.Parse(b)
+		size, length, err := quicvarint.Parse(b[stamp:])
+		if err != nil { // it is in an older version's encoding, and so alone
+			return 1
+		}
+		b = b[min(stamp+length+int(size), len(b)):]
+	}
+	return n
+}

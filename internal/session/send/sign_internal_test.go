@@ -16,6 +16,7 @@ func (anyTLS) Kind() transport.Kind { return transport.TLS }
 func TestSignsKeepToTheirShareWhileGroupsWaitForThePort(t *testing.T) {
 	meter := admit.NewGate(t.Context(), admit.Config{Config: room.Config{Cores: 8, Egress: 1e9}}, nil).Meter
 	meter.Send(anyTLS{}, 1, 0, admit.OpeningWrite, false) // a group sets the spacing of signs
+	meter.ForSend(func(*room.Room, time.Time) {})         // once the Room has heard of it
 	for waiting, want := range map[int]int{0: 4000, 1: 1000} {
 		s := scheduler{meter: meter, tcp: make(queue, waiting), timer: time.NewTimer(time.Hour)}
 		for range 5000 {
