@@ -38,6 +38,7 @@ type Machine struct {
 // ThisMachine returns the machine that the process runs on, and suits its garbage collector to a relay.
 func ThisMachine() *Machine {
 	machine.SteadyHeap()
+	machine.HugePages()
 	collector := new(machine.Collector)
 	return &Machine{
 		Cores: runtime.GOMAXPROCS(0), Memory: machine.Memory(), Files: socket.FileLimit,

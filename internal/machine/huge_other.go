@@ -1,0 +1,6 @@
+//go:build !linux
+
+package machine
+
+// HugePages does nothing here.
+func HugePages() {}
