@@ -1,12 +1,12 @@
 package admit
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/core/room"
+	"github.com/hitless/hitless/internal/machine/latch"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -15,7 +15,7 @@ import (
 type journal struct {
 	pending atomic.Bool
 
-	mu      sync.Mutex
+	mu      latch.Latch
 	entries []writeEntry
 	sampler egress.Sampler
 

@@ -2,9 +2,10 @@ package send
 
 import (
 	"container/heap"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hitless/hitless/internal/machine/latch"
 )
 
 // alarmGrain is how late an alarm may ring. The runtime's own timers are no finer on an idle core.
@@ -31,7 +32,7 @@ type slot struct {
 type alarms struct {
 	first atomic.Int64 // the time of the first slot, or 0
 
-	mu    sync.Mutex
+	mu    latch.Latch
 	slots map[time.Duration]*slot
 	order slotHeap
 }
