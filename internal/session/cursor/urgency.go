@@ -73,17 +73,20 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from, by time.Time) {
 func (c *Cursor) groupDue(v *fanout.View, born, whole, failed time.Time) time.Time {
 	// secondCopy is how much of its player's margin a group may take that is sent again. An untouched one goes first.
 	const secondCopy = 850 * time.Millisecond
-	// afterStock is all that a library gives way by if its groups are one write each. It takes a stock viewer to the head of a burst in a few groups.
+	// afterStock is how far even a library that is in a hurry gives way. It takes a stock viewer to the head of a burst in a few groups.
 	const afterStock = 150 * time.Millisecond
 	place := min(c.statedWait(v), c.shortestWait)
 	if place >= lastTurn { // it has none yet
 		place = lastTurn / 2
 	}
 	due := whole.Add(place/2 - place/16) // with all of it, every other channel would overtake the end of a burst
-	if c.SentAhead {
+	switch {
+	case c.SentAhead:
 		due = due.Add(min(usualHold(v.Period), c.statedWait(v)))
-	} else if c.Holds {
-		due = due.Add(afterStock)
+	case c.Holds && c.Mover && whole.Sub(c.asked) < room.ResumeWithin: // the promise to resume may rest on it
+		due = whole.Add(afterStock)
+	case c.Holds: // its player has no place to keep, and the longest wait is least if no channel overtakes another
+		due = whole.Add(afterStock + usualHold(v.Period))
 	}
 	last := born.Add(min(c.Terms.MaxLatency, max(media.DefaultBudget, v.Period+lastTurn)) - endMargin)
 	if !failed.IsZero() {

@@ -45,50 +45,67 @@ func (w watcher) deadline(t *testing.T) time.Duration {
 	return by.Sub(r.now)
 }
 
-func TestGroupsGoInTheOrderInWhichPlayersNeedThem(t *testing.T) {
+func TestAGroupIsOwedWhenItsViewerNeedsIt(t *testing.T) {
 	const ms = time.Millisecond
 	waited := func(waits ...time.Duration) []time.Duration { return waits }
-	stock := func(waits ...time.Duration) watcher { return watcher{waits: waits} }
 	holding := cursor.Contract{Notices: true, Holds: true}
-	library := watcher{Contract: holding, sentAhead: true, waits: waited(0, 0)}
-	secondCopy, earlyFault, hasty := library, library, library
-	secondCopy.failed, earlyFault.failed = 100*ms, 1900*ms
-	hasty.failed, hasty.Terms.MaxLatency = 100*ms, 3*time.Second
-	mover := func(pace time.Duration, waits ...time.Duration) watcher {
-		terms := lite.Terms{Start: lite.At(0), Priority: lite.PacePriority(period + pace)}
-		return watcher{Contract: cursor.Contract{Terms: terms, Notices: true, Mover: true}, waits: waits}
-	}
-	for name, pair := range map[string][2]watcher{
-		"a stock viewer outside the burst, and one in it":       {stock(0, 0, 0), stock(0, 100*ms, 100*ms)},
-		"one who has once been early, and one who never has":    {stock(900*ms, 200*ms, 900*ms), stock(0, 300*ms, 300*ms)},
-		"one from the tail of a burst, and a newcomer":          {stock(0, 700*ms), stock(0)},
-		"one from the tail of a burst, and a library":           {stock(0, 900*ms), library},
-		"a library from its head, and one from its tail":        {library, {Contract: holding, sentAhead: true, waits: waited(0, 200*ms)}},
-		"a group that no fault touched, and a second copy":      {{Contract: holding, sentAhead: true, waits: waited(0, 300*ms)}, secondCopy},
-		"a group that resumes playback, and one that is calm":   {earlyFault, library},
-		"a short budget's second copy, and a usual one":         {hasty, secondCopy},
-		"an older library that says it was early, and a viewer": {mover(100*ms, 900*ms), stock(0, 200*ms)},
-		"one whose first group came sooner than it says":        {mover(time.Second, 0), stock(0, 100*ms)},
+	hasty := holding
+	hasty.Terms.MaxLatency = 3 * time.Second
+	for name, c := range map[string]struct {
+		watcher
+		want time.Duration
+	}{
+		"a stock viewer outside the burst":      {watcher{waits: waited(0, 0, 0)}, 0},
+		"one whose burst has grown":             {watcher{waits: waited(900*ms, 200*ms, 900*ms)}, 100 * ms},
+		"one who has always come last":          {watcher{waits: waited(0, 900*ms, 900*ms)}, 450 * ms},
+		"a newcomer":                            {watcher{waits: waited(0)}, 400 * ms},
+		"a library from the head of a burst":    {watcher{Contract: holding, waits: waited(0, 0)}, 900 * ms},
+		"one from its tail":                     {watcher{Contract: holding, waits: waited(0, 800*ms)}, 950 * ms},
+		"one that resumes with the group":       {watcher{Contract: holding, waits: waited(0, 0), failed: 1900 * ms}, 550 * ms},
+		"one whose groups go ahead":             {watcher{Contract: holding, sentAhead: true, waits: waited(0, 0)}, 750 * ms},
+		"the same from the tail":                {watcher{Contract: holding, sentAhead: true, waits: waited(0, 200*ms)}, 850 * ms},
+		"its second copy":                       {watcher{Contract: holding, sentAhead: true, waits: waited(0, 0), failed: 100 * ms}, 1600 * ms},
+		"its second copy after an early fault":  {watcher{Contract: holding, sentAhead: true, waits: waited(0, 0), failed: 1900 * ms}, 550 * ms},
+		"its second copy within a short budget": {watcher{Contract: hasty, sentAhead: true, waits: waited(0, 0), failed: 100 * ms}, 700 * ms},
 	} {
-		if first, second := pair[0].deadline(t), pair[1].deadline(t); first >= second {
-			t.Errorf("%s: their groups are owed %v and %v after they are whole", name, first, second)
+		if got := c.deadline(t); got.Round(10*ms) != c.want {
+			t.Errorf("%s: the group is owed %v after it is whole, want %v", name, got, c.want)
 		}
-	}
-	if by := secondCopy.deadline(t); by > 1700*ms {
-		t.Errorf("a second copy is owed only after %v", by)
 	}
 }
 
-func TestAMoverWhoseGroupIsLateGoesFirstAndOneWhoAskedInTimeKeepsItsPlace(t *testing.T) {
+func TestAMoversFirstGroupsAreOwedInTimeToResumeAndToKeepItsPace(t *testing.T) {
 	const ms = time.Millisecond
-	for asked, want := range map[time.Duration]time.Duration{100 * ms: 400 * ms, period + 100*ms: -1900 * ms} {
-		at, whole := start.Add(period+asked), start.Add(2*period)
-		terms := lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period + 800*ms)}
-		r := run{Cursor: cursor.New(cursor.Contract{Terms: terms, Notices: true, Mover: true}, at, at), now: whole.Add(max(at.Sub(whole), 0))}
+	for name, c := range map[string]struct {
+		asked, pace, waits time.Duration // it states no pace if it holds groups itself
+		want               []time.Duration
+	}{
+		"an older library from the head of a burst": {800 * ms, 100 * ms, 900 * ms, []time.Duration{50 * ms, 50 * ms, 50 * ms}},
+		"one from its tail":                         {100 * ms, 800 * ms, 900 * ms, []time.Duration{400 * ms, 400 * ms, 400 * ms}},
+		"one whose group is late":                   {period + 100*ms, 1 * ms, 900 * ms, []time.Duration{-1900 * ms, 0, 0}},
+		"one whose first group comes early":         {period, time.Second, 0, []time.Duration{-2000 * ms, 0, 0}},
+		"a library that asks as a group begins":     {100 * ms, 0, 0, []time.Duration{200 * ms, 900 * ms, 900 * ms}},
+		"one that asks just after a group's end":    {period + 100*ms, 0, 0, []time.Duration{-1900 * ms, 160 * ms, 900 * ms}},
+	} {
+		asked := start.Add(period + c.asked)
+		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1)}, Notices: true, Mover: true, Holds: c.pace == 0}
+		if c.pace > 0 {
+			contract.Terms.Priority = lite.PacePriority(period + c.pace)
+		}
+		r := run{Cursor: cursor.New(contract, asked, asked)}
 		r.StartAt(1)
-		r.play()
-		if _, by := r.Urgency(&r.track, r.now); by.Sub(whole).Round(ms) != want {
-			t.Errorf("a group that was asked for %v after it began is owed %v after it is whole, want %v", asked, by.Sub(whole), want)
+		for i := range r.lines {
+			r.lines[i] = 1e6
+		}
+		for i, want := range c.want {
+			whole := start.Add(time.Duration(i+2) * period)
+			r.now = whole.Add(max(asked.Sub(whole), 0))
+			r.play()
+			if _, by := r.Urgency(&r.track, r.now); by.Sub(whole).Round(10*ms) != want {
+				t.Errorf("%s: group %d is owed %v after it is whole, want %v", name, i+1, by.Sub(whole), want)
+			}
+			r.now = r.now.Add(c.waits)
+			r.turn(new(cursor.Turn))
 		}
 	}
 }
