@@ -7,8 +7,8 @@
 | Viewer | Its group is due, from when that is usually whole |
 |---|---|
 | Stock, or any whose player goes by arrivals | After half of the shortest wait that it has had. So it keeps its place as a burst grows. |
-| A library whose groups are one write each | 150 ms after that, so stock viewers drift to the head of a burst. |
-| A library whose groups go ahead, and its batches | 750 ms after that, which is about its age. A second copy has 850 ms more, so untouched groups go first. |
+| A library whose groups are one write each | At first 150 ms after that. [Now](burst-order.md) after 900 ms, or 150 ms for a mover. |
+| A library whose groups go ahead, and its batches | 750 ms after a stock viewer, which is about its age. A second copy has 850 ms more, so untouched groups go first. |
 | c47ae07b's library | The same, or sooner if it is a mover that states an earlier pace. The relay holds its ends for those 750 ms. |
 | Any | No later than its budget allows, or the promise to resume, less its line's time. |
 
