@@ -61,6 +61,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [fixed-age](fixed-age.md) | Libraries hand each group over at one age |
 | [one-test](one-test.md) | One demand test admits newcomers, movers and HLS players |
 | [one-queue](one-queue.md) | Every write to a viewer goes by its deadline, HLS included |
+| [burst-order](burst-order.md) | A thin burst goes in the order of its groups' ends, behind stock viewers and movers |
 | [latch](latch.md) | The senders' locks never hand over the core |
 | [time-at-full-size](time-at-full-size.md) | Where the time goes at full size, beside its limit |
 | [errands](errands.md) | Handshakes, refusals and signs of life share a bounded part of a relay; what that gained on real machines, and what it did not |
