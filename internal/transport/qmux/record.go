@@ -9,13 +9,15 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/quic-go/quic-go/quicvarint"
+
+	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 const (
 	maxRecord = 16382 // the default max_record_size
 	// maxPayload keeps a STREAM frame, with the longest headers that it and its
-	// record can have, within one TLS record.
-	maxPayload = 16384 - maxPrefix - (1 + 8 + 8 + 2)
+	// record can have, within one TLS record, and leaves its buffer a byte for that record's type.
+	maxPayload = 16384 - maxPrefix - (1 + 8 + 8 + 2) - 1
 	maxPrefix  = 8 // a masked WebSocket header
 )
 
@@ -33,6 +35,7 @@ type violation struct{ error }
 // record in a pooled buffer, which is taken only once the record has begun.
 type framing struct {
 	conn      io.ReadWriter
+	sock      *socket.Conn // under it
 	websocket bool
 	client    bool
 	size      [8]byte // the reader's scratch space
@@ -129,6 +132,5 @@ func (f *framing) write(op ws.OpCode, buf *buffer, n int) error {
 	}
 	record := buf[maxPrefix-len(prefix) : maxPrefix+n]
 	copy(record, prefix)
-	_, err := f.conn.Write(record)
-	return err
+	return f.sock.Seal(f.conn, record)
 }
