@@ -10,6 +10,7 @@ import (
 	"github.com/gobwas/ws"
 	"github.com/quic-go/quic-go/quicvarint"
 
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
@@ -112,17 +113,17 @@ func (f *framing) readMessage(control func(op ws.OpCode, payload []byte)) (buf *
 // begin returns an empty record in buf, with room before it for write's prefix.
 func (b *buffer) begin() []byte { return b[maxPrefix:maxPrefix] }
 
-// write sends the n bytes appended to buf.begin() in a single Write.
-func (f *framing) write(op ws.OpCode, buf *buffer, n int) error {
+// write sends the n bytes appended to buf.begin() and then shared, which is nil or media.Frame.Trailed, as one record.
+func (f *framing) write(op ws.OpCode, buf *buffer, n int, shared media.Frame) error {
 	var scratch [maxPrefix]byte
 	prefix := scratch[:0]
-	switch {
+	switch size := n + len(shared); {
 	case !f.websocket:
-		prefix = quicvarint.Append(prefix, uint64(n))
-	case n < 126:
-		prefix = append(prefix, 0x80|byte(op), byte(n))
+		prefix = quicvarint.Append(prefix, uint64(size))
+	case size < 126:
+		prefix = append(prefix, 0x80|byte(op), byte(size))
 	default:
-		prefix = binary.BigEndian.AppendUint16(append(prefix, 0x80|byte(op), 126), uint16(n))
+		prefix = binary.BigEndian.AppendUint16(append(prefix, 0x80|byte(op), 126), uint16(size))
 	}
 	if f.websocket && f.client {
 		mask := ws.NewMask()
@@ -132,5 +133,8 @@ func (f *framing) write(op ws.OpCode, buf *buffer, n int) error {
 	}
 	record := buf[maxPrefix-len(prefix) : maxPrefix+n]
 	copy(record, prefix)
-	return f.sock.Seal(f.conn, record)
+	if err := f.sock.Seal(f.conn, append(record, media.Trailer)); err != nil || shared == nil {
+		return err
+	}
+	return f.sock.Seal(f.conn, shared[:len(shared)+1])
 }

@@ -212,7 +212,7 @@ func (c *Conn) makeRoom(n int) error {
 // KeyLog is for the tls.Config of a server's handshake on c. It lets Seal do that connection's work.
 func (c *Conn) KeyLog() io.Writer { return &c.sealer }
 
-// Seal is a write of one record to secure, which writes to c. It follows Cork, and overwrites the byte after p, which must have the capacity.
+// Seal is a write of one record to secure, which writes to c. It follows Cork. The last byte of p is sealer.Data, and is not sent.
 func (c *Conn) Seal(secure io.Writer, p []byte) error {
 	const worthAKey = 1 << 10 // a connection that carries no groups saves the memory
 	c.mu.Lock()
@@ -221,11 +221,10 @@ func (c *Conn) Seal(secure io.Writer, p []byte) error {
 			c.sealer.Want()
 		}
 		c.mu.Unlock()
-		_, err := secure.Write(p)
+		_, err := secure.Write(p[:len(p)-1])
 		return err
 	}
 	defer c.mu.Unlock()
-	p = append(p, sealer.Data)
 	err := c.makeRoom(len(p) + sealer.Overhead)
 	if err == nil {
 		c.queued = c.sealer.Seal(c.queued, p)
