@@ -49,6 +49,7 @@ func (t *Track) CountTakers(d Delivery, n int64) { t.takers[d].Add(n) }
 func (t *Track) run() {
 	proven, gathered := false, time.NewTimer(time.Hour)
 	defer gathered.Stop()
+	var v View
 	for {
 		select {
 		case <-t.dropped:
@@ -57,7 +58,7 @@ func (t *Track) run() {
 		case <-gathered.C:
 		}
 		change := t.news.take()
-		v := t.Look()
+		v = t.Look()
 		if again := t.Audience.Wake(change, &v); again > 0 {
 			gathered.Reset(again)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/quic-go/quic-go/quicvarint"
 
 	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/transport/sealer"
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
@@ -21,6 +22,9 @@ const (
 	maxPayload = 16384 - maxPrefix - (1 + 8 + 8 + 2) - 1
 	maxPrefix  = 8 // a masked WebSocket header
 )
+
+// A frame's trailer is what ends a record of TLS.
+const _ = uint(media.Trailer-sealer.Data) + uint(sealer.Data-media.Trailer)
 
 // buffer holds one record.
 type buffer [16384]byte
