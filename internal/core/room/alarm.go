@@ -32,6 +32,9 @@ func (r *Room) Expect(movers int, now time.Time) (fit int) {
 	return fit
 }
 
+// inrush reports whether a neighbour's crowd has just come. Its requests make the next bursts slow at every relay of the site alike.
+func (r *Room) inrush(now time.Time) bool { return now.Sub(r.expectedAt) < 4*cycle }
+
 // Invite reports whether one who fits should ask now. When much of the site has failed, or the port overflows, those
 // beyond the kept seats must come slowly: their first groups and the refusals of the rest would cost the present viewers theirs.
 func (r *Room) Invite(now time.Time) bool {

@@ -52,9 +52,10 @@ func (b *backlog) waited(since, now time.Time) {
 }
 
 // Excess is the share of the viewers who must leave at once, or 0 unless the latest burst was far too slow for them. It remembers such a speed.
+// A machine that was sound until an inrush is taken to be sound still.
 func (r *Room) Excess(now time.Time) float64 {
 	b, needs := &r.backlog, r.needs(asIs)
-	if now.Sub(b.ratedAt) > cycle {
+	if now.Sub(b.ratedAt) > cycle || r.inrush(now) && r.slowing == 0 {
 		return 0
 	}
 	// Thin groups are few bits for their work, and thick ones the reverse. The burst may have had more than its share of either.

@@ -6,7 +6,7 @@ import "time"
 // and sends would show that there is no time for a fault's only once it had come. journal/settling.md has the readings behind these figures.
 const (
 	// A host may withhold harmlessShare of the whole machine's time. Each further part takes slowingPerShare times as much of its speed.
-	harmlessShare, slowingPerShare = 0.35, 2
+	harmlessShare, slowingPerShare = 0.3, 2
 	// A machine is taken to lack mostSlowing of its speed at most, and to regain recovery of it each second.
 	mostSlowing, recovery = 0.6, 0.012
 	// A port that has overflowed is sent no viewers for afterOverflow, since their handshakes would keep it so.
@@ -23,7 +23,7 @@ func (r *Room) slowTo(share float64) { r.slowing = max(r.slowing, min(1-share, m
 func (r *Room) readSlowing(withheld float64, wait time.Duration, span float64, now time.Time) {
 	r.slowing = max(r.slowing-recovery*span, 0)
 	r.slowTo(1 - (withheld-harmlessShare)*slowingPerShare)
-	if set := r.port().Load.Ceiling; set > 0 && wait > playersMargin && !r.Stormed(now) {
+	if set := r.port().Load.Ceiling; set > 0 && wait > playersMargin && !r.Stormed(now) && !r.inrush(now) {
 		if load := max(r.needs(neighbourDies).bits/set, r.coresUsed(neighbourDies)); load > lightLoad {
 			r.slowTo(load * longestWait.Seconds() / wait.Seconds())
 		}
@@ -39,8 +39,10 @@ func (r *Room) Strain(now time.Time) float64 {
 		// Waits are seconds old, and viewers may have been coming or going since.
 		longest, lasting := r.waits.read(now)
 		scale := min(r.mean.bits/max(r.pastBits[1], 1), overflowGain) / playersMargin.Seconds()
-		// One long burst only keeps more viewers away, unless it was far too long.
-		strain = max(strain, scale*max(lasting, longest-hiccup).Seconds(), min(scale*longest.Seconds(), 1))
+		// One long burst only keeps more viewers away, unless it was far too long. So do those of an inrush.
+		if strain = max(strain, min(scale*longest.Seconds(), 1)); !r.inrush(now) {
+			strain = max(strain, scale*max(lasting, longest-hiccup).Seconds())
+		}
 	}
 	if set := r.port().Load.Ceiling; set > 0 {
 		// A dead neighbour's share is no smaller at a slow relay.
