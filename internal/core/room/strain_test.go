@@ -41,13 +41,13 @@ func (e *edge) strainAfter(d time.Duration, withheld float64) float64 {
 	return e.Strain(e.now)
 }
 
-func TestWithheldCoresCostARelaySeatsOnlyPastAThirdAndAreForgottenSlowly(t *testing.T) {
+func TestWithheldCoresCostARelaySeatsOnlyPastThreeTenthsAndAreForgottenSlowly(t *testing.T) {
 	e := newEdge(200)
 	all := float64(e.Seats(e.now))
 	for _, step := range []struct {
 		lasts                 time.Duration
 		withheld, least, most float64
-	}{{time.Minute, 0.35, 1, 1}, {2 * time.Second, 0.6, 0.45, 0.5}, {20 * time.Second, 0, 0.68, 0.75}, {30 * time.Second, 0, 1, 1}, {time.Minute, 0.9, 0.35, 0.4}} {
+	}{{time.Minute, 0.3, 1, 1}, {2 * time.Second, 0.55, 0.45, 0.5}, {20 * time.Second, 0, 0.68, 0.75}, {30 * time.Second, 0, 1, 1}, {time.Minute, 0.9, 0.35, 0.4}} {
 		e.strainAfter(step.lasts, step.withheld)
 		if share := float64(e.Seats(e.now)) / all; share < step.least || share > step.most {
 			t.Errorf("after %+v it has %.2f of its seats", step, share)
@@ -137,6 +137,28 @@ func TestAMachineWhoseBurstsKeepTakingTooLongIsRememberedAsSlow(t *testing.T) {
 		}
 		if e.strainAfter(60*time.Second, 0); e.Seats(e.now) < all {
 			t.Errorf("%+v: it is slow for good", c)
+		}
+	}
+}
+
+func TestTheSlowBurstsOfAnInrushSendNobodyAwayFromASoundMachine(t *testing.T) {
+	for _, withheld := range []float64{0, 0.4} {
+		e := newEdge(200)
+		e.strainAfter(10*time.Second, withheld)
+		all := e.Seats(e.now)
+		e.Expect(20, e.now)
+		for range 2 {
+			e.burst(0.4, 1500*ms)
+			if excess, strain := e.Excess(e.now), e.Strain(e.now); (excess > 0) != (withheld > 0) || withheld == 0 && strain != 1 {
+				t.Errorf("with %v withheld, the excess is %.2f and the strain %.2f", withheld, excess, strain)
+			}
+			e.strainAfter(period, withheld)
+		}
+		if e.strainAfter(6*time.Second, withheld); withheld == 0 && e.Seats(e.now) < all {
+			t.Errorf("it has only %d of its %d seats afterwards", e.Seats(e.now), all)
+		}
+		if e.burst(0.4, 600*ms); e.Excess(e.now) == 0 {
+			t.Error("a later burst as slow shows no excess")
 		}
 	}
 }
