@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log"
@@ -11,20 +12,23 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/check/drill/hlsplayer"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
 )
 
 // play has models of hls.js and Shaka share out some indexes, and prints how many such players would fill a core of the server.
-func play(pid, players int, lasts time.Duration, indexes []string) {
-	const joining, settling, unseen = 6 * time.Second, 4 * time.Second, 20 * time.Millisecond
+// One that is refused asks again, for a while. Those who then play are measured.
+func play(pid, players int, lasts time.Duration, transport func(int) http.RoundTripper, profile string, indexes []string) {
+	const between, settling, patience, unseen = 20 * time.Millisecond, 4 * time.Second, 15 * time.Second, 20 * time.Millisecond
 	var sums sync.Map
-	var size, freezes atomic.Int64
+	var closed atomic.Bool
+	var size, freezes, playing atomic.Int64
 	for i := range players {
 		index, dry := indexes[i%len(indexes)], time.Time{}
 		_, channel, _ := strings.Cut(index[:strings.LastIndexByte(index, '/')], "/hls/")
 		p := hlsplayer.Player{
-			Client:  &http.Client{Transport: &http.Transport{TLSClientConfig: trusting(), MaxIdleConnsPerHost: 6}},
+			Client:  &http.Client{Transport: transport(i)},
 			Profile: hlsplayer.ProfileOf([]string{scenario.HLSJS, scenario.Shaka}[i%2], false, strings.Contains(index, "/low.m3u8")),
 			Begun:   func(hlsplayer.Turn) {},
 			Listed: func(l hlsplayer.Listing) {
@@ -40,19 +44,35 @@ func play(pid, players int, lasts time.Duration, indexes []string) {
 				}
 			},
 			Played: func(t hlsplayer.Turn) {
-				if !dry.IsZero() && t.At.Sub(dry) > unseen {
+				if dry.IsZero() {
+					playing.Add(1)
+				} else if t.At.Sub(dry) > unseen {
 					freezes.Add(1)
 				}
 				dry = t.At.Add(t.Lasts)
 			},
 		}
-		go func() { log.Fatal(p.Play(context.Background(), index)) }()
-		time.Sleep(joining / time.Duration(players))
+		go func() {
+			for !closed.Load() {
+				err := p.Play(context.Background(), index)
+				if refusal, ok := errors.AsType[*hlsplayer.StatusError](err); !ok || refusal.Code != http.StatusServiceUnavailable || !dry.IsZero() {
+					log.Fatal(auth.Redact(err.Error()))
+				}
+				time.Sleep(time.Second)
+			}
+		}()
+		time.Sleep(between)
 	}
+	for began := time.Now(); playing.Load() < int64(players) && time.Since(began) < patience; {
+		time.Sleep(time.Second)
+	}
+	closed.Store(true)
 	time.Sleep(settling)
+	defer record(pid, profile)()
 	before, sent, frozen := spent(pid), size.Load(), freezes.Load()
 	time.Sleep(lasts)
 	share := (spent(pid) - before).Seconds() / lasts.Seconds()
-	fmt.Printf("%.0f players a core, of %.2f Mbit/s, with %d freezes\n",
-		float64(players)/share, float64(size.Load()-sent)*8/1e6/lasts.Seconds()/float64(players), freezes.Load()-frozen)
+	players = int(playing.Load())
+	fmt.Printf("%.0f players a core, of %.2f Mbit/s, with %d freezes: %d took %.0f%%\n",
+		float64(players)/share, float64(size.Load()-sent)*8/1e6/lasts.Seconds()/float64(players), freezes.Load()-frozen, players, 100*share)
 }

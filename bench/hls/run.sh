@@ -2,11 +2,14 @@
 # Compares relays with nginx, which serves a copy of the same files: the CPU for each request, on TLS and one core.
 # Each has $CLIENTS connections (500) that offer only HTTP/1.1, and then as many that offer only HTTP/2.
 # With $PLAYERS, so many play each kind of playlist instead, four in five on one channel with tokens, and nginx is the packaged cache.
+# They speak the versions of HTTP in $HTTP (1), and $KINDS (index low) are the indexes. $SERVER_CPU pins the servers, and $PERF names a folder for profiles.
+# With $ALL a relay lets every player in, which fills its core further than it would allow. $ONLY is a pattern for the servers to measure.
 # Usage: bench/hls/run.sh HITLESS...   It needs ffmpeg, curl and nginx, and 2 ports for each program from $PORT.
 set -eum
 port=${PORT:-28100} clients=${CLIENTS:-500} dir=$(mktemp -d)
 go build -o "$dir/ask" ./bench/hls
 programs=$(realpath "$@") recipe=$PWD/packaging/nginx-hls.conf
+pinned=(${SERVER_CPU:+taskset -c "$SERVER_CPU"})
 finish() {
   exec 2>/dev/null
   for job in $(jobs -p); do kill -9 -- "-$job" || true; done
@@ -18,11 +21,11 @@ cd "$dir"
 ${programs%%$'\n'*} init "lon=127.0.0.1:$port" >/dev/null 2>&1
 token=$(${programs%%$'\n'*} token --watch tv --publish tv --publish open 2>/dev/null)
 tokens=$(for i in $(seq "$clients"); do ${programs%%$'\n'*} token --watch tv --expires "$((60 + i))m" 2>/dev/null; done)
-ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=20:allf=t -f lavfi -i anoisesrc -c:a aac -b:a 128k -t 4 -c:v libx264 -preset ultrafast -g 50 -b:v 3M -x264-params nal-hrd=cbr -bufsize 3M -maxrate 3M clip.mp4
+ffmpeg -v error -f lavfi -i testsrc2=s=640x360:r=25,noise=alls=20:allf=t -f lavfi -i anoisesrc -c:a aac -b:a 128k -t 4 -c:v libx264 -preset ultrafast -g 50 -b:v 2800k -x264-params nal-hrd=cbr -bufsize 300k -maxrate 2800k clip.mp4
 
 servers=()
 for program in $programs; do
-  GOMAXPROCS=1 "$program" relay --config mesh.yaml --name lon --listen "127.0.0.1:$port" --admin "127.0.0.1:$((port + 1))" --public open 2>/dev/null &
+  GOMAXPROCS=1 "${pinned[@]}" "$program" relay --egress 100Gbit/s --config mesh.yaml --name lon --listen "127.0.0.1:$port" --admin "127.0.0.1:$((port + 1))" --public open 2>/dev/null &
   servers+=("$program $! $port")
   for channel in tv open; do
     ffmpeg -nostdin -v error -re -stream_loop -1 -i clip.mp4 -c copy -output_ts_offset 1000 -f mp4 -movflags empty_moov+default_base_moof+frag_discont -frag_duration 1 - |
@@ -46,20 +49,22 @@ if [ -n "${PLAYERS:-}" ]; then
       s#/etc/nginx/privkey.pem#$dir/relays/lon/relay.key#; s#/(var/cache|var/log|etc)/nginx#$dir#; s/access_log .*/access_log off;/" "$recipe"
     echo "}"
   } >nginx.conf
-  nginx -p "$dir" -c nginx.conf &
+  "${pinned[@]}" nginx -p "$dir" -c nginx.conf &
   servers+=("nginx $! $port")
   sleep 1
   for _ in $(seq "${RUNS:-3}"); do
-    for kind in ${KINDS:-index low}; do
+    for each in $(for kind in ${KINDS:-index low}; do for http in ${HTTP:-1}; do echo "$kind/$http"; done; done); do
+      kind=${each%/*} http=${each#*/}
       for server in "${servers[@]}"; do
         read -r name pid at <<<"$server"
+        [[ ${name##*/} =~ ${ONLY:-.} ]] || continue
         indexes=()
         for each in $tokens; do
           channel=$([ $((${#indexes[@]} % 5)) = 4 ] && echo open || echo tv)
           indexes+=("https://127.0.0.1:$at/$([ "$name" = nginx ] && echo "$each/hls/$channel/$kind.m3u8" || echo "hls/$channel/$kind.m3u8?jwt=$each")")
         done
-        printf '%s\t%s\t%s\n' "$kind" "${name##*/}" "$(./ask -pid "$pid" -for "${FOR:-10s}" -players "$PLAYERS" "${indexes[@]}" 2>&1)"
-        [ "$name" = nginx ] || sleep 12 # until the relay has given up their room
+        printf '%s\t%s\t%s\n' "$kind HTTP/$http" "${name##*/}" \
+          "$(./ask -pid "$pid" -for "${FOR:-10s}" -players "$PLAYERS" ${ALL:+-all} -http "$http" -perf "${PERF:+$PERF/${name##*/}-$kind-$http}" "${indexes[@]}" 2>&1)"
       done
     done
   done
@@ -78,14 +83,14 @@ daemon off; master_process off; pid nginx.pid; error_log stderr; events { worker
 http { access_log off; keepalive_requests 1000000; gzip_static on; ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
   server { listen 127.0.0.1:$port ssl http2; root $dir; ssl_certificate $(ls "$dir"/relays/lon/relay.crt); ssl_certificate_key $(ls "$dir"/relays/lon/relay.key); } }
 END
-nginx -p "$dir" -c nginx.conf &
+"${pinned[@]}" nginx -p "$dir" -c nginx.conf &
 servers+=("nginx $! $port")
 sleep 1
 
 # ask NAME FLAGS... measures the server $pid on HTTP version $http.
 ask() {
   local cost
-  cost=$(./ask -pid "$pid" -for "${FOR:-2s}" -clients "$clients" -http "$http" "${@:2}")
+  cost=$(./ask -perf "${PERF:+$PERF/${name##*/}-${1// /-}-$http}" -pid "$pid" -for "${FOR:-2s}" -clients "$clients" -http "$http" "${@:2}")
   printf '%s\t%s\t%s\n' "HTTP/$http $1" "$name" "$cost" | tee -a runs
 }
 for _ in 1 2 3; do

@@ -33,7 +33,14 @@ func (ps patterns) match(path string) bool {
 
 // reaching returns those that have a path at or under root.
 func (ps patterns) reaching(root string) patterns {
-	return slices.DeleteFunc(slices.Clone(ps), func(p pattern.Pattern) bool { return !p.Reaches(root) })
+	short := func(p pattern.Pattern) bool { return !p.Reaches(root) }
+	switch {
+	case !slices.ContainsFunc(ps, short):
+		return slices.Clip(ps)
+	case len(ps) == 1:
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(ps), short)
 }
 
 func (ps patterns) contain(others patterns) bool {

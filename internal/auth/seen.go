@@ -4,8 +4,7 @@ import (
 	"crypto/sha256"
 	"strings"
 	"sync"
-
-	"github.com/golang-jwt/jwt/v5"
+	"time"
 )
 
 // maxSeen is more HLS players than one relay can serve.
@@ -23,7 +22,7 @@ func (s *Store) verifyOnce(c *credentials, token string) (*verified, error) {
 		return nil, errTooLong
 	}
 	id := sha256.Sum256([]byte(token))
-	if claims := c.seen.get(id); claims != nil && jwt.NewValidator().Validate(claims.claims) == nil {
+	if claims := c.seen.get(id); claims != nil && (claims.claims.ExpiresAt == nil || time.Now().Before(claims.claims.ExpiresAt.Time)) {
 		return claims, nil
 	}
 	verify := (*credentials).verify

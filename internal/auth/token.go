@@ -21,7 +21,9 @@ const MaxToken = 4096
 var tokenShape = regexp.MustCompile(`ey[\w-]{10,}\.ey[\w-]{6,}\.`)
 
 // HoldsToken reports whether text has what looks like a JWT in it, and so must not be logged.
-func HoldsToken(text string) bool { return tokenShape.MatchString(text) || len(wholeTokens(text)) > 0 }
+func HoldsToken(text string) bool {
+	return strings.Count(text, ".") >= 2 && (tokenShape.MatchString(text) || len(wholeTokens(text)) > 0)
+}
 
 // tokenText matches a token, and as much of one as there is. Its group is the part that is signed.
 var tokenText = regexp.MustCompile(`(eyJ[\w-]{9,}(?:\.[\w-]*)?)(?:\.[\w-]*)?`)

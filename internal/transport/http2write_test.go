@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/net/http2"
+
 	"github.com/hitless/hitless/internal/transport/socket"
 )
 
@@ -22,32 +24,37 @@ func (l callLog) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func TestFullHTTP2FramesShareACallAndNoneIsLeftWaiting(t *testing.T) {
+func TestAnAnswerOnHTTP2SharesACallAndNoneIsLeftWaiting(t *testing.T) {
+	frame := func(kind http2.FrameType, flags http2.Flags, size int) []byte {
+		var b bytes.Buffer
+		_ = http2.NewFramer(&b, nil).WriteRawFrame(kind, flags, 1, bytes.Repeat([]byte{byte(size)}, size))
+		return b.Bytes()
+	}
+	fields, full := frame(http2.FrameHeaders, http2.FlagHeadersEndHeaders, 40), frame(http2.FrameData, 0, 16<<10)
+	end, pong := frame(http2.FrameData, http2.FlagDataEndStream, 0), frame(http2.FramePing, http2.FlagPingAck, 8)
 	synctest.Test(t, func(t *testing.T) {
 		log := callLog{calls: make(chan []byte, 100)}
 		sock := socket.New(log)
-		b := &frameBatcher{secure: sock, sock: sock}
-		for _, c := range []struct {
-			frames []int
+		b := &frameBatcher{out: records{secure: sock, sock: sock}}
+		for i, c := range []struct {
+			writes [][]byte
 			wait   time.Duration
 		}{
-			{[]int{17}, 0},
-			{[]int{fullFrame, fullFrame, fullFrame, fullFrame}, 0},
-			{[]int{fullFrame, 9}, 0},
-			{[]int{fullFrame, fullFrame}, sequelWait}, // the client's window is used up
-			{[]int{fullFrame}, sequelWait},
+			{[][]byte{pong}, 0},
+			{[][]byte{fields, full, full, full, full, end}, 0},
+			{[][]byte{full[:100], slices.Concat(full[100:], end[:4]), end[4:]}, 0},
+			{[][]byte{full, pong}, 0},
+			{[][]byte{full, full}, sequelWait}, // the client's window is used up
+			{[][]byte{fields}, sequelWait},
 		} {
-			var want []byte
 			began := time.Now()
-			for i, size := range c.frames {
-				frame := bytes.Repeat([]byte{byte(i)}, size)
-				if n, err := b.Write(frame); n != size || err != nil {
+			for _, p := range c.writes {
+				if n, err := b.Write(p); n != len(p) || err != nil {
 					t.Fatal(n, err)
 				}
-				want = append(want, frame...)
 			}
-			if got := <-log.calls; !bytes.Equal(got, want) || time.Since(began) != c.wait {
-				t.Errorf("frames of %v: the first call had %d bytes, after %v", c.frames, len(got), time.Since(began))
+			if got := <-log.calls; !bytes.Equal(got, slices.Concat(c.writes...)) || time.Since(began) != c.wait {
+				t.Errorf("case %d: the first call had %d bytes, after %v", i, len(got), time.Since(began))
 			}
 		}
 	})

@@ -21,7 +21,9 @@ func TestHTTP3IsServedByTheSameHandler(t *testing.T) {
 		transport.Allow(r)
 		switch w.Header().Set("Seen", r.URL.RawQuery+r.Header.Get("Cookie")); r.URL.Path {
 		case "/shared":
-			_ = transport.WriteBody(w, r, [][]byte{segment[:10], nil, segment[10:]})
+			for _, piece := range [][]byte{segment[:10], nil, segment[10:]} {
+				_ = transport.WriteBody(w, r, piece)
+			}
 		case "/copied":
 			_, _ = w.Write(segment[:10])
 			_, _ = w.Write(segment[10:])

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -74,6 +75,10 @@ func (l *Listener) acceptWebSocket(w http.ResponseWriter, r *http.Request) (Sess
 			_ = conn.Close()
 		}
 		return nil, err
+	}
+	if http1, ok := conn.(*http1Conn); ok {
+		conn = http1.Conn
+		_ = conn.SetDeadline(time.Time{})
 	}
 	cfg := webSocketConfig(conn, rw.Reader, chosen)
 	cfg.Request, cfg.Limits, cfg.Gathers, cfg.Timers = r.URL, relayLimits, true, l.timers

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -58,7 +57,7 @@ func mayBeLostSound(c *catalog.Catalog, n name, language string) bool {
 }
 
 // absentSound returns a playlist of that silence, or a file that one lists.
-func (h *Handler) absentSound(ctx context.Context, e *entry, c *catalog.Catalog, n name, l links) (file, error) {
+func (h *Handler) absentSound(b bound, e *entry, c *catalog.Catalog, n name, l links) (file, error) {
 	quiet, err := n.absentHeader()
 	if err != nil || len(c.Video.Renditions) == 0 {
 		return file{}, errNoTrack
@@ -71,11 +70,11 @@ func (h *Handler) absentSound(ctx context.Context, e *entry, c *catalog.Catalog,
 	switch n.kind {
 	case listSuffix:
 		l.variant, l.lostSound = n.variant, n.track
-		f, err = picture.listFile(ctx, l, n.awaited, func() { h.prepareForLoss(e, c, picture) })
+		f, err = picture.listFile(b, l, n.awaited, func() { h.prepareForLoss(e, c, picture) })
 	case initSuffix:
-		f = file{contentType: mp4Type, body: [][]byte{quiet.Container.Init}, etag: etag(quiet.Container.Init)}
+		f = file{contentType: mp4Type, body: quiet.Container.Init, etag: etag(quiet.Container.Init)}
 	default:
-		f, err = picture.segmentFile(ctx, n, quiet)
+		f, err = picture.segmentFile(b, n, quiet)
 	}
 	f.substitute = true
 	return f, err

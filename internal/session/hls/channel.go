@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
-	"github.com/hitless/hitless/internal/transport"
 )
 
 // channel is what HLS holds of one channel: its catalog, and the tracks that players ask for.
@@ -163,20 +161,21 @@ func (c *channel) account() {
 	c.size = size
 }
 
-// read calls use with the lock held, once ready holds or ctx is done.
-func (c *channel) read(ctx context.Context, ready func() bool, use func()) {
+// read calls use with the lock held, once ready holds or the bound has passed.
+func (c *channel) read(b bound, ready func() bool, use func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !ready() && ctx.Err() == nil {
-		changed := c.changed
-		c.mu.Unlock()
-		transport.KeptWaiting(ctx)
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-		c.mu.Lock()
+	for !ready() && !b.passed() {
+		c.await(b)
 	}
 	use()
 	c.account()
+}
+
+// await lets go of the lock until something changes, or the bound has passed.
+func (c *channel) await(b bound) {
+	changed := c.changed
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	b.await(changed)
 }

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -35,20 +34,19 @@ var (
 
 // openOrDecline is open for a cache that is trying. A relay that sees the whole mesh starts no
 // move: no other could do better, and a change of relay has its own risks.
-func (h *Handler) openOrDecline(ctx context.Context, n name, l links) (file, error) {
+func (h *Handler) openOrDecline(b bound, n name, l links) (file, error) {
 	cutOff := h.cutOff(n.channel)
 	if h.table.sendsAway(n, cutOff) {
 		return file{}, errElsewhere
 	}
-	ctx, cancel := context.WithTimeout(ctx, promptly)
-	defer cancel()
-	f, err := h.open(ctx, n, l, trying)
+	b = b.within(promptly)
+	f, err := h.open(b, n, l, trying)
 	switch {
 	case cutOff && !h.table.underWay(n.channel), errors.Is(err, errMayBeBack):
 		return file{}, errElsewhere
 	case errors.Is(err, errCannotGoOn): // one that saw the change may
 		return file{}, refusal{http.StatusForbidden, err.Error()}
-	case ctx.Err() != nil:
+	case b.passed():
 		return file{}, errNotYet
 	}
 	return f, err

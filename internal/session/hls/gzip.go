@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"time"
 )
 
 // compressors are kept, since each takes a megabyte to make.
@@ -15,11 +14,6 @@ var compressors = sync.Pool{New: func() any {
 	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // the level is valid
 	return w
 }}
-
-// playlistFile returns a playlist, which is compressed when the first player asks for that.
-func playlistFile(text []byte, lifetime time.Duration) file {
-	return file{contentType: playlistType, body: [][]byte{text}, lifetime: lifetime, gzipped: sync.OnceValue(func() []byte { return compress(text) })}
-}
 
 func compress(text []byte) []byte {
 	var out bytes.Buffer

@@ -61,7 +61,7 @@ type Handler struct {
 
 // New returns a handler that gets its groups from edge, and asks gate about each new player.
 func New(edge Edge, authorize Authorize, gate Gate) *Handler {
-	// The feeds' caches may take a third of the memory, and share most of their bytes with this.
+	// The feeds' caches may take a third of the memory.
 	limit := machine.Memory() / 4
 	return &Handler{authorize: authorize, gate: gate, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
 }
@@ -69,8 +69,9 @@ func New(edge Edge, authorize Authorize, gate Gate) *Handler {
 // file is the answer to a request.
 type file struct {
 	contentType string
-	body        [][]byte
-	gzipped     func() []byte // of a playlist
+	body        []byte
+	playlist    *template     // in place of a body,
+	token       string        // and what fills it
 	etag        string        // of media
 	listed      bool          // of a segment: its bytes are those of the URL that playlists give
 	whole       string        // of a segment or a part of one: the entity tag of all of it
@@ -157,7 +158,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	transport.Allow(r)
-	h.asked.Store(new(time.Now()))
+	asked := time.Now()
+	h.asked.Store(&asked)
 	h.stalls.note(n.channel, r, query)
 	if n.kind == accessFile {
 		p.confirm(w)
@@ -183,8 +185,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		p.folders = h.Steering.folders(r)
 	}
 
-	ctx, cancel := context.WithTimeout(r.Context(), patience)
-	defer cancel()
+	b := bound{r.Context(), asked.Add(patience)}
 	var f file
 	if n.kind == listSuffix {
 		p.language, p.waits = query.Get(languageParam), parseWaiting(query.Get(waitParam))
@@ -192,9 +193,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		p.cached = p.low && r.Header.Get(failoverHeader) != ""
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
-		f, err = h.openOrDecline(ctx, n, p.links)
+		f, err = h.openOrDecline(b, n, p.links)
 	} else {
-		f, err = h.open(ctx, n, p.links, a)
+		f, err = h.open(b, n, p.links, a)
 	}
 	switch unknown := errors.Is(err, errUnavailable) && n.kind == listSuffix; {
 	case unknown && knowsOfOutage(r):
@@ -258,16 +259,15 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int
 			return 0
 		}
 	}
-	if f.gzipped != nil {
-		vary(w.Header(), "Accept-Encoding")
-		if acceptsGzip(r) {
+	if f.playlist != nil {
+		if vary(w.Header(), "Accept-Encoding"); acceptsGzip(r) {
 			w.Header()["Content-Encoding"] = gzipCoding
-			f.body = [][]byte{f.gzipped()}
+			f.body = f.playlist.gzipped(f.token)
+		} else {
+			f.body = f.playlist.text(f.token)
 		}
 	}
-	for _, p := range f.body {
-		size += len(p)
-	}
+	size = len(f.body)
 	w.Header().Set("Content-Type", f.contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(size))
 	if r.Method == http.MethodHead {
@@ -275,7 +275,7 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	if h.writePaced(w, r, f, size) != nil || r.Context().Err() != nil {
+	if h.writePaced(w, r, f) != nil || r.Context().Err() != nil {
 		return 0
 	}
 	return size

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -16,7 +15,7 @@ import (
 const burstGap = 250 * time.Millisecond
 
 // awaitStart gives a track that has just been asked for the time to bring its past, or to show that it had died and needs stand-ins.
-func (h *Handler) awaitStart(ctx context.Context, e *entry, c *catalog.Catalog, t *track) {
+func (h *Handler) awaitStart(b bound, e *entry, c *catalog.Catalog, t *track) {
 	started := func() bool {
 		now := time.Now()
 		return t.served || !t.empty() && !t.wasDead(now) || now.Sub(t.since) > standInWait+2*burstGap || t.channel.over()
@@ -24,10 +23,9 @@ func (h *Handler) awaitStart(ctx context.Context, e *entry, c *catalog.Catalog, 
 	e.mu.Lock()
 	done := started()
 	e.mu.Unlock()
-	for !done && ctx.Err() == nil {
-		short, cancel := context.WithTimeout(ctx, burstGap)
-		t.read(short, started, func() { done = started() || t.stopped() })
-		if cancel(); !done {
+	for !done && !b.passed() {
+		t.read(b.within(burstGap), started, func() { done = started() || t.stopped() })
+		if !done {
 			h.watchPictures(e, c)
 		}
 	}

@@ -123,7 +123,7 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 	s.start = peer.start + s.born.Sub(peer.born)
 	if t.video {
 		if inStep && peer.header.replaces(s.header) {
-			s.header, s.delay, s.body, s.cut, s.size, s.etag, s.standIn = peer.header, peer.delay, peer.body, peer.cut, peer.size, peer.etag, true
+			s.header, s.delay, s.body, s.bytes, s.cut, s.size, s.etag, s.standIn = peer.header, peer.delay, peer.body, peer.bytes, peer.cut, peer.size, peer.etag, true
 		}
 		return s
 	}

@@ -1,7 +1,6 @@
 package hls
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -96,28 +95,24 @@ func (w *window) lists(a awaited, now time.Time) (ok bool, again time.Time) {
 }
 
 // block holds a reload until its playlist has what it waits for, and reports whether that came.
-func (t *track) block(ctx context.Context, v variant, a awaited) (came bool) {
-	limit := time.Now().Add(longestBlock)
-	if deadline, ok := ctx.Deadline(); ok && deadline.Before(limit) { // a cache is trying
-		limit = deadline.Add(-promptly / 10)
+func (t *track) block(b bound, v variant, a awaited) bool {
+	if time.Until(b.by) < longestBlock { // a cache is trying
+		b.by = b.by.Add(-promptly / 10)
 	}
-	for until := time.Now(); ctx.Err() == nil; {
-		var again time.Time
-		short, cancel := context.WithDeadline(ctx, until)
-		t.channel.read(short, func() bool {
-			t.keepPace(time.Now())
-			w, _ := t.windowFor(v)
-			came, again = w.lists(a, time.Now())
-			return came || t.channel.over() || again.Before(until)
-		}, func() { came = came || t.channel.over() })
-		if cancel(); came || !time.Now().Before(limit) {
-			break
+	b = b.within(longestBlock)
+	c := t.channel
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for {
+		now := time.Now()
+		t.keepPace(now)
+		w, _ := t.windowFor(v)
+		came, again := w.lists(a, now)
+		if came = came || c.over(); came || b.passed() {
+			return came
 		}
-		if until = again; limit.Before(until) {
-			until = limit
-		}
+		c.await(b.until(again))
 	}
-	return came
 }
 
 func (l links) appendControl(b []byte) []byte {

@@ -20,7 +20,7 @@ const (
 // part is a stretch of a segment.
 type part struct {
 	from        time.Duration // after the segment's start
-	body        [][]byte
+	body        []byte
 	independent bool
 }
 
@@ -48,12 +48,17 @@ func (s *segment) cutParts() (parts []part) {
 	track := s.header.mp4
 	head, err := fmp4.ParseFragments(s.body[0], track)
 	if err != nil || len(head) == 0 {
-		return []part{{body: s.body}}
+		return []part{{body: s.bytes}}
 	}
 	sound := s.header.Height == 0
 	if times := s.frameTimes(); len(head) == 1 && times != nil {
+		rest := s.bytes
 		for from, to := range steps(times) {
-			parts = append(parts, part{times[from], s.body[from:to], sound || from == 0 && head[0].Key})
+			size := 0
+			for _, frame := range s.body[from:to] {
+				size += len(frame)
+			}
+			parts, rest = append(parts, part{times[from], rest[:size], sound || from == 0 && head[0].Key}), rest[size:]
 		}
 		return parts
 	}
@@ -63,14 +68,14 @@ func (s *segment) cutParts() (parts []part) {
 		times = append(times, track.Time(sample.DTS-samples[0].DTS))
 	}
 	if times = append(times, s.duration); err != nil || !slices.IsSorted(times) {
-		return []part{{body: s.body}}
+		return []part{{body: s.bytes}}
 	}
 	for from, to := range steps(times) {
 		fragment, err := fmp4.Fragment(uint32(s.number), samples[from:to]...)
 		if err != nil {
-			return []part{{body: s.body}}
+			return []part{{body: s.bytes}}
 		}
-		parts = append(parts, part{times[from], [][]byte{fragment}, samples[from].Key})
+		parts = append(parts, part{times[from], fragment, samples[from].Key})
 	}
 	return parts
 }
@@ -130,7 +135,7 @@ func (s *segment) part(ordinal int) *segment {
 	}
 	p := parts[ordinal-1]
 	out := &segment{number: s.number, header: s.header, layout: s.layout, delay: s.delay, start: s.start + p.from, duration: s.endOf(parts, ordinal-1) - p.from}
-	out.setBody(p.body...)
+	out.setBody(p.body)
 	out.etag = func() string { return `"` + strconv.Itoa(ordinal) + "-" + s.etag()[1:] }
 	return out
 }

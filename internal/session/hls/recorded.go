@@ -294,7 +294,7 @@ func (h *recorded) media(ctx context.Context, n name, query url.Values) (f file,
 	if n.kind == initSuffix {
 		number, _ := strconv.ParseUint(query.Get(numberParam), 10, 63)
 		r, err := h.from.Header(n.channel, n.track, media.Seq(number), n.header)
-		f.body, f.etag = [][]byte{r.Container.Init}, strconv.Quote(n.header)
+		f.body, f.etag = r.Container.Init, strconv.Quote(n.header)
 		return f, err
 	}
 	if n.part > 0 {
@@ -306,14 +306,14 @@ func (h *recorded) media(ctx context.Context, n name, query url.Values) (f file,
 	}
 	s := &segment{start: stored.Start, duration: stored.Duration, delay: stored.Delay}
 	s.setBody(stored.Data)
-	f.body, f.etag = s.body, strconv.Quote(query.Get(copyParam))
+	f.body, f.etag = s.bytes, strconv.Quote(query.Get(copyParam))
 	switch {
 	case n.subtitles != "":
-		f.contentType, f.body = subtitleType, [][]byte{s.webVTT(n.subtitles, s.body)}
+		f.contentType, f.body = subtitleType, s.webVTT(n.subtitles, s.body)
 	case n.packed:
 		if s.header, err = h.header(n, n.number, stored.Header); err == nil {
-			f.contentType, f.body = packedType, [][]byte{nil}
-			f.body[0], err = s.packed()
+			f.contentType = packedType
+			f.body, err = s.packed()
 		}
 	}
 	return f, err

@@ -74,7 +74,7 @@ type tap struct {
 }
 
 // channel returns an entry with its catalog watched. A name that leads nowhere takes no place.
-func (t *table) channel(ctx context.Context, n name, a attempt) (*entry, error) {
+func (t *table) channel(b bound, n name, a attempt) (*entry, error) {
 	if e, err := t.enter(n, a); !errors.Is(err, errUnknown) {
 		return e, err
 	}
@@ -82,7 +82,7 @@ func (t *table) channel(ctx context.Context, n name, a attempt) (*entry, error) 
 	if t.early.Add(1) > maxEarly {
 		return nil, errUnknown
 	}
-	ctx, cancel := context.WithTimeout(ctx, earlyWait)
+	ctx, cancel := context.WithDeadline(b.request, b.within(earlyWait).by)
 	defer cancel()
 	for !t.edge.Live(n.channel) {
 		select {
@@ -141,11 +141,11 @@ func (t *table) track(e *entry, name string) (*track, error) {
 			return nil, err
 		}
 	}
-	e.taps[name].lastUsed = time.Now()
+	now := time.Now()
 	// A player that changes language needs the segments that it has reached, and a track that starts anew may lack them.
 	for other, tap := range e.taps {
-		if _, sound := c.Audio.Renditions[other]; sound && !tr.video || other == catalog.CueTrack {
-			tap.lastUsed = e.taps[name].lastUsed
+		if _, sound := c.Audio.Renditions[other]; other == name || sound && !tr.video || other == catalog.CueTrack {
+			tap.lastUsed = now
 		}
 	}
 	return tr, nil

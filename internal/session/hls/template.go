@@ -22,41 +22,63 @@ const (
 // template is a playlist that players share but for their tokens. It is written and compressed once for all of them:
 // after a token's first place, compressed text only points back to it, so that part fits any token of the same length.
 type template struct {
-	pieces [][]byte // between the tokens
-	whole  file     // if there is no token
+	pieces   [][]byte // between the tokens
+	lifetime time.Duration
 
 	mu    sync.Mutex
+	plain []byte         // compressed, if there is no token
 	tails map[int][]byte // compressed from after the first token, by its length; nil where that did not work out
 }
 
 func newTemplate(text []byte, lifetime time.Duration) *template {
-	t := &template{pieces: bytes.SplitAfter(text, []byte("?jwt=")), whole: playlistFile(text, lifetime), tails: map[int][]byte{}}
+	t := &template{pieces: bytes.SplitAfter(text, []byte("?jwt=")), lifetime: lifetime, tails: map[int][]byte{}}
 	for i := 1; i < len(t.pieces); i++ {
 		t.pieces[i] = t.pieces[i][len(tokenMark):]
 	}
 	return t
 }
 
+// playlistFile returns a playlist that is for one request.
+func playlistFile(text []byte, lifetime time.Duration) file {
+	return (&template{pieces: [][]byte{text}, lifetime: lifetime}).file("")
+}
+
 func (t *template) file(token string) file {
-	f := t.whole
-	if token == "" {
-		return f
+	return file{contentType: playlistType, playlist: t, token: token, lifetime: t.lifetime}
+}
+
+func (t *template) text(token string) []byte {
+	if len(t.pieces) == 1 {
+		return t.pieces[0]
 	}
-	escaped := []byte(url.QueryEscape(token))
-	text := bytes.Join(t.pieces, escaped)
-	f.body, f.gzipped = [][]byte{text}, func() []byte {
-		tail := t.tail(len(escaped))
-		if tail == nil {
-			return compress(text)
+	return bytes.Join(t.pieces, []byte(url.QueryEscape(token)))
+}
+
+// gzipped is text, compressed.
+func (t *template) gzipped(token string) []byte {
+	if len(t.pieces) == 1 {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.plain == nil {
+			t.plain = compress(t.pieces[0])
 		}
-		// A gzip header, then a stored block as far as the end of the first token.
-		head := text[:len(t.pieces[0])+len(escaped)]
-		b := append(make([]byte, 0, 23+len(head)+len(tail)), "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff\x00"...)
-		b = binary.LittleEndian.AppendUint32(b, uint32(len(head))|^uint32(len(head))<<16)
-		b = binary.LittleEndian.AppendUint32(append(append(b, head...), tail...), crc32.ChecksumIEEE(text))
-		return binary.LittleEndian.AppendUint32(b, uint32(len(text)))
+		return t.plain
 	}
-	return f
+	escaped := url.QueryEscape(token)
+	tail := t.tail(len(escaped))
+	if tail == nil {
+		return compress(t.text(token))
+	}
+	// A gzip header, then a stored block as far as the end of the first token.
+	stored := len(t.pieces[0]) + len(escaped)
+	b := append(make([]byte, 0, 23+stored+len(tail)), "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff\x00"...)
+	b = binary.LittleEndian.AppendUint32(b, uint32(stored)|^uint32(stored)<<16)
+	b = append(append(b, t.pieces[0]...), escaped...)
+	each, sum, size := b[len(b)-len(escaped):], crc32.ChecksumIEEE(t.pieces[0]), len(t.pieces[0])
+	for _, piece := range t.pieces[1:] {
+		sum, size = crc32.Update(crc32.Update(sum, crc32.IEEETable, each), crc32.IEEETable, piece), size+len(each)+len(piece)
+	}
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(append(b, tail...), sum), uint32(size))
 }
 
 var deflaters = sync.Pool{New: func() any {

@@ -24,7 +24,7 @@ func (t *ticket) run(*cursor.Turn) { t.granted <- t.size }
 
 // PlayersTurn waits until some of an answer may be written, and returns how many of its size bytes. It returns 0 if ctx ends.
 func (s *Sender) PlayersTurn(ctx context.Context, asked time.Time, size int) (granted int) {
-	granted, t := s.scheduler.enqueuePlayer(asked.Add(playerPatience), size, ctx.Done())
+	granted, t := s.scheduler.enqueuePlayer(asked.Add(playerPatience), size, ctx.Done)
 	if t == nil {
 		return granted
 	}
@@ -36,7 +36,7 @@ func (s *Sender) PlayersTurn(ctx context.Context, asked time.Time, size int) (gr
 }
 
 // enqueuePlayer grants bytes at once if nothing waits, and otherwise returns a ticket.
-func (s *scheduler) enqueuePlayer(by time.Time, size int, gone <-chan struct{}) (granted int, t *ticket) {
+func (s *scheduler) enqueuePlayer(by time.Time, size int, gone func() <-chan struct{}) (granted int, t *ticket) {
 	s.others.Lock()
 	defer s.others.Unlock()
 	s.mu.Lock()
@@ -49,7 +49,7 @@ func (s *scheduler) enqueuePlayer(by time.Time, size int, gone <-chan struct{}) 
 		})
 	}
 	if granted == 0 {
-		t = &ticket{size, gone, make(chan int, 1)}
+		t = &ticket{size, gone(), make(chan int, 1)}
 		s.players.push(waiter{deadline: by.Sub(s.started), job: t})
 		s.addRunners(1)
 	}
