@@ -14,3 +14,9 @@ The first sign alone left steps of under 12 s wrong.
 **Cost.** A timed cue waits for one more picture, which shows only if it has under 0.5 s of notice.
 
 **What no rule can tell.** A feed's first cue, at a step of a whole number of pictures, shows no sign: 8 s of notice on the old times is byte for byte 3 s on times that are 5 s higher. The old times are kept. That case of the first test is expected to fail.
+
+## Before a receiver's first keyframe
+
+The recorded check found this under random faults. A standby restarted 1.2 s before a step of 5 s, and heard a cue before its first keyframe. Viewers got that cue from the main source, and again 5 s later.
+Pictures before the first keyframe are left out, so the step among them was never seen, and the cue kept its old times. Such cues now wait in `transmux`, and follow the steps of those pictures.
+The test is `TestACueFromBeforeTheFirstKeyframeFollowsAStepThere`. A loss among pictures that come in a burst would pass for a step.

@@ -84,8 +84,11 @@ func (q *cues) choose(c cue, before, after side, t *stepping) side {
 }
 
 // fits reports whether an encoder would announce the cue beside a picture.
-func (c cue) fits(picture int64) bool {
-	return c.at-picture <= toTicks(longestNotice) && picture-c.at <= toTicks(cuePassed)
+func (c cue) fits(picture int64) bool { return UsualNotice(c.at - picture) }
+
+// UsualNotice reports whether an encoder would announce a splice so far ahead, at 90 kHz.
+func UsualNotice(ticks int64) bool {
+	return ticks <= toTicks(longestNotice) && -ticks <= toTicks(cuePassed)
 }
 
 func (q *cues) place(c cue, p *steps) {

@@ -111,6 +111,9 @@ func (f *Feed) publish() error {
 		}
 		return nil
 	}
+	if f.ts != nil {
+		f.ts.open()
+	}
 	for i, s := range f.ready {
 		if !f.tracks[s.Track.ID-1].listed || f.unsettled(s.Track) {
 			continue
