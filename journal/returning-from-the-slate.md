@@ -20,6 +20,12 @@ I guessed that each receiver's memory of its own clock would make up for the ske
 
 It costs this. The channel's timestamps end up to 1.75 s ahead of the clock at each such restart, against 0.5 s. The library's player then has more in hand than it wants, and in Chromium it left out up to 1.4 s to catch up. So it is done only where the relay says that the channel has a slate.
 
+## An encoder that restarts on its clock
+
+Only times that were an estimate met the slate. An encoder whose timestamps follow a clock needs none, so its new keyframes left a hole of up to 1.6 s, or overlapped the slate's last group by 0.4 s. All 16 such returns failed in virtual time.
+It now meets the slate too, unless a keyframe is on a boundary already. A feed that is late is left alone, or it would pass for live. None of the 16 fails.
+At first a receiver whose partner was back sooner kept its times and its rank. It then prevailed, and undid the partner's move in two of them.
+
 ## How long a real group has
 
 A group is whole at an age of 2 s. Libraries hand it over at 2.9 s, and their players need it at 3.9 s. But a source that dies just after a group leaves 3 s, of which the next group takes 2. The slate's first group then crosses the viewer's line in one piece. So 0.7 s stands for a source that has sent nothing of its next group, or has gone.

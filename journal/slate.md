@@ -78,7 +78,7 @@ A group that is 0.7 s overdue is replaced by the slate's, or after 0.9 s if its 
 
 - It is no standby. `no_standby` and `off_air` are raised as before, and `hitless status` lists the source `slate` as `active` or `idle`.
 - A channel whose sources have all finished shows no slate for an hour, even while `ended` is [held back](../docs/routing.md#when-a-channel-has-ended).
-- Sound alone never goes to the slate while its picture is live, but can go one group sooner. Cues and captions on tracks of their own are `unavailable`.
+- Sound alone never goes to the slate while its picture is live, but can go one group sooner, [as silence](bugs/slates-sound-goes-with-a-live-picture.md). Cues and captions on tracks of their own are `unavailable`.
 - `hitless take CHANNEL slate` puts it on the air until `--auto`, or until it fails. Those cues and captions go on meanwhile.
 - A library's group has the source `slate`, and the player fires `sourcechange`.
 

@@ -44,8 +44,13 @@ func (c *Cutter) fillUp(t *track) error {
 }
 
 // awaitInput has the Cutter break off if a steady flow stops, at the last moment for viewers with the default budget.
+// A slate would take the sound's place before then.
 func (s *Source) awaitInput(now time.Time) {
 	const delivery = 200 * time.Millisecond
+	wait := max(media.DefaultBudget-media.MaxSkew-delivery-s.Group, leastLoss)
+	if channel, _ := s.times.mesh.Timeline(); channel.Slate {
+		wait = leastLoss
+	}
 	if s.stopped == nil {
 		s.stopped = time.AfterFunc(time.Hour, func() {
 			s.mu.Lock()
@@ -54,6 +59,6 @@ func (s *Source) awaitInput(now time.Time) {
 		})
 	}
 	if s.stopped.Stop(); now.Sub(s.times.silence.ended) > leastLoss {
-		s.stopped.Reset(max(media.DefaultBudget-media.MaxSkew-delivery-s.Group, leastLoss))
+		s.stopped.Reset(wait)
 	}
 }

@@ -66,10 +66,13 @@ func (l *timeline) resume(channel client.Timeline, now time.Time) bool {
 		l.log.Warn("the input's times have lost time in a silence, as when its sender restarts", "lost", lost.Round(time.Millisecond))
 		lost = lost.Round(pauseStep)
 		l.base, l.madeUp, l.cut = l.base+lost, l.madeUp+lost, true
-		l.steps.left, l.steps.stepped, l.returning = s.left, now, true
+		l.steps.left, l.steps.stepped, l.returning = s.left, now, returning{on: true}
 		l.demote(channel, now)
 	}
-	l.cut = l.cut || s.open && s.skipped && s.ended.Sub(s.began) > l.group*3/2
+	outage := s.open && s.skipped && s.ended.Sub(s.began) > l.group*3/2
+	if l.cut = l.cut || outage; outage && lost <= leastLoss && !l.returning.on {
+		l.returning = returning{on: true, exact: true, left: s.left}
+	}
 	s.open = s.open && !s.skipped && s.samples < 2 && back < calmTime
 	return true
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // ownShift is the Run's. It puts the slate's own times ten years from any feed's, so that
@@ -27,6 +28,8 @@ type material struct {
 	header []byte
 	// fill appends the samples of a group.
 	fill func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample
+	// silence is a block of that, if the track is sound and its codec has one.
+	silence []byte
 }
 
 // pictureFor returns the file's picture for a rendition. Keyframes carry their own size and profile, so only the codec must be the same.
@@ -36,7 +39,7 @@ func (f *File) pictureFor(r catalog.Rendition, period time.Duration) (m material
 		return m, fmt.Errorf("the file has no picture in %s; encode it in that", r.Format())
 	}
 	s, l := f.pictures[i], f.loop(f.pictures[i], period)
-	return material{s.track, s.Container.Init, func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
+	return material{mp4: s.track, header: s.Container.Init, fill: func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
 		pictures := l.groups[seq%uint64(len(l.groups))]
 		start, length := s.track.Ticks(g.start(seq)), s.track.Ticks(g.start(seq+1))-s.track.Ticks(g.start(seq))
 		// Players stop at a hole in either the times of decoding or those of showing, so both go on from the channel's. If the
@@ -80,7 +83,7 @@ func (f *File) soundFor(r catalog.Rendition, period time.Duration) (m material, 
 			length = int64(len(l.groups)) * groupTicks
 		}
 	}
-	return material{mp4, r.Container.Init, func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
+	return material{mp4: mp4, header: r.Container.Init, silence: silence, fill: func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
 		from, to := mp4.Ticks(g.start(seq)+g.reorder), mp4.Ticks(g.start(seq+1)+g.reorder)
 		place := int64(seq%uint64(length))*groupTicks%length - from
 		for at := (from + step - 1) / step * step; at < to; at += step {
@@ -105,17 +108,27 @@ type track struct {
 	out      *client.Track
 	scale    uint32 // of out, which cannot change
 
-	seq      uint64 // the next to begin, or the one that is open
+	asked    time.Duration // the timestamp at which no relay last wanted it
+	seq      uint64        // the next to begin, or the one that is open
 	samples  []fmp4.Sample
 	written  int // of those
 	fragment uint32
 	buffer   []byte
 }
 
+// hush silences a group of sound that was all but over when it was asked for. Sound trails its picture, so viewers may have had that live.
+func (t *track) hush(g grid) {
+	if t.silence != nil && g.start(t.seq+1) <= t.asked+media.MaxSkew {
+		for i := range t.samples {
+			t.samples[i].Data = t.silence
+		}
+	}
+}
+
 // writeUntil writes the samples that are due by a timestamp, if a relay wants them.
 func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run) (err error) {
 	if !t.out.Wanted() {
-		t.seq, t.samples, t.written = 0, nil, 0
+		t.asked, t.seq, t.samples, t.written = now, 0, nil, 0
 		return nil
 	}
 	for t.fill != nil {
@@ -126,6 +139,7 @@ func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run) (err error) 
 			if t.samples, t.written = t.fill(t.samples[:0], g, t.seq), 0; len(t.samples) == 0 {
 				return fmt.Errorf("groups of %v are too short for a block of sound", g.period)
 			}
+			t.hush(g)
 		}
 		s := t.samples[t.written]
 		if s.Track.Time(s.DTS) > now {
