@@ -25,10 +25,10 @@ A paused publisher's backlog can come before its report, and that counts as begi
 A track that started within 0.35 s of a restarted source's first group could not tell it from one that was running. The ingress now says so (`wire.Report.Opening`), for a life's first two groups.
 A joiner in those seconds waits up to 0.65 s for a taken source that stays away.
 
-**Still open.**
+Two encoders that restart within 0.5 s can round their shifts 0.5 s apart, and one then gives way. Its cutter sought the keyframes anew, which held its next group back whole, so viewers got two groups of the other source.
+A cutter now keeps the last keyframe after any move, as it did after a large one. `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` shows it.
 
-- Two encoders that each count from their own start, and restart within 0.5 s, pass for one feed. Their shifts can be 0.5 s apart, and the one that gives way holds back a group. If that is the taken one, viewers get about two groups of the other. It showed in two of four such restarts on real processes. The edge is right to fail over, so the cure lies with the publisher.
-- A stock source that returns with other group numbers than its partner's is `misaligned`, taken or not. See below.
+**Still open.** A stock source that returns with other group numbers than its partner's is `misaligned`, taken or not.
 
 **Going over to the taken source's count** was built, as [a patch](../taken-count.patch), and is not adopted. Once that source has kept its own time for 6 s, viewers get `renumbered` and its groups. That worked for counts 50 and 900 groups behind, and 10 and 900 ahead, at three edges.
 

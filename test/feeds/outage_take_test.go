@@ -65,8 +65,21 @@ func TestATakenSourceWhoseEncoderRestartsAMomentLaterIsNotTakenForLate(t *testin
 
 func TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `came from main|video has \S+ to \S+ twice`) // encoders that start together also pass for one feed
-	outages(t, 10*s, bothFromTheirStart, false, 40*ms, -40*ms, 80*ms, -80*ms, 120*ms, -120*ms)
+	onAir(t, pal, usualStart, func(st *station) {
+		taken := st.take("backup")
+		st.play(6 * s)
+		st.must(<-taken)
+		st.viewer.overlap = map[string]time.Duration{"video": 120 * ms, "audio": 160 * ms} // see the next test
+		for _, later := range []time.Duration{40 * ms, -40 * ms, 80 * ms, -80 * ms, 120 * ms, -120 * ms} {
+			st.outage(10*s, later, bothFromTheirStart)
+		}
+	})
+}
+
+func TestEncodersThatRestartTogetherRepeatNoPicture(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, `video has \S+ to \S+ twice`) // they pass for one feed
+	outages(t, 10*s, bothFromTheirStart, false, 40*ms, -40*ms, 80*ms)
 }
 
 // outage kills both sources, and starts the backup some time later than the main one.

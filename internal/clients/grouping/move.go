@@ -117,8 +117,8 @@ func (s *Source) move(by time.Duration) error {
 		s.recount(by)
 	}
 	if !s.times.cut {
-		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 && by.Abs() > estimateError {
-			s.cutter.keys = []time.Duration{lead.start + by} // viewers could use none of its groups, so the next must not wait
+		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 {
+			s.cutter.keys = []time.Duration{lead.start + by} // to seek the grid anew would hold the next group until edges had left this source
 		}
 		s.sound = nil
 		return nil
