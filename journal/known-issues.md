@@ -8,13 +8,14 @@
 | What happens | What to do | Test |
 |---|---|---|
 | A lone source's group that has lost a frame can be delivered as whole: if raw UDP loses a multiple of 16 packets, or the loss is upstream of RTMP, or of an ffmpeg that re-encodes or lacks `hitless mend`. In a pair that happens only if the loss leaves no trace, strikes four groups in a row, or the two have different timestamps. It also does under a take or manual failback. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup`, `TestTheRecipesPublishNoGroupThatLostSixteenPackets` |
-| Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. | Set `encoders: separate`. | None: locked encoders, or a late receiver, give the same input |
+| Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. | Set `encoders: separate`. | `TestEncodersThatRestartTogetherRepeatNoPicture`, though locked encoders, or a late receiver, give the same input |
 | Between encoders with keyframes of their own, an HLS player that changes relay can get up to 1 s twice. If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | None |
 | If one receiver's loss [hides a step](bugs/loss-at-a-splice-within-a-group-misplaces-a-cue.md) of under a second in the timestamps, sound can be 0.5 s out of step, come twice, or lack a group. | | `TestALossThatHidesASpliceKeepsTheSoundInStep` |
 | An encoder that restarts [within four pictures after the timestamp at which it stopped](bugs/restart-at-the-timestamp-where-it-stopped-is-dark.md), or within 0.5 s and on its old keyframes, passes for late. The channel is then dark for 20 s. | | None: `TestAnEncoderThatResumesWhereItStoppedIsLate` demands that of the same input |
 | A lone stock source's truncated group passes for whole if it declares no `period`, and then crashes or is held up. Without `frames`, so does a group that lacks one frame. | Declare `period` and `frames`. | `TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes`, `TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`, `TestALoneSourcesGroupThatLacksOneFrameIsSkipped` |
 | [AAC with a layout of its own](bugs/aac-with-a-layout-of-its-own-is-dropped.md), such as ffmpeg's `5.1(side)`, is left out with a warning if it has seven channels, or is in ADTS and the receiver missed the feed's start. Where it is carried, only Chromium's and ffmpeg's decoders are known to play it. | Give ffmpeg `-af aformat=channel_layouts=5.1`. | `TestAACWithSevenChannelsIsCarried`, `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` |
 | [Keyframes that move](moved-keyframes.md) can still cost a group: from MP4, at the first move or if one is put off; in a feed with scene cuts, at its first restart of the interval with no cue; or if a source dies within seconds of its partner's start. A failover to another feed just after a move can take 5 s. | Use MPEG-TS or RTMP, and keep the regular keyframes on the clock. | `TestTheFirstOddKeyframeInFragmentsOfAGOPCostsNothing` |
+| An H.265 encoder that counts pictures between keyframes, and [skips some at a boundary](bugs/dropped-frames-cost-whole-groups.md#skipped-pictures-that-move-a-keyframe), loses those up to its next keyframe. | Force keyframes on the clock. | None |
 | If a lone source whose keyframes have moved restarts with all the relays, its numbers can go back. Library viewers then wait for up to 30 s. | | None |
 | Just after keyframes move, a library can hand groups over [up to 0.5 s early](broadcast-check.md#what-it-found), which a player's margin then pays for. | | None: it was seen on real processes |
 | An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |
@@ -30,7 +31,6 @@
 | What happens | What to do | Test |
 |---|---|---|
 | A programme starts at a cut-off relay, and crashes with it. If its numbers began lower, or under two groups higher, a stock viewer that names a start group gets [the earlier programme's `ended`](bugs/earlier-finish-ends-a-programme-that-crashed.md). | Number groups by the clock. | None: its request is that of the earlier one's viewer |
-| If two encoders that share no clock restart within 0.5 s, viewers can get [two groups of the source that is not taken](bugs/taken-source-waits-minutes-to-return.md). | | `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` |
 | After an outage, a web player's picture and sound can [stay at two relays](bugs/players-tracks-stay-at-two-relays.md), which both count it. | | "the player is back at one relay" in `test/interop/page-outage.test.ts` |
 | A taken stock source that returns with other group numbers than its partner's [is not played](bugs/taken-source-waits-minutes-to-return.md). | Stop the partner. | `TestATakenSourceThatReturnsWithAnotherCountIsPlayed` |
 | A take of a source that lags by just under 1 s can leave [just over 3 s between two groups](bugs/four-seeds-of-the-sweep-with-events.md) (P2). | | `TestATakeOfASourceThatLagsByASecondLeavesNoLongWait` |
@@ -84,6 +84,7 @@
 |---|---|---|
 | A first standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
+| If a lone publisher dies just after a picture's group, that can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md), with AC-3 or MP2, or within 10 s of a hiccup. | Use a silent slate. | None |
 | Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
 | While its partner is missing, a source's groups are [dropped once they are 1.5 s late](bugs/survivor-loses-groups-within-the-budget.md), unless they have periods and the channel has been watched since both ran. | Raise the budget | `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` |
 | An HLS feed that ffmpeg reads without `-re` [is `unavailable` for 20 s](bugs/hls-feed-without-re-misses-the-budget.md) after its start or a stall. If a segment holds several groups, most are lost for as long as it runs. | Add `-re` | `TestAFeedOfSegmentsMeetsTheDefaultBudget` |

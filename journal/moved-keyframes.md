@@ -75,3 +75,8 @@ In virtual time, `TestRandomBreaks` and `TestRandomLoops` passed 100 seeds each.
 - After many long groups in a row, a pair's groups are dated about 0.2 s too old.
 - A publisher from before cuts such a feed differently. When one was stopped between breaks that came every few seconds, its sound's dates were a second early, and library viewers lost 6 s of sound while those still counted.
 - After ffmpeg's MP4 has hidden a step back, early frames wait up to 0.9 s, where they waited 0.1 s and pictures were lost.
+
+## A pair of an old publisher and a new one
+
+That loss of sound was sought again on real processes, with three new relays, a library viewer, and one publisher of c47ae07b in either role. It was upgraded between breaks that came 2 to 8 s apart. None of 14 runs lost any sound.
+In nine, pictures were lost at one to four breaks, up to 1.2 s each, before edges had left the old publisher or when they went back to it. That is its own fault, which no edge can mend. One change of source repeated 0.12 s.

@@ -12,3 +12,21 @@ A hole at a group's very end may leave no frame to mark, so the ingress also fla
 **Tests.** `TestALoneEncodersDroppedFramesCostNoOthers` and `TestDroppedFramesComeFromThePartner` in `test/feeds`, and `TestPicturesThatAnEncoderDropsCostNoOthers` in `internal/clients/grouping`.
 
 **Cost.** Behind an ffmpeg that lacks `hitless mend`, a lone source's loss of several pictures passes for whole unless `frame_num` shows it. That holds in the middle of a group too, and H.265 has no such count.
+
+## Skipped pictures that move a keyframe
+
+**Found by** trying other inputs of that kind, with x264 behind a filter that left out pictures.
+
+**How it showed.** An encoder that skipped 0.5 s across every second boundary was dark for 15 s. So was one that skipped three pictures in ten, with `-g 50`. In virtual time 24 of 54 such feeds lost pictures, up to 22 s in a row.
+
+**Causes.**
+
+- A gap at a boundary was taken for the loss of its keyframe, so the cutter sought a new grid. It found none while no two keyframes were a group apart.
+- With B-frames and uneven pictures, no group could run on at all.
+- A gap shows in the decode times up to three pictures after the wait for it, so the publisher's timetable took it for a leap. Each long group then made the source later for good, until it was `unavailable`.
+
+**Fix.** A late keyframe that is the first picture after its boundary opens the group. A group runs on over a gap if H.264's `frame_num` shows that nothing was lost there, and over any boundary that has no gap. The timetable weighs a step against the last four waits.
+
+**Tests.** `TestPicturesThatAnEncoderSkipsCostNoOthers` and `TestRandomSkippedPictures` in `test/feeds`. Their encoders put keyframes on the clock, count time from the last, or count pictures.
+
+**What is left.** A group that lasts over 3.5 s is lost, since no default budget has room for it. H.265 has no such count, so if its encoder counts pictures, a gap on a boundary still costs those up to the next keyframe.

@@ -34,11 +34,16 @@ type encoder struct {
 	st             *station
 	picture, sound fmp4.Sample   // the next of each, with the programme's times
 	offset         time.Duration // of the timestamps from those
+	soundLag       time.Duration // behind its picture, as in ffmpeg's MPEG-TS
 	sinceKey       int
 	sceneCut       bool // the next picture is a keyframe, and the interval goes on
 	reorders       bool // its pictures are decoded two before they are shown
 	loops          int  // if set, the interval restarts after so many pictures
 	off            bool
+	skips          func(time.Duration) bool // optional: the pictures that it has no time to encode
+	skipped        [2]uint32                // before the next picture, and before the last
+	frameNum       int
+	keyBy          keyRule
 }
 
 func (st *station) newEncoder(f format, first time.Duration) *encoder {
@@ -59,9 +64,13 @@ func (e *encoder) encode() {
 			e.sinceKey = 0
 		}
 		e.picture.Key, e.sceneCut = e.sinceKey%e.interval == 0 || e.sceneCut, false
+		if e.skips != nil && e.skips(e.picture.PTS()) {
+			e.skip()
+			continue
+		}
 		e.send(&e.picture)
 	}
-	for e.sound.PTS() < e.picture.PTS() {
+	for e.sound.PTS() < e.picture.PTS()-e.soundLag {
 		e.send(&e.sound)
 	}
 }
@@ -70,9 +79,14 @@ func (e *encoder) send(next *fmp4.Sample) {
 	sample, text := *next, fmt.Sprintf(label, next.PTS())
 	sample.DTS += sample.Track.Ticks(e.offset)
 	if e.reorders && sample.Track.Codec.IsVideo() {
-		sample.DTS, sample.Offset = sample.DTS-2*int64(e.frame), 2*int32(e.frame)
+		delay := (2 + e.skipped[0] + e.skipped[1]) * e.frame
+		sample.DTS, sample.Offset = sample.DTS-int64(delay), int32(delay)
+		e.skipped = [2]uint32{0, e.skipped[0]}
 	}
 	sample.Data = append([]byte{0, 0, 0, byte(1 + len(text)), 0x06}, text...)
+	if e.skips != nil && sample.Track.Codec.IsVideo() {
+		sample.Data = append(sample.Data, e.slice(sample.Key)...)
+	}
 	next.DTS, next.Lost = next.DTS+int64(next.Duration), false
 	for _, r := range []*receiver{e.st.main, e.st.backup} {
 		if sample := sample; r.encoder == e && !e.off && !r.deaf && (r.loses == nil || !r.loses(&sample)) {

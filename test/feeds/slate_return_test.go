@@ -14,15 +14,17 @@ func TestAnEncoderThatRestartsGoesOnFromTheSlateAtAnyPhase(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		format
-		pair, receiversToo, skipsLittle bool
-		skew, outage                    time.Duration
+		pair, receiversToo, skipsLittle, keepsTime bool
+		skew, outage                               time.Duration
 	}{
-		"alone":                   {format: pal, outage: 9 * s},
-		"with its receiver":       {format: ntsc, receiversToo: true, outage: 9 * s},
-		"after a moment":          {format: pal, outage: 3 * s},
-		"with times that skip":    {format: pal, skipsLittle: true, outage: 9 * s},
-		"behind a pair":           {format: ntsc, pair: true, skew: 300 * ms, outage: 9 * s},
-		"with both its receivers": {format: pal, pair: true, receiversToo: true, skew: 300 * ms, outage: 9 * s},
+		"alone":                                 {format: pal, outage: 9 * s},
+		"with its receiver":                     {format: ntsc, receiversToo: true, outage: 9 * s},
+		"after a moment":                        {format: pal, outage: 3 * s},
+		"with times that skip":                  {format: pal, skipsLittle: true, outage: 9 * s},
+		"behind a pair":                         {format: ntsc, pair: true, skew: 300 * ms, outage: 9 * s},
+		"with both its receivers":               {format: pal, pair: true, receiversToo: true, skew: 300 * ms, outage: 9 * s},
+		"on its clock":                          {format: pal, keepsTime: true, outage: 9 * s},
+		"on its clock, with both its receivers": {format: ntsc, keepsTime: true, pair: true, receiversToo: true, skew: 300 * ms, outage: 9 * s},
 	} {
 		for phase := 160 * ms; phase < 2*s; phase += 480 * ms {
 			t.Run(fmt.Sprint(name, " ", phase), func(t *testing.T) {
@@ -42,6 +44,9 @@ func TestAnEncoderThatRestartsGoesOnFromTheSlateAtAnyPhase(t *testing.T) {
 						st.backup.kill()
 					}
 					st.play(c.outage + phase)
+					if c.keepsTime {
+						first = st.encoder.next()
+					}
 					if st.encoder.start(first); c.receiversToo {
 						if st.main.start(); c.pair {
 							st.backup.start()

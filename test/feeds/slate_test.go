@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -17,7 +18,9 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// startSlate runs one at a relay until the function that it returns is called. Its file has 3 s of picture at 30 frames a second, and no sound.
+const jingle = "jingle"
+
+// startSlate runs one at a relay until the function that it returns is called. Its file has 3 s of picture at 30 frames a second, and a jingle.
 func (st *station) startSlate(at *site) (stop func()) {
 	var samples []fmp4.Sample
 	for i := range 90 {
@@ -27,6 +30,9 @@ func (st *station) startSlate(at *site) (stop func()) {
 			s.Data[4] = idr
 		}
 		samples = append(samples, s)
+	}
+	for i := range 140 {
+		samples = append(samples, fmp4.Sample{Track: st.encoder.sound.Track, DTS: int64(i) * 1024, Duration: 1024, Key: true, Data: []byte(jingle)})
 	}
 	file, err := slate.NewFile(samples, st.log("slate"))
 	st.must(err)
@@ -53,6 +59,7 @@ type showing struct {
 	seq         uint64
 	at          time.Duration
 	first, last time.Duration // timestamps
+	jingles     bool
 }
 
 func (st *station) newScreen(at *site, names ...string) *screen {
@@ -87,7 +94,7 @@ func (sc *screen) note(track string, event client.Event) (renumbered bool) {
 	case client.Signal:
 		next.source, renumbered = e.Kind.String(), e.Kind == client.Renumbered
 	case *client.Group:
-		next.source, next.seq = e.Source, e.Seq
+		next.source, next.seq, next.jingles = e.Source, e.Seq, bytes.Contains(e.Frames[0].Payload, []byte(jingle))
 		next.first, next.last = media.TimeOf(e.Frames[0].Timestamp, e.Timescale), media.TimeOf(e.Frames[len(e.Frames)-1].Timestamp, e.Timescale)
 	}
 	sc.st.log("screen").Info("got", "track", track, "what", fmt.Sprintf("%+v", next))

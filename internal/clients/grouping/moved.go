@@ -94,12 +94,22 @@ func (c *Cutter) within(t *track, key fmp4.Sample) (held bool) {
 // outlasts takes the picture that gives a group its length, and reports whether the next keyframe may be later, as when an encoder
 // draws out its interval before a splice, or counts only the pictures that it has not dropped. That is awaited for as long as a default budget allows.
 func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
-	brief := s.Length() <= t.rate.usual*7/4
-	if t.inner.seen || t.spoilt || !t.predicts || !brief || !s.More && (!t.rate.pause || t.rate.varies) {
+	mayHideKey := s.Length() > t.rate.usual*7/4 && !t.references.Counts()
+	if t.inner.seen || t.spoilt || !t.predicts || mayHideKey || !s.More && (!t.rate.pause || t.rate.varies) {
 		return false
 	}
-	t.inner = inner{key: t.start + c.length*3/4, seen: true, guessed: true}
+	t.inner = c.putOff(t)
 	return true
+}
+
+// putOff stands in for a keyframe within the open group, from which the next would be the latest that can be awaited.
+func (c *Cutter) putOff(t *track) inner {
+	return inner{key: t.start + c.length*3/4, seen: true, guessed: true}
+}
+
+// makesUp reports whether a keyframe that is late for its boundary is the first picture since, as when its encoder has had to skip some.
+func (t *track) makesUp(s fmp4.Sample) bool {
+	return s.Key && !s.Lost && !s.Break && (t.adjacent || t.open) && t.predicts && t.rate.declared != ConstantRate
 }
 
 // takeGOP reports whether the input comes a GOP at a time, given its latest fragment. The next then begins with a keyframe,
@@ -141,7 +151,7 @@ func (c *Cutter) hold(t *track, s fmp4.Sample) error {
 	in := &t.inner
 	in.held, in.size = append(in.held, s), in.size+heldSize(s)
 	next := s // no keyframe can be sooner than this
-	if next.DTS += int64(s.Duration); !t.even() {
+	if next.DTS += int64(s.Duration); !t.even() || s.Length() > t.longStep() {
 		next = s
 	}
 	passed := c.passes(t, next)
@@ -187,6 +197,9 @@ func (c *Cutter) awaitsLead(t *track, s fmp4.Sample) bool {
 
 // runsOn moves the boundary of the open group, if a picture shows that the next keyframe is not there.
 func (c *Cutter) runsOn(t *track, s fmp4.Sample) {
+	if t.open && !t.inner.seen && t.predicts && c.passes(t, s) { // its pictures are too uneven for outlasts to have foreseen that
+		t.inner = c.putOff(t)
+	}
 	switch pts := s.PTS(); {
 	case s.Key && t == c.lead && t.adjacent && !t.lossy && !s.Lost && c.justOff(t, pts):
 		c.move(t, grid{t.seq + 1, pts, c.length})

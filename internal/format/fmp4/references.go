@@ -42,6 +42,9 @@ func (r *References) Skips(s Sample) bool {
 	return false
 }
 
+// Counts reports whether the pictures since the latest keyframe have such a count.
+func (r *References) Counts() bool { return r.sps != nil }
+
 // countingSet returns a keyframe's sequence parameter set, if it has just one and that allows no skip.
 func countingSet(units [][]byte) (sps *h264.SPS) {
 	const maxWidthMinus4 = 12
