@@ -33,7 +33,7 @@ A change skips up to 2.5 s, and playback can resume 4.5 s after the fault, which
 | Option | Verdict |
 |---|---|
 | The edge infers two feeds from unlike shifts | One feed has unlike shifts for seconds after a splice. An earlier trial lost a group at two such tests. |
-| No margin for skew | Not built. It skips at most 2 s, but repeats as much as the standby is slower, which P1 forbids. |
+| No margin for skew | Tried in virtual time, at eight phases and three skews. The worst skip fell from 2.3 s to 1.8 s. But a standby that was 0.4 s slower repeated 0.24 s, which P1 forbids. A group can begin up to 2 s after the last one ended, and takes 2 s more, so even then P2's 3 s are missed at half of all phases. |
 | Let a group pass if it follows on to within a picture | Not built. Phase and skew can cancel, and `shared` says it for certain. |
 | Delete the checksum of a feed's opening, and take feeds that count from 0 for one | Four tests of encoders that start apart fail. |
 | Delete it, and take them for two | Three tests of a late receiver fail, with 8 s shown twice. So it stays, as evidence for a line-up that says nothing. |

@@ -26,7 +26,7 @@ A track that started within 0.35 s of a restarted source's first group could not
 A joiner in those seconds waits up to 0.65 s for a taken source that stays away.
 
 Two encoders that restart within 0.5 s can round their shifts 0.5 s apart, and one then gives way. Its cutter sought the keyframes anew, which held its next group back whole, so viewers got two groups of the other source.
-A cutter now keeps the last keyframe after any move, as it did after a large one. `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` shows it.
+A cutter now keeps the last keyframe after any move, as it did after a large one. It does not where groups hold several keyframes, since that put a receiver on other boundaries than its partner. `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` shows it.
 
 **Still open.** A stock source that returns with other group numbers than its partner's is `misaligned`, taken or not.
 

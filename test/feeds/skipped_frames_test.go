@@ -92,7 +92,7 @@ func TestPicturesThatAnEncoderSkipsCostNoOthers(t *testing.T) {
 		rule                keyRule
 		from, length, every int
 	}{
-		{byClock, 45, 12, 100}, {byClock, 50, 20, 150}, {byTime, 45, 12, 100},
+		{byClock, 45, 12, 100}, {byClock, 50, 20, 150}, {byTime, 45, 12, 100}, {byTime, 50, 30, 230},
 		{byCount, 35, 15, 100}, {byCount, 15, 15, 100}, {byCount, 48, 4, 50}, {byCount, 3, 1, 10}, {byCount, 0, 1, 4},
 	} {
 		for _, reorders := range []bool{false, true} {

@@ -117,8 +117,9 @@ func (s *Source) move(by time.Duration) error {
 		s.recount(by)
 	}
 	if !s.times.cut {
-		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 {
-			s.cutter.keys = []time.Duration{lead.start + by} // to seek the grid anew would hold the next group until edges had left this source
+		// To seek the grid anew holds the next group until edges have left this source. Where groups have several keyframes, another may now begin them.
+		if lead := s.leaving.lead; lead != nil && lead.seq >= 0 && (by.Abs() > estimateError || !lead.beat.several) {
+			s.cutter.keys = []time.Duration{lead.start + by}
 		}
 		s.sound = nil
 		return nil
