@@ -33,7 +33,7 @@ An edge also dated a standby's event by the lead's last, if the lead had passed 
 | `-sources mixed -crowded` | 5 | 0 |
 | `-sources mixed`, plain, and `-takes` | 0 | 0 |
 
-Of 3,000 more crowded seeds, two lost an event. At 7760030883 a caption went stale while it waited for an earlier number, after an outage, so one that is nearly stale now waits for none. Seed 7760010706 fails at c47ae07b too, and is open: a stock source that moves and restarts its count twice has its cues dated too old for 10 s. No fix was tried.
+Of 3,000 more crowded seeds, two lost an event. At 7760030883 a caption went stale while it waited for an earlier number, after an outage, so one that is nearly stale now waits for none. Seed 7760010706 fails at c47ae07b too, and was [mended later](bugs/captions-of-a-late-source-pass-for-fresh.md#a-count-that-had-been-left).
 
 Of the next 2,500, one repeated a caption (7770000229): a renumbering had cleared the ledger up to the budget, and the standby's copy was younger by its skew. The ledger now allows for that.
 So did one of the next 5,000 (7780000870): a standby on a new route resent a caption whose twin was dated 0.8 s earlier. One timestamp within 4 s now pairs two copies by any route. The 5,000 after that all passed.

@@ -578,11 +578,11 @@ Sessions, the monitor's word, slates and the pool refused all that they should. 
 
 | Finding | Now |
 |---|---|
-| Sound can go to the slate a group before its picture. | In the manual |
-| A source that returned with other keyframe times overlapped the slate's last group by 0.5 s. | Not seen in one run after 5910e096 |
+| Sound can go to the slate a group before its picture. | [Mended](bugs/slates-sound-goes-with-a-live-picture.md) |
+| A source that returned with other keyframe times overlapped the slate's last group by 0.5 s. | [Mended](returning-from-the-slate.md#an-encoder-that-restarts-on-its-clock) |
 | An HLS player that began on a slate, before any source, gets `EXT-X-ENDLIST` once its edge restarts. | A known issue |
 | Sources that finish while `ended` is held back leave no slate. | In the manual |
-| Once, a failback moved the sound a group before the picture. | Not traced |
+| Once, a failback moved the sound a group before the picture. | Not in 90 failbacks in virtual time, with sound up to 0.6 s behind its picture and 0.4 s of skew. It did show where the standby's sound had just fallen behind. The two sources' times were the same, so nothing was out of step. |
 
 **Changed tests,** from 245f251c to cd9d2099. Those that are not listed are as strict or stricter, or went with their mechanism.
 

@@ -56,7 +56,6 @@
 | If a source's media has no clock, up to five captions are lost after it reconnects. | Declare a period. | `TestCaptionsGoOnWhenTheirSourceReturns` |
 | Evenly spaced captions that nothing declares are dated an interval too old, so a budget of 1 s gets none. | List them as events, or publish a catalog. | `TestEvenCaptionsCoverNoTimeWithoutACatalog` |
 | If a standby counts its captions lower, one that only it has [can be lost](bugs/captions-of-a-standby-with-its-own-count-are-lost.md) until the two have sent one in common. | Number captions alike at both sources. | None: it arrives as a late copy would |
-| A stock source that changes relay and restarts its numbers within seconds can [lose 10 s of cues](events-by-content.md#results). | Use `hitless publish`. | `TestCuesComeFromAStockSourceThatMovesAndRestartsItsCountTwice` |
 | An event that is waiting for a standby [is lost](bugs/caption-beyond-a-cut-is-overtaken.md) if its edge pauses for the whole budget. | | `TestACaptionComesWithItsPicturesThoughItsEdgeThenPauses` |
 | If a library viewer's events are at another relay than its video, a partition lies between the two, and the events' source stalls, [up to 4 s of them are lost](bugs/captions-stay-at-a-relay-that-the-video-has-left.md). | | None: seen once, before events followed a failover's move |
 | Sound with no period can stop with no signal while the picture flows. | Declare its period. | `TestSoundWithNoPeriodThatStopsBesideItsPictureGetsASignal` |

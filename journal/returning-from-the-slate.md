@@ -38,6 +38,8 @@ Viewers who return to a source that is 2.3 s late wait 3.2 s between two groups,
 
 I tried to spread that, by letting a slate's group go once viewers had waited 2.9 s. It was worse. At 2.3, 2.6 and 3 s of lateness a number was then skipped, in gaps of 3.3 to 5.5 s, since the source's group lost and the slate's next was too old. It could not have shortened a player's whole freeze anyway. The test is marked. Of 1,200 seeds of `bench/sim -slate`, this failed one, 9011 of `-crowded -lineup`, as it did before these changes.
 
+The publisher could instead step its times ahead to the slate's when its lateness is forgiven. That was reasoned through, and not built. If its input then caught up, the channel would stay that far ahead, and the backlog would pass for live.
+
 ## Players of parts
 
 These are runs in Chromium on a busy machine, through a crash, the slate and a restarted encoder. Shaka at first [failed to load](bugs/shaka-fails-on-a-short-playlist-of-parts.md), which was not the slate's doing. It then played through all five. With its defaults hls.js waited twice in each of its four. In the one that was timed, that was 0.45 s as the slate began and 25 ms as it ended. With its preset it did not wait, in one run. A shorter wait for the slate would spare it, but would cost real groups in a failover, so none was tried.

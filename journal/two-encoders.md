@@ -42,5 +42,5 @@ A change skips up to 2.5 s, and playback can resume 4.5 s after the fault, which
 
 ## What no rule can tell
 
-Two MPEG-TS encoders that count from 0 and start within 0.6 s look like two that were started on one input, which the promises cover. They are taken for such, and a change to the earlier one repeats the difference. `encoders: separate` cures it.
+Two MPEG-TS encoders that count from 0 and start within 0.6 s look like two that were started on one input, which the promises cover. They are taken for such, and a change to the earlier one repeats the difference. `encoders: separate` cures it. `TestEncodersThatRestartTogetherRepeatNoPicture` is marked.
 An HLS player that changes relay goes by numbers alone.

@@ -18,3 +18,8 @@ An edge that doesn't watch the video compares the beats that the two connections
 
 **Tried for media with no clock.** The ingress took a track that a catalog leaves out for events beside guessed video too. That passed this test, and all 36 draws of [captions after a reconnect](captions-are-lost-after-a-reconnect.md).
 But the guess shows a young video's lateness only from its third group, and a source's new ingress has seen neither. `TestTheFirstCaptionsOfASourceThatReturnsLateKeepTheirAge` got 12 captions that were 6 s old, where it gets none. It was undone.
+
+## A count that had been left
+
+An edge dates a source's events by its beat at an earlier ingress too. At seed 7760010706 a stock source moved, came back, and restarted its count twice. Its last count lay 7 s behind the beat that the edge still had from the other ingress, so its cues passed for stale for 10 s.
+An edge now forgets such a beat once a later connection has been on time by it, or has shown a new count. The test is `TestCuesComeFromAStockSourceThatMovesAndRestartsItsCountTwice`.

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // The sweeps with events and mixed sources found these.
@@ -396,7 +394,6 @@ faults:
 }
 
 func TestCuesComeFromAStockSourceThatMovesAndRestartsItsCountTwice(t *testing.T) {
-	knownbug.Always(t, `event lost`)
 	pass(t, `
 events: true
 mesh:

@@ -77,6 +77,14 @@ type pastBeat struct {
 	flowed time.Time
 }
 
+// trailedBy returns how late a later connection's beat is, or 0. One that is behind where this one stopped has a new count.
+func (old pastBeat) trailedBy(own wire.Beat) time.Duration {
+	if lead, _ := old.Leads(own); lead > InStep && lead <= own.Born.Sub(old.flowed)+own.Step {
+		return lead
+	}
+	return 0
+}
+
 // NoteBeats remembers each connection's for as long as its count would tell the time.
 func (e *Edge) NoteBeats(now time.Time) {
 	maps.DeleteFunc(e.beats, func(_ SourceID, old pastBeat) bool { return now.Sub(old.flowed) > CountLasts })
@@ -85,17 +93,19 @@ func (e *Edge) NoteBeats(now time.Time) {
 			if e.beats == nil {
 				e.beats = map[SourceID]pastBeat{}
 			}
+			// A connection that is on time, or has a new count, leaves nothing to learn from the ones before.
+			maps.DeleteFunc(e.beats, func(id SourceID, old pastBeat) bool {
+				return id.Name == c.Source.Name && old.flowed.Before(now) && old.trailedBy(r.Beat) == 0
+			})
 			e.beats[c.Source] = pastBeat{r.Beat, now}
 		}
 	}
 }
 
 // behindItself returns how late c's source is by its beat, if that goes on from where it stopped at another ingress.
-// One that is further behind has a new count.
 func (e *Edge) behindItself(c *Feed) (by time.Duration) {
-	own := c.Report.Beat
 	for id, old := range e.beats {
-		if lead, _ := old.Leads(own); id != c.Source && id.Name == c.Source.Name && lead > InStep && lead <= own.Born.Sub(old.flowed)+own.Step {
+		if lead := old.trailedBy(c.Report.Beat); id != c.Source && id.Name == c.Source.Name && lead > 0 {
 			by = max(by, lead-c.Report.Lag)
 		}
 	}
