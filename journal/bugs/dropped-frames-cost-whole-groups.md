@@ -27,6 +27,8 @@ A hole at a group's very end may leave no frame to mark, so the ingress also fla
 
 **Fix.** A late keyframe that is the first picture after its boundary opens the group. A group runs on over a gap if H.264's `frame_num` shows that nothing was lost there, and over any boundary that has no gap. The timetable weighs a step against the last four waits.
 
-**Tests.** `TestPicturesThatAnEncoderSkipsCostNoOthers` and `TestRandomSkippedPictures` in `test/feeds`. Their encoders put keyframes on the clock, count time from the last, or count pictures.
+Groups that stay long belie their period. If a source died meanwhile, edges went on counting by its last length, and its partner lost 6 s once the groups were short again. They now go by the feed's times.
 
-**What is left.** A group that lasts over 3.5 s is lost, since no default budget has room for it. H.265 has no such count, so if its encoder counts pictures, a gap on a boundary still costs those up to the next keyframe.
+**Tests.** `TestPicturesThatAnEncoderSkipsCostNoOthers`, `TestAFailoverWhileAnEncoderSkipsPicturesCostsNoOthers` and `TestRandomSkippedPictures` in `test/feeds`. Their encoders put keyframes on the clock, count time from the last, or count pictures.
+
+**What is left.** A publisher that starts during such a spell still exits, and blames the keyframe interval. A group that lasts over 3.5 s is lost, since no default budget has room for it. H.265 has no such count, so if its encoder counts pictures, a gap on a boundary still costs those up to the next keyframe.

@@ -108,3 +108,16 @@ func TestPicturesThatAnEncoderSkipsCostNoOthers(t *testing.T) {
 		}
 	}
 }
+
+// Groups of 2.67 s belie their period. They are then 2 s long again, while the dead source still tells the time.
+func TestAFailoverWhileAnEncoderSkipsPicturesCostsNoOthers(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) {
+		st.skipFor(20*s, byCount, func(n int) bool {
+			if st.now() > 27*s {
+				st.main.kill()
+			}
+			return n%4 == 0
+		})
+	})
+}

@@ -140,14 +140,20 @@ func (e *Edge) byCount(k *Clock, seq media.Seq) (time.Time, bool) {
 
 // Born corrects one source's own idea of when a group began. Its clock may be nil.
 func (e *Edge) Born(of *Clock, seq media.Seq, own time.Time) time.Time {
+	born := own
 	for _, k := range e.clocks {
-		if at, ok := e.bornBy(k, seq); ok && !k.misaligned {
-			if at = at.Add(k.numberedAheadAt(of, seq)); at.Before(own) {
-				own = at
-			}
+		at, ok := e.bornBy(k, seq)
+		if !ok || k.misaligned {
+			continue
+		}
+		if at = at.Add(k.numberedAheadAt(of, seq)); k.leftUndeclared(of, seq) {
+			at = k.Born.Add(of.feed.At - k.feed.At + own.Sub(of.Born))
+		}
+		if at.Before(born) {
+			born = at
 		}
 	}
-	return own
+	return born
 }
 
 // Age returns how long ago a group began, given when one source says that it did.
