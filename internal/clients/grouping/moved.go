@@ -61,6 +61,9 @@ func (b *beat) meets(boundary time.Duration) bool {
 // runOn is the most by which a group outlasts its length, to end at a keyframe.
 func (c *Cutter) runOn() time.Duration { return min(c.length/4, longestRunOn) }
 
+// longestWait is how long after its boundary a keyframe is awaited, which is all that a default budget allows.
+func (c *Cutter) longestWait() time.Duration { return c.length * 3 / 4 }
+
 // restarts reports whether a keyframe within a group is taken to restart the interval, with no wait for the boundary. A wrong guess
 // loses nothing, but parts this source from a partner. So the feed must always have done so, unless the partner has another feed.
 func (c *Cutter) restarts(t *track, key time.Duration) bool {
@@ -92,7 +95,7 @@ func (c *Cutter) within(t *track, key fmp4.Sample) (held bool) {
 }
 
 // outlasts takes the picture that gives a group its length, and reports whether the next keyframe may be later, as when an encoder
-// draws out its interval before a splice, or counts only the pictures that it has not dropped. That is awaited for as long as a default budget allows.
+// draws out its interval before a splice, or counts only the pictures that it has not dropped.
 func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
 	mayHideKey := s.Length() > t.rate.usual*7/4 && !t.references.Counts()
 	if t.inner.seen || t.spoilt || !t.predicts || mayHideKey || !s.More && (!t.rate.pause || t.rate.varies) {
@@ -104,7 +107,7 @@ func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
 
 // putOff stands in for a keyframe within the open group, from which the next would be the latest that can be awaited.
 func (c *Cutter) putOff(t *track) inner {
-	return inner{key: t.start + c.length*3/4, seen: true, guessed: true}
+	return inner{key: t.start + c.longestWait(), seen: true, guessed: true}
 }
 
 // makesUp reports whether a keyframe that is late for its boundary is the first picture since, as when its encoder has had to skip some.
