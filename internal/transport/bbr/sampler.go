@@ -16,7 +16,7 @@ type sampler struct {
 	most     int      // that flights has held
 	progress progress
 
-	allowedAt    time.Duration // since when a packet could have been sent, or 0
+	allowedAt    time.Duration // from when a packet could be sent, or 0
 	limitedUntil int64         // flights are application-limited until more than this is delivered
 }
 

@@ -140,7 +140,7 @@ type SendStream interface {
 	io.Writer
 	// WriteFrames writes head and then frames, and finishes the stream if fin is
 	// set. It allocates nothing for each frame and packs everything into as few
-	// packets and system calls as it can. The frames' bytes must never change: a relay on
+	// packets and system calls as it can. The slice and its frames must never change: a relay on
 	// QUIC sends from them until the peer has them. After an error the stream can no longer be finished: call Reset.
 	WriteFrames(head []byte, frames []media.Frame, fin bool) error
 	// WriteConfirmed is WriteFrames without fin that also waits until the peer has

@@ -33,6 +33,7 @@ type Conn struct {
 	state     *state.Conn
 	handshake *handshake
 	timerAt   time.Duration
+	pacedAt   time.Duration // in the loop's paced, or 0
 	unsettled bool          // it has received datagrams since it was last settled
 	clock     time.Duration // when the first of those came
 	counted   int64         // in the account
@@ -134,6 +135,7 @@ func (c *Conn) settle(now time.Duration) {
 		}
 	}
 	c.loop.setTimer(c, at)
+	c.loop.pace(c, c.state.SendAt())
 }
 
 func (c *Conn) send(b state.Batch) {

@@ -35,6 +35,7 @@ type loop struct {
 	mu     sync.Mutex
 	conns  map[uint64]*Conn // by each of their IDs
 	timers timers
+	paced  paced
 	wakeAt time.Duration // the socket's read deadline, or 0
 }
 
@@ -164,6 +165,7 @@ func (l *loop) wake(at time.Duration) {
 
 // fire ticks some of the connections that are due, and reports whether more may be.
 func (l *loop) fire(now time.Duration) bool {
+	l.sendPaced()
 	for range timersAtOnce {
 		c := l.nextDue(now)
 		if c == nil {
@@ -185,6 +187,9 @@ func (l *loop) nextDue(now time.Duration) *Conn {
 		if next = l.timers[0].at; next <= now {
 			return heap.Pop(&l.timers).(*Conn)
 		}
+	}
+	if at := l.paced.first(); at != 0 && (next == 0 || at < next) {
+		next = at
 	}
 	if l.wakeAt != next && l.wakeAt <= now {
 		l.wake(next)

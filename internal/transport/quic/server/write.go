@@ -50,7 +50,7 @@ func (s *Stream) check() error {
 	return os.ErrDeadlineExceeded
 }
 
-// write queues a copy of head and then the frames themselves, and waits until they are sent, unless they are few.
+// write queues a copy of head and then the frames themselves, and waits until they are sent, unless they are few or are sure to be within a burst.
 // If it fails, it takes back those that are not, and returns how many.
 func (s *Stream) write(head []byte, frames []media.Frame, fin bool) (unwritten int, err error) {
 	size := len(head)
@@ -58,23 +58,25 @@ func (s *Stream) write(head []byte, frames []media.Frame, fin bool) (unwritten i
 		return size, err
 	}
 	s.state.Write(slices.Clone(head))
-	for _, f := range frames {
-		s.state.Write(f)
-		size += len(f)
-	}
-	if fin {
+	if size += s.state.WriteFrames(frames); fin {
 		s.state.Finish()
 	}
 	own, _ := s.state.Backlog()
 	if all, _ := s.conn.state.Backlog(); own <= state.MaxSize || all <= fewPackets && s.inSeries {
 		return 0, nil
 	}
-	for s.conn.flush(); !s.state.AllSent(); s.wait(s.writeBy) {
+	for s.conn.flush(); !s.state.AllSent() && !s.leavesInTime(); s.wait(s.writeBy) {
 		if err := s.check(); err != nil {
 			return int(s.state.Unwrite(int64(size))), err
 		}
 	}
 	return 0, nil
+}
+
+func (s *Stream) leavesInTime() bool {
+	const lateTimer = 50 * time.Millisecond
+	at := s.state.SentAt()
+	return at != 0 && (s.writeBy == 0 || at+lateTimer < s.writeBy)
 }
 
 // Write implements mux.SendStream.
@@ -92,6 +94,7 @@ func (s *Stream) Write(p []byte) (n int, err error) {
 
 // WriteFrames implements mux.SendStream.
 func (s *Stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error {
+	s.conn.loop.sendPaced()
 	s.conn.mu.Lock()
 	defer s.conn.release()
 	if _, s.torn = s.write(head, frames, fin); s.torn == nil && fin {
@@ -102,6 +105,7 @@ func (s *Stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 
 // WriteConfirmed implements mux.SendStream.
 func (s *Stream) WriteConfirmed(head []byte, frames []media.Frame) error {
+	s.conn.loop.sendPaced()
 	s.conn.mu.Lock()
 	defer s.conn.release()
 	s.torn = s.writeConfirmed(head, frames)
@@ -133,6 +137,7 @@ func (s *Stream) confirmed(now time.Duration) bool {
 // FinishConfirmed implements mux.SendStream.
 func (s *Stream) FinishConfirmed(head []byte, frames []media.Frame) error {
 	c := s.conn
+	c.loop.sendPaced()
 	c.mu.Lock()
 	defer c.release()
 	if s.torn = s.writeConfirmed(head, frames); s.torn != nil {

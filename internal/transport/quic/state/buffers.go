@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"sort"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // outgoing is the bytes of a stream that the peer may still need. It refers to its writers' own, so
@@ -15,16 +17,35 @@ type outgoing struct {
 	lost      spans
 }
 
+// chunk is one write: some bytes, or a list of frames.
 type chunk struct {
-	end  int64 // the offset that follows it
-	data []byte
+	start, end int64 // offsets; start is that of data
+	data       []byte
+	frames     []media.Frame
+	frame      int // which of them data is
 }
 
-func (o *outgoing) write(data []byte) {
-	if len(data) > 0 {
-		o.end += int64(len(data))
-		o.chunks = append(o.chunks, chunk{o.end, data})
+func (o *outgoing) write(data []byte) { o.add(chunk{data: data}, int64(len(data))) }
+
+func (o *outgoing) add(c chunk, size int64) {
+	if size > 0 {
+		c.start, c.end = o.end, o.end+size
+		o.chunks, o.end = append(o.chunks, c), c.end
 	}
+}
+
+// from returns as many of the bytes from an offset on as lie together.
+func (c *chunk) from(offset int64) []byte {
+	for offset >= c.start+int64(len(c.data)) {
+		c.frame++
+		c.start, c.data = c.start+int64(len(c.data)), c.frames[c.frame]
+	}
+	for offset < c.start {
+		c.frame--
+		c.data = c.frames[c.frame]
+		c.start -= int64(len(c.data))
+	}
+	return c.data[offset-c.start:]
 }
 
 func (o *outgoing) chunkAt(offset int64) int {
@@ -48,9 +69,11 @@ func (o *outgoing) take(b []byte, offset, length int64) []byte {
 		o.sent = to
 	}
 	for i := o.chunkAt(offset); offset < to; i++ {
-		c := &o.chunks[i]
-		start, until := c.end-int64(len(c.data)), min(c.end, to)
-		b, offset = append(b, c.data[offset-start:until-start]...), until
+		for c := &o.chunks[i]; offset < min(c.end, to); {
+			data := c.from(offset)
+			n := min(int64(len(data)), c.end-offset, to-offset)
+			b, offset = append(b, data[:n]...), offset+n
+		}
 	}
 	return b
 }
@@ -62,7 +85,7 @@ func (o *outgoing) ack(from, to int64) int64 {
 	}
 	added := o.acked.add(from, to)
 	for len(o.chunks) > 0 && o.chunks[0].end <= o.acked.whole {
-		if o.chunks[0].data = nil; len(o.chunks) == 1 {
+		if o.chunks[0] = (chunk{}); len(o.chunks) == 1 {
 			o.chunks = o.chunks[:0] // which keeps its place for the next write
 		} else {
 			o.chunks = o.chunks[1:]
@@ -84,11 +107,9 @@ func (o *outgoing) lose(from, to int64) {
 // cut drops the bytes from an offset on.
 func (o *outgoing) cut(end int64) {
 	i := o.chunkAt(end)
-	if i < len(o.chunks) {
-		if c := &o.chunks[i]; c.end-end < int64(len(c.data)) {
-			*c = chunk{end, c.data[:int64(len(c.data))-(c.end-end)]}
-			i++
-		}
+	if i < len(o.chunks) && end > o.acked.whole && (i == 0 || o.chunks[i-1].end < end) {
+		o.chunks[i].end = end
+		i++
 	}
 	o.chunks, o.end = slices.Delete(o.chunks, i, len(o.chunks)), end
 	o.lost.remove(end, math.MaxInt64)

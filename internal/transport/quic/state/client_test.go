@@ -188,14 +188,16 @@ func (c *client) updateKeys() {
 	c.sealPhase ^= packet.PhaseBit
 }
 
+func (c *client) nextEvent() time.Duration { return sooner(c.conn.Deadline(), c.conn.SendAt()) }
+
 func (c *client) wait(d time.Duration) {
 	until := c.now + d
-	for c.listen(); !c.conn.Forgotten() && c.conn.Deadline() <= until; {
-		c.now = max(c.now, c.conn.Deadline())
+	for c.listen(); !c.conn.Forgotten() && c.nextEvent() <= until; {
+		c.now = max(c.now, c.nextEvent())
 		c.conn.Tick(c.now)
-		if c.listen(); !c.conn.Forgotten() && c.conn.Deadline() <= c.now {
+		if c.listen(); !c.conn.Forgotten() && c.nextEvent() <= c.now {
 			c.conn.Tick(c.now) // a loss may be followed at once by a probe
-			if c.listen(); !c.conn.Forgotten() && c.conn.Deadline() <= c.now {
+			if c.listen(); !c.conn.Forgotten() && c.nextEvent() <= c.now {
 				c.Fatal("the deadline does not move on")
 			}
 		}

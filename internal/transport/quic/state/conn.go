@@ -2,7 +2,7 @@
 // the time go in, and datagrams come out. It has no socket, goroutine, timer or lock, and TLS runs outside it.
 //
 // After any call, its owner takes what NextChanged has, calls Send until that has nothing, and
-// arranges for Tick at the Deadline. Times are durations since any one origin, and never 0.
+// arranges for Send at SendAt and Tick at the Deadline. Times are durations since any one origin, and never 0.
 package state
 
 import (
@@ -105,6 +105,9 @@ func sooner(a, b time.Duration) time.Duration {
 
 func passed(t, now time.Duration) bool { return t != 0 && t <= now }
 
+// SendAt returns when the pace or a hold lets Send go on, or 0.
+func (c *Conn) SendAt() time.Duration { return c.sendAt }
+
 // Deadline returns when Tick is next due.
 func (c *Conn) Deadline() time.Duration {
 	switch {
@@ -113,7 +116,7 @@ func (c *Conn) Deadline() time.Duration {
 	case c.waitsForTLS():
 		return c.idleAt()
 	}
-	t := sooner(sooner(c.idleAt(), c.keepAliveAt()), sooner(c.sendAt, c.expiry))
+	t := sooner(sooner(c.idleAt(), c.keepAliveAt()), c.expiry)
 	t = sooner(t, c.recoveryAt())
 	for _, s := range c.spaces() {
 		if s != nil && s.ackAt != 0 && c.path.allowance() >= packet.MinSize {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 )
 
@@ -20,9 +21,16 @@ func FuzzGroupsOnALongLossyLine(f *testing.F) {
 		for range 30 {
 			group := s.conn.Open(false, nil)
 			group.Join(0)
-			for range 1 + random.IntN(2*pooledChunks) {
-				group.Write(pattern(group.out.end+group.id, 1+random.Int64N(2000)))
-				if random.IntN(20) == 0 {
+			for range 1 + random.IntN(16) {
+				frames, end := make([]media.Frame, 1+random.IntN(16)), group.out.end
+				for i := range frames {
+					frames[i] = pattern(end+group.id, max(random.Int64N(2200)-200, 0))
+					end += int64(len(frames[i]))
+				}
+				if group.WriteFrames(frames); random.IntN(8) == 0 {
+					group.Unwrite(random.Int64N(20_000))
+				}
+				if group.Write(pattern(group.out.end+group.id, 1+random.Int64N(20))); random.IntN(3) == 0 {
 					s.roundTrip()
 				}
 			}

@@ -45,6 +45,7 @@ func single(datagram []byte, to Route) Batch {
 // Send fills a buffer with what may be sent now. The batch is empty if there is nothing.
 func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 	b := buffer[:0]
+	c.sendAt = 0
 	switch c.renewKeys(now); {
 	case c.end != nil:
 		return single(c.sendClose(now, b), c.path.Route)
@@ -56,7 +57,7 @@ func (c *Conn) Send(now time.Duration, buffer *[BatchSize]byte) Batch {
 	if batch := c.sendOnPaths(now, b); len(batch.Bytes) > 0 {
 		return batch
 	}
-	if c.sendAt = 0; now < c.heldUntil && c.unsent < int64(c.packetSize()) {
+	if now < c.heldUntil && c.unsent < int64(c.packetSize()) {
 		c.sendAt = c.heldUntil
 		return Batch{}
 	}

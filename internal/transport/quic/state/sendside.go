@@ -2,8 +2,9 @@ package state
 
 import (
 	"slices"
-	"sync"
+	"time"
 
+	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/transport/quic/packet"
 )
 
@@ -15,8 +16,7 @@ const maxRepairs = 32
 
 type sendSide struct {
 	out         outgoing
-	firstChunks [3]chunk             // saves most streams an allocation
-	borrowed    *[pooledChunks]chunk // in its place, until every byte is acknowledged
+	firstChunks [3]chunk // saves most streams an allocation
 	limit       int64
 	told        complaint
 	owed        int64 // bytes written and not acknowledged
@@ -30,20 +30,23 @@ type sendSide struct {
 	inSeries
 }
 
-// pooledChunks is room for the frames of a group.
-const pooledChunks = 64
-
-var chunkPool = sync.Pool{New: func() any { return new([pooledChunks]chunk) }}
-
 // Write queues bytes, which must not change until the stream is over. The stream must not be finished or reset.
-func (s *Stream) Write(data []byte) {
-	if len(s.out.chunks) == cap(s.out.chunks) && s.borrowed == nil {
-		s.borrowed = chunkPool.Get().(*[pooledChunks]chunk)
-		s.out.chunks, s.firstChunks = append(s.borrowed[:0], s.out.chunks...), [3]chunk{}
+func (s *Stream) Write(data []byte) { s.add(chunk{data: data}, int64(len(data))) }
+
+// WriteFrames is Write for each of a list, which must not change either. It returns their size.
+func (s *Stream) WriteFrames(frames []media.Frame) (size int) {
+	for _, f := range frames {
+		size += len(f)
 	}
-	s.out.write(data)
-	s.count(int64(len(data)), int64(len(data)))
-	if len(data) > 0 {
+	if size > 0 {
+		s.add(chunk{data: frames[0], frames: frames}, int64(size))
+	}
+	return size
+}
+
+func (s *Stream) add(c chunk, size int64) {
+	s.out.add(c, size)
+	if s.count(size, size); size > 0 {
 		s.conn.queue.push(s)
 	}
 }
@@ -64,6 +67,15 @@ func (s *Stream) Backlog() (unsent, owed int64) {
 
 // AllSent reports whether every byte has been sent, or had been when the stream was reset.
 func (s *Stream) AllSent() bool { return s.out.sent >= s.out.end && !s.cutShort }
+
+// SentAt returns when the rest of the stream will be sent, if only the pace holds that back, and for one burst. Otherwise it returns 0.
+func (s *Stream) SentAt() time.Duration {
+	c := s.conn
+	if c.sendAt == 0 || c.timeouts > 0 || s.sendErr != nil || s.credit() < c.unsent || !c.sender.InNextBurst(c.unsent) {
+		return 0
+	}
+	return c.sendAt
+}
 
 // Unwrite takes back up to n of the last bytes, as far as they have not been sent, and any Finish after them. It returns how many.
 func (s *Stream) Unwrite(n int64) int64 {
@@ -194,11 +206,8 @@ func (s *Stream) onAcked(r *record) {
 		}
 	}
 	if len(s.out.chunks) == 0 {
-		if s.out.chunks = s.firstChunks[:0]; s.borrowed != nil {
-			clear(s.borrowed[:])
-			chunkPool.Put(s.borrowed)
-		}
-		s.borrowed = nil
+		s.firstChunks = [len(s.firstChunks)]chunk{}
+		s.out.chunks = s.firstChunks[:0]
 	}
 	if s.out.acked.whole >= s.out.end && (s.resetAcked || s.finAcked && s.sendErr == nil) {
 		s.sendOver, s.resetDue = true, false
