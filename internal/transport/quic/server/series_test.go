@@ -40,6 +40,9 @@ type line struct {
 	accept        func() mux.Session
 	// rebind moves the viewer to another port, as a NAT may.
 	rebind func()
+	// another returns the relay's end of one more connection over the line.
+	another func(onUni func(mux.RecvStream)) mux.Session
+	port    *port
 
 	mu       sync.Mutex
 	random   *rand.Rand
@@ -121,8 +124,9 @@ func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 		near, far := simnet.NewSimConn(relayAddr, l), simnet.NewSimConn(viewerAddr, l)
 		defer near.Close()
 		defer far.Close()
+		l.port = &port{PacketConn: near}
 		accepted := make(chan mux.Session, 1)
-		relay, _ := server.New([]net.PacketConn{near}, server.Config{
+		relay, _ := server.New([]net.PacketConn{l.port}, server.Config{
 			TLS: conf, Limits: state.Limits{Data: 8 << 20, StreamData: 4 << 20, BidiStreams: 100, UniStreams: 100}, RetryAbove: 10, Unheard: new(atomic.Int64),
 			Screen: func([]string, netip.Addr) server.Terms {
 				return server.Terms{Idle: 30 * time.Second, KeepAlive: time.Minute}
@@ -144,6 +148,10 @@ func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 		}
 		l.viewer = quicmux.Raw(conn, mux.Info{Over: mux.QUIC, Request: new(url.URL)}, gather)
 		l.accept = func() mux.Session { return <-accepted }
+		l.another = func(onUni func(mux.RecvStream)) mux.Session {
+			quicmux.Raw(must(dialer.Dial(t.Context(), relayAddr, conf, nil)), mux.Info{Over: mux.QUIC}, 0).Accept(onUni, nil)
+			return l.accept()
+		}
 		f(l)
 		l.viewer.Close(0, "")
 		l.relay.Close(0, "")
