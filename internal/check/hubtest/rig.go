@@ -3,6 +3,7 @@ package hubtest
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -32,6 +33,8 @@ type Rig struct {
 	Uplink    uplink
 	Lulls     *atomic.Int64
 	Runnable  atomic.Int64 // stands in for the runtime's run queue, which follows no virtual clock
+	// TurnTime, a Duration, is how long the cores take for a turn that writes frames.
+	TurnTime atomic.Int64
 	// Movers makes every client one, so that they can fill a port beyond the limit for newcomers.
 	Movers bool
 
@@ -48,6 +51,10 @@ func Run(t *testing.T, opts viewer.Options, f func(*Rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &Rig{T: t, Directory: viewer.NewDirectory(), Start: time.Now(), Sinks: map[string]contract.Sink{}}
 		opts.Runnable = func() int { return int(r.Runnable.Load()) }
+		opts.Yield = func() {
+			runtime.Gosched()
+			time.Sleep(time.Duration(r.TurnTime.Load()))
+		}
 		r.Hub = viewer.NewHub(r, r.Directory, opts)
 		f(r)
 		for _, c := range r.clients {

@@ -37,6 +37,10 @@ func (s *Stream) WriteFrames(head []byte, frames []media.Frame, fin bool) error 
 		time.Sleep(time.Until(s.deadline))
 		return os.ErrDeadlineExceeded
 	}
+	if len(frames) > 0 {
+		const stint = 3 // so that each runner takes one turn
+		time.Sleep(stint * time.Duration(c.rig.TurnTime.Load()))
+	}
 	c.Mu.Lock()
 	defer c.Mu.Unlock()
 	if s.End != "" {

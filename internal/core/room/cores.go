@@ -40,7 +40,6 @@ type cores struct {
 	stolen, lastStolen float64 // the lower of the last two readings, and the last
 
 	sprint sprint
-	packed time.Time // when slow cores would have packed what Pack has let through
 
 	// forwarded is the lower of the last two rates, since a failover's burst is no load either.
 	forwarded, lastForwarded float64

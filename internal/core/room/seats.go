@@ -9,8 +9,6 @@ import (
 const (
 	// Cores that are shared can fall to slowedCores of their speed, and must then still carry a dead neighbour's viewers too.
 	slowedCores = 2.0 / 3
-	// Work that no deadline orders counts for unorderedExtra more, as second copies must share the cores with the next groups.
-	unorderedExtra = 0.35
 	// newcomersCapacity is their share of Config.Capacity.
 	newcomersCapacity = 0.8
 	// Movers may take untestedGain times a rate that was found under a light load.
@@ -59,7 +57,6 @@ func (r *Room) coresUsed(t trial) float64 {
 	if t == asIs {
 		return used
 	}
-	used = max(used, c.use(r.mean.work+unorderedExtra*r.unordered+forwardWork*c.forwarded))
 	return max(used*leastReserve/slowedCores, r.needs(t).work/c.burstRate())
 }
 

@@ -59,7 +59,6 @@ type world struct {
 type viewer struct {
 	channel            int
 	whole, mover, poor bool
-	unordered          bool
 	seat               room.Seat
 
 	group, sent int // the group under way, and its batches
@@ -99,7 +98,7 @@ func (w *world) ask(v *viewer) {
 		w.after(time.Duration(w.random.Int64N(int64(100*ms))), func() { w.ask(v) })
 		return
 	}
-	price, class := room.Price{Period: period, Size: group, AtEnd: group / batches, Left: left, Weight: 1, Unordered: v.unordered}, &w.classes[v.channel][0]
+	price, class := room.Price{Period: period, Size: group, AtEnd: group / batches, Left: left, Weight: 1}, &w.classes[v.channel][0]
 	if v.whole {
 		price.AtEnd, class = group, &w.classes[v.channel][1]
 	}

@@ -1,7 +1,6 @@
 package send_test
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
-	"github.com/hitless/hitless/internal/transport"
 )
 
 const ms = time.Millisecond
@@ -197,28 +195,6 @@ func TestASecondCopyDoesNotMakeAHeldEndStale(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	hubtest.Run(t, viewer.Options{Egress: 1e12}, func(r *hubtest.Rig) {
-		r.Runnable.Store(100)
-		sink := r.Sink("video")
-		var last *hubtest.Client
-		for range 40 {
-			last = r.Connect(0, false)
-			last.Over = transport.QUIC
-			last.Watch("video", lite.Terms{})
-		}
-		tls := r.Connect(0, false)
-		tls.Watch("video", lite.Terms{})
-		hubtest.Play(sink, 0, 1)
-		hubtest.Sleep(time.Second)
-		last.Expect("0:fin@2.3s 1:fin@4.3s")
-		if late := tls.Lateness(0); len(late) != 2 || slices.Max(late) > 50*ms {
-			r.Errorf("the viewer on TLS had its groups after %v", late)
-		}
-	})
 }
 
 // Every source dies 50 ms before the end of group 4. One channel's standby leads, by less than that or by more.

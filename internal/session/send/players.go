@@ -59,10 +59,8 @@ func (s *scheduler) enqueuePlayer(by time.Time, size int, gone func() <-chan str
 // popPlayer returns the first ticket, if that is next.
 func (s *scheduler) popPlayer(r *room.Room, now time.Time) job {
 	for len(s.players) > 0 {
-		for _, q := range [...]queue{s.tcp, s.quic} {
-			if len(q) > 0 && (q[0].before(s.players[0]) || !q[0].sub().owedFrom.After(now)) {
-				return nil
-			}
+		if q := s.turns; len(q) > 0 && (q[0].before(s.players[0]) || !q[0].sub().owedFrom.After(now)) {
+			return nil
 		}
 		t, _ := heap.Pop(&s.players).(*ticket)
 		select {

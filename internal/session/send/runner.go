@@ -1,7 +1,6 @@
 package send
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
@@ -66,11 +65,10 @@ func (s *scheduler) run() {
 	defer turns.Put(scratch)
 	for call := make(chan struct{}, 1); ; {
 		asked := time.Since(s.started)
-		runtime.Gosched()
+		s.yield()
 		began := time.Since(s.started)
-		waited := began - asked
-		end := began + min(max(stintShare*waited, shortestStint), longestStint)
-		for j := s.take(true, waited); j != nil; j = s.take(false, waited) {
+		end := began + min(max(stintShare*(began-asked), shortestStint), longestStint)
+		for j := s.take(true); j != nil; j = s.take(false) {
 			if _, ok := j.(*sign); ok && !s.saturated.Load() {
 				end = min(end, began+shortestStint) // the groups may be waiting in a link or the engine
 			}

@@ -34,33 +34,32 @@ const (
 type scheduler struct {
 	maxRunners int
 	meter      *admit.Meter
-	lull       func()     // Config.Lull
-	runnable   func() int // counts the goroutines that wait for a core
+	lull       func() // Config.Lull
+	yield      func() // Config.Yield
 	started    time.Time
 	longest    atomic.Int64 // of the recent waits of whole groups
 	saturated  atomic.Bool  // turns have waited for the cores alone for saturatedAfter
 
 	// Requests and handshakes come in thousands, and take others first, so that a runner waits for one of them at most.
-	others sync.Mutex
-	mu     latch.Latch
-	// QUIC's turns have a queue of their own, so that they hold up no others while they wait for room.Pack.
-	tcp, quic queue
-	players   queue // of tickets
-	runners   int   // that wait for a core
-	unpassed  int   // waiting turns that no overtaking newcomer has been charged to
-	resting   []chan struct{}
-	closed    bool
-	alarms    alarms
-	signs     signs
-	timer     *time.Timer   // for the first alarm, or the end of a wait for the port or the cores
-	timerAt   time.Duration // since started
-	caughtUp  time.Time     // when a runner last found nothing that it could send
-	burst     time.Duration // the longest wait of a whole group since no turn was last waiting
-	expected  time.Time     // when a runner should next look at the queues
-	resumed   time.Time     // when one last came far too late
+	others   sync.Mutex
+	mu       latch.Latch
+	turns    queue
+	players  queue // of tickets
+	runners  int   // that wait for a core
+	unpassed int   // waiting turns that no overtaking newcomer has been charged to
+	resting  []chan struct{}
+	closed   bool
+	alarms   alarms
+	signs    signs
+	timer    *time.Timer   // for the first alarm, or the end of a wait for the port or the cores
+	timerAt  time.Duration // since started
+	caughtUp time.Time     // when a runner last found nothing that it could send
+	burst    time.Duration // the longest wait of a whole group since no turn was last waiting
+	expected time.Time     // when a runner should next look at the queues
+	resumed  time.Time     // when one last came far too late
 }
 
-func (s *scheduler) waiting() int { return len(s.tcp) + len(s.quic) }
+func (s *scheduler) waiting() int { return len(s.turns) }
 
 // enqueue gets a turn for each of subs, which are of the track that v shows.
 func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
@@ -77,11 +76,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		}
 		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
 		sub.earlyCopy = sub.cursor.EarlyCopy(v)
-		q := &s.tcp
-		if sub.cursor.Line.Revocable {
-			q = &s.quic
-		}
-		q.push(waiter{by.Sub(s.started), sub.peer.rank, sub})
+		s.turns.push(waiter{by.Sub(s.started), sub.peer.rank, sub})
 	}
 	s.addRunners(s.waiting())
 }
@@ -112,26 +107,22 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	defer s.others.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, q := range [...]queue{s.tcp, s.quic} {
-		if len(q) == 0 {
-			continue
-		}
-		owed := now.Sub(later(q[0].sub().owedFrom, s.resumed))
-		if q[0].sub().cursor.Joining() {
-			owed -= cursor.JoinPatience
-		}
-		lag = max(lag, owed)
+	if len(s.turns) == 0 {
+		return 0
 	}
-	return lag
+	first := s.turns[0].sub()
+	if lag = now.Sub(later(first.owedFrom, s.resumed)); first.cursor.Joining() {
+		lag -= cursor.JoinPatience
+	}
+	return max(lag, 0)
 }
 
-// take returns the next job, if one is ready, to a runner that has waited so long for its core.
-// For its first, the runner hands on its place.
-func (s *scheduler) take(first bool, waited time.Duration) (j job) {
+// take returns the next job, if one is ready. For its first, the runner hands on its place.
+func (s *scheduler) take(first bool) (j job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Since(s.started)
-	j = s.next(waited, now)
+	j = s.next(now)
 	if first {
 		s.runners--
 	}
@@ -148,7 +139,7 @@ func (s *scheduler) take(first bool, waited time.Duration) (j job) {
 	return j
 }
 
-func (s *scheduler) next(waited, now time.Duration) job {
+func (s *scheduler) next(now time.Duration) job {
 	if a := s.alarms.pop(now); a != nil {
 		return a
 	}
@@ -157,7 +148,7 @@ func (s *scheduler) next(waited, now time.Duration) job {
 			return sign
 		}
 	}
-	j, coresFree := s.takeTurn(waited)
+	j, coresFree := s.takeTurn()
 	if j == nil && coresFree {
 		return s.pacedSign(now)
 	}
@@ -165,7 +156,7 @@ func (s *scheduler) next(waited, now time.Duration) job {
 }
 
 // takeTurn returns the next subscription or ticket, unless there is none or it has to wait.
-func (s *scheduler) takeTurn(waited time.Duration) (j job, coresFree bool) {
+func (s *scheduler) takeTurn() (j job, coresFree bool) {
 	if s.waiting()+len(s.players) == 0 {
 		return nil, true
 	}
@@ -177,7 +168,9 @@ func (s *scheduler) takeTurn(waited time.Duration) (j job, coresFree bool) {
 		if wait > 0 {
 			s.caughtUp, coresFree = now, true
 		} else if j = s.popPlayer(r, now); j == nil && s.waiting() > 0 {
-			j, wait = s.pop(r, waited, now)
+			sub, _ := heap.Pop(&s.turns).(*Subscription)
+			s.begin(sub, r, now)
+			j = sub
 		}
 		if saturated := s.waiting() > 0 && now.Sub(s.caughtUp) > saturatedAfter; saturated != s.saturated.Load() {
 			s.saturated.Store(saturated)
@@ -192,8 +185,7 @@ func (s *scheduler) takeTurn(waited time.Duration) (j job, coresFree bool) {
 // begin accounts for a subscription's turn.
 func (s *scheduler) begin(sub *Subscription, r *room.Room, now time.Time) {
 	// The successor starts before this send does, so the port's time is booked now.
-	sub.packed = sub.nextWrite()
-	sub.prepaid = max(sub.packed, sub.gathered())
+	sub.prepaid = max(sub.nextWrite(), sub.gathered())
 	r.Book(8*float64(sub.prepaid), now)
 	since := later(sub.owedFrom, s.resumed)
 	if sub.waited = max(now.Sub(since), 0); !sub.cursor.Joining() {
@@ -212,38 +204,8 @@ func (s *scheduler) begin(sub *Subscription, r *room.Room, now time.Time) {
 func (s *scheduler) refund(sub *Subscription) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.meter.ForSend(func(r *room.Room, now time.Time) {
-		bits := 8 * float64(sub.prepaid)
-		if r.Book(-bits, now); sub.cursor.Line.Revocable {
-			r.Unpack(packing(sub.packed))
-		}
-	})
+	s.meter.ForSend(func(r *room.Room, now time.Time) { r.Book(-8*float64(sub.prepaid), now) })
 	s.addRunners(min(s.waiting(), 1))
-}
-
-// pop returns the most urgent turn that the cores are ready for, or how long to wait for one.
-func (s *scheduler) pop(r *room.Room, waited time.Duration, now time.Time) (job, time.Duration) {
-	q := &s.tcp
-	if len(s.quic) > 0 && (len(s.tcp) == 0 || s.quic[0].before(s.tcp[0])) {
-		wait := r.Pack(packing(s.quic[0].sub().nextWrite()), s.runnable, waited, now)
-		if wait == 0 {
-			q = &s.quic
-		} else if len(s.tcp) == 0 {
-			return nil, wait
-		}
-	}
-	sub, _ := heap.Pop(q).(*Subscription)
-	s.begin(sub, r, now)
-	return sub, 0
-}
-
-// packing is the work that a write of so many bytes leaves to a QUIC connection. For a thin group that is mostly the fixed part.
-func packing(size int) float64 {
-	if size == 0 {
-		return 0
-	}
-	const weight = 5 // over twice what a bit costs, so that cores with a queue have time for that too
-	return room.Work(8*float64(size), weight)
 }
 
 func (s *Subscription) nextWrite() int {

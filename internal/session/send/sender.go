@@ -25,6 +25,8 @@ type Config struct {
 	Lull func()
 	// Runnable counts the goroutines that wait for a core.
 	Runnable func() int
+	// Yield waits behind them.
+	Yield func()
 }
 
 // Counts are summed over viewers.
@@ -43,6 +45,7 @@ type Sender struct {
 	scheduler *scheduler
 	pauses    pauses
 	cores     int
+	runnable  func() int
 	mayHide   atomic.Pointer[func(channel string) bool] // see SetMayHide
 
 	dismissing                atomic.Bool
@@ -54,9 +57,9 @@ type Sender struct {
 
 // NewSender returns a Sender, which measures its relay until ctx ends.
 func NewSender(ctx context.Context, cfg Config) *Sender {
-	s := &Sender{cores: cfg.Gate.Cores}
+	s := &Sender{cores: cfg.Gate.Cores, runnable: cfg.Runnable}
 	s.Gate = admit.NewGate(ctx, cfg.Gate, s)
-	s.scheduler = &scheduler{maxRunners: s.cores, meter: s.Gate.Meter, lull: cfg.Lull, runnable: cfg.Runnable, started: time.Now()}
+	s.scheduler = &scheduler{maxRunners: s.cores, meter: s.Gate.Meter, lull: cfg.Lull, yield: cfg.Yield, started: time.Now()}
 	context.AfterFunc(ctx, s.scheduler.close)
 	cfg.Tracks.NewAudience = s.newAudience
 	s.Tracks = fanout.NewHub(cfg.Tracks)
@@ -79,7 +82,7 @@ func (s *Sender) Counts() Counts {
 func (s *Sender) Lag() time.Duration { return s.scheduler.lag(time.Now()) }
 
 // Runnable implements admit.Sends.
-func (s *Sender) Runnable() int { return s.scheduler.runnable() }
+func (s *Sender) Runnable() int { return s.runnable() }
 
 // Subscriptions implements admit.Sends.
 func (s *Sender) Subscriptions() int64 { return s.subscriptions.Load() }

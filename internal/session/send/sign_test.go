@@ -31,7 +31,7 @@ func inShortage(t *testing.T, f func(r *hubtest.Rig, all []*asker)) {
 		}
 		play(1)
 		hubtest.Sleep(0)
-		r.Runnable.Store(100)
+		r.TurnTime.Store(int64(300 * time.Microsecond))
 		play(2)
 		f(r, all)
 	})
@@ -101,7 +101,7 @@ func TestTheAnswerToAViewerWhoIsOwedASignGoesWithThatOrWithItsGroup(t *testing.T
 
 func TestSignsThatFallDueTogetherLeaveAtThePortsPace(t *testing.T) {
 	inShortage(t, func(r *hubtest.Rig, all []*asker) {
-		r.Runnable.Store(0)
+		r.TurnTime.Store(0)
 		hubtest.Sleep(time.Second)
 		from := time.Since(r.Start)
 		hubtest.Sleep(2 * time.Second) // and no group comes

@@ -60,7 +60,6 @@ type Subscription struct {
 	earlyCopy    int           // cursor.Cursor.EarlyCopy, at queuedAt
 	grown        int64         // fanout.Track.Grown, at the last turn that left nothing to send
 	prepaid      int           // bytes booked on the port for this turn
-	packed       int           // and on the cores, for QUIC
 	cursor       cursor.Cursor
 	hold         fanout.Hold
 	seen         fanout.Seen   // as its terms show
