@@ -27,7 +27,7 @@ func initialKeys(secret [sha256.Size]byte) *Keys {
 	return k
 }
 
-// expandPublic returns bytes that begin with those of expand.
+// expandPublic returns bytes that begin with those of expander.expand.
 func expandPublic(secret [sha256.Size]byte, label string, length int) [sha256.Size]byte {
 	return publicHMAC(secret[:], append(appendLabel(make([]byte, 0, sha256.Size), label, length), 1))
 }

@@ -3,11 +3,12 @@ package packet
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
 	"crypto/tls"
 	"encoding/binary"
+	"hash"
 	"slices"
 
 	"golang.org/x/crypto/chacha20"
@@ -26,22 +27,33 @@ const (
 type Keys struct {
 	aead cipher.AEAD
 	// Headers are masked with block, or with ChaCha20 under maskKey.
-	block     cipher.Block
-	iv, nonce [12]byte
-	mask      [sampleSize]byte
-	suite     uint16
-	maskKey   []byte
-	secret    []byte
+	block      cipher.Block
+	iv, nonce  [12]byte
+	mask       [sampleSize]byte
+	suite      uint16
+	maskKey    []byte
+	nextSecret []byte
 }
 
-// expand is TLS 1.3's HKDF-Expand-Label. A secret is as long as its hash.
-func expand(secret []byte, label string, length int) []byte {
-	hash := sha256.New
+// expander is TLS 1.3's HKDF-Expand-Label for one secret, which is as long as its hash. No key here is longer, so each is one HMAC.
+// crypto/hkdf would set that up afresh for each.
+type expander struct {
+	mac     hash.Hash
+	scratch [sha512.Size384]byte
+}
+
+func newExpander(secret []byte) *expander {
 	if len(secret) == sha512.Size384 {
-		hash = sha512.New384
+		return &expander{mac: hmac.New(sha512.New384, secret)}
 	}
-	key, _ := hkdf.Expand(hash, secret, string(appendLabel(make([]byte, 0, 32), label, length)), length)
-	return key
+	return &expander{mac: hmac.New(sha256.New, secret)}
+}
+
+// expand returns bytes that last until its next call.
+func (e *expander) expand(label string, length int) []byte {
+	e.mac.Reset()
+	e.mac.Write(append(appendLabel(e.scratch[:0], label, length), 1))
+	return e.mac.Sum(e.scratch[:0])[:length]
 }
 
 func appendLabel(b []byte, label string, length int) []byte {
@@ -59,20 +71,20 @@ func keySize(suite uint16) int {
 
 // NewKeys derives the keys of a secret, for any of TLS 1.3's three cipher suites.
 func NewKeys(suite uint16, secret []byte) *Keys {
-	k := &Keys{suite: suite}
-	if key := expand(secret, "quic hp", keySize(suite)); suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
-		k.maskKey = key
+	k, e := &Keys{suite: suite}, newExpander(secret)
+	if key := e.expand("quic hp", keySize(suite)); suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
+		k.maskKey = slices.Clone(key)
 	} else {
 		k.block, _ = aes.NewCipher(key)
 	}
-	k.use(slices.Clone(secret))
+	k.use(e)
 	return k
 }
 
-func (k *Keys) use(secret []byte) {
-	k.secret = secret
-	copy(k.iv[:], expand(secret, "quic iv", len(k.iv)))
-	if key := expand(secret, "quic key", keySize(k.suite)); k.suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
+func (k *Keys) use(e *expander) {
+	k.nextSecret = slices.Clone(e.expand("quic ku", e.mac.Size()))
+	copy(k.iv[:], e.expand("quic iv", len(k.iv)))
+	if key := e.expand("quic key", keySize(k.suite)); k.suite == tls.TLS_CHACHA20_POLY1305_SHA256 {
 		k.aead, _ = chacha20poly1305.New(key)
 	} else {
 		block, _ := aes.NewCipher(key)
@@ -83,7 +95,7 @@ func (k *Keys) use(secret []byte) {
 // Next returns the keys that follow a key update.
 func (k *Keys) Next() *Keys {
 	next := *k
-	next.use(expand(k.secret, "quic ku", len(k.secret)))
+	next.use(newExpander(k.nextSecret))
 	return &next
 }
 

@@ -22,7 +22,7 @@ func TestProtectionMatchesTheRFC(t *testing.T) {
 		"fa044b2f42a3fd3b46fb255c":                                                 client.iv[:],
 		"0ac1493ca1905853b0bba03e":                                                 server.iv[:],
 		"4cfe4189655e5cd55c41f69080575d7999c25a5bfb":                               chacha.Seal(slices.Grow(unhex("4200bff401"), TagSize), 1, 4, 654360564),
-		"1223504755036d556342ee9361d253421a826c9ecdf3c7148684b36b714881f9":         chacha.Next().secret,
+		"1223504755036d556342ee9361d253421a826c9ecdf3c7148684b36b714881f9":         chacha.nextSecret,
 		"ff000000010008f067a5502a4262b5746f6b656e04a265ba2eff4d829058fb3f0f2496ba": NewRetry(original, nil, unhex("f067a5502a4262b5"), []byte("token")),
 	} {
 		if hex.EncodeToString(got) != want {

@@ -196,9 +196,11 @@ func (c *Conn) handOver(s *Stream) {
 	case c.onUni == nil && c.onBidi == nil:
 		c.backlog = append(c.backlog, s)
 	case s.state.Bidirectional():
-		go c.onBidi(s)
+		onBidi := c.onBidi
+		c.loop.server.Go(func() { onBidi(s) })
 	default:
-		go c.onUni(s)
+		onUni := c.onUni
+		c.loop.server.Go(func() { onUni(s) })
 	}
 }
 
