@@ -27,7 +27,11 @@ func (p *pacer) spend(now time.Duration, size int64) {
 	if p.at == 0 {
 		p.tokens, p.at = p.burst, now
 	} else if now > p.at {
-		p.tokens = min(p.tokens+p.pace*(now-p.at).Seconds(), p.burst+p.slack)
+		most := p.burst + p.slack
+		if p.tokens >= 0 && p.burst == maxBurst && p.slack < p.burst { // no timer was late, and the slack would be a system call of its own
+			most = p.burst
+		}
+		p.tokens = min(p.tokens+p.pace*(now-p.at).Seconds(), most)
 		p.at = now
 	}
 	p.tokens -= float64(size)
