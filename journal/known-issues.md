@@ -162,7 +162,7 @@ Speeds are in multiples of the channel's bitrate.
 | On a line of 1.3×, a stock viewer on TCP [skips a group](bugs/stock-joiner-on-a-tight-line-skips.md) now and then, when the kernel's BBR pauses. | Use a library. | None: the virtual network has no such pause |
 | On a line of 1.3×, a library viewer's failover can [skip a group and take nearly 4 s](bugs/second-copy-just-misses-on-a-tight-line.md). | | `TestASecondCopyThatJustMissesDoesNotBreakThePromiseToResume` |
 | On a line of 3× at a busy relay, a library viewer of several tracks [can skip just after joining](bugs/several-tracks-skip-at-a-move-on-a-modest-line.md). | | Not reproduced |
-| On a line of 4× with 80 ms RTT and 1% loss, stream delivery [has been seen to skip](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md) if the relay or source goes silent late in a group. Some [froze at a move](bugs/viewer-skips-at-a-move-on-a-lossy-line.md) even on 10×. | | Not reproduced |
+| On a line of 4× with 80 ms RTT and 1% loss, stream delivery [has been seen to skip](bugs/full-rate-viewers-freeze-at-a-move-on-a-lossy-line.md) if the relay or source goes silent late in a group. Some [froze at a move](bugs/viewer-skips-at-a-move-on-a-lossy-line.md) even on 10×. On TCP, one slow repair [spoils the trial](bugs/stream-skips-a-second-copy-that-would-fit.md) of a second copy. | | `TestAStreamOnALossyLineSkipsNothingAtAStallLateInAGroup` |
 | At low latency, the bridge [does not cover a source that dies within about 0.3 s of a failback](bugs/bridge-is-late-after-a-failback.md). With no bridge, any failover [can freeze](../docs/player.md#low-latency). | | "the bridge covers a source that fails at once after a failback" |
 | If its rendition dies, and is the lowest or has no sound beside it, the web player [freezes for 2 to 6 s](bugs/player-freezes-when-its-rendition-dies.md). | Run a standby. | "leave a rendition that dies in time, with no sound" |
 | Browsers [lose groups numbered from 2^53](bugs/browsers-cannot-read-negative-timestamps.md), and stock players lose those with negative timestamps. | Use `hitless publish`, which sends neither. | "whose group numbers are over 2^53" |

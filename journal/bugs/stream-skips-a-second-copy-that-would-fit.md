@@ -12,3 +12,5 @@ With stock streams, a standby 450 ms behind and a stall at 95%, 3 skip instead o
 **Cost.** Some who skipped now freeze instead: 12 against 6, and 109 of those stock streams against 86. One of the latter resumed late (P2), which none had before.
 
 **Test.** `TestAStreamOnALossyLineSkipsNothingAtAStallLateInAGroup`, in `internal/check/world`.
+
+**Still open, on TCP.** A change to QUIC's bursts dealt the simulator's losses differently, and a viewer on TLS then skipped in seed 2. Its trial took 607 ms, where its neighbours' took 320-400. `planResend` has one step, so the extra time counted three times over: 1,070 ms for the rest, with 1,106 left. None of 1,472 other viewers on TLS skipped. A second part would tell a repair from a slow line. The test is marked for that one case.
