@@ -77,8 +77,9 @@ func (s *Sealer) Pass(record []byte) ([]byte, error) {
 func (s *Sealer) takeOver(record []byte) {
 	const doubt = 2 // the handshake's writes may have no ticket, or several
 	if s.setKey(s.secret) == nil {
+		scratch := make([]byte, 0, len(record))
 		for n := max(s.theirs, doubt) - doubt; n <= s.theirs+doubt; n++ {
-			if content, err := s.open(record, n); err == nil && content[len(content)-1] == Data {
+			if content, err := s.open(scratch, record, n); err == nil && content[len(content)-1] == Data {
 				s.next, s.theirs = n+1, n+1
 				return
 			}
@@ -88,7 +89,7 @@ func (s *Sealer) takeOver(record []byte) {
 }
 
 func (s *Sealer) reseal(record []byte) ([]byte, error) {
-	content, err := s.open(record, s.theirs)
+	content, err := s.open(nil, record, s.theirs)
 	if err != nil {
 		return nil, fmt.Errorf("a record of crypto/tls's: %w", err)
 	}
@@ -104,11 +105,11 @@ func (s *Sealer) reseal(record []byte) ([]byte, error) {
 	return record, nil
 }
 
-func (s *Sealer) open(record []byte, number uint64) ([]byte, error) {
+func (s *Sealer) open(dst, record []byte, number uint64) ([]byte, error) {
 	if len(record) <= Overhead {
 		return nil, errors.New("too short")
 	}
-	return s.aead.Open(nil, s.nonceFor(number), record[headerSize:], record[:headerSize])
+	return s.aead.Open(dst, s.nonceFor(number), record[headerSize:], record[:headerSize])
 }
 
 func (s *Sealer) nonceFor(number uint64) []byte {
