@@ -81,7 +81,7 @@ func (l *Listener) acceptWebSocket(w http.ResponseWriter, r *http.Request) (Sess
 		_ = conn.SetDeadline(time.Time{})
 	}
 	cfg := webSocketConfig(conn, rw.Reader, chosen)
-	cfg.Request, cfg.Limits, cfg.Gathers, cfg.Timers = r.URL, relayLimits, true, l.timers
+	cfg.Request, cfg.Limits, cfg.Gathers, cfg.Timers, cfg.Workers = r.URL, relayLimits, true, l.timers, &l.workers
 	return qmux.Start(cfg), nil
 }
 

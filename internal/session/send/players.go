@@ -1,7 +1,6 @@
 package send
 
 import (
-	"container/heap"
 	"context"
 	"time"
 
@@ -41,7 +40,7 @@ func (s *scheduler) enqueuePlayer(by time.Time, size int, gone func() <-chan str
 	defer s.others.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.waiting()+len(s.players) == 0 {
+	if s.waiting()+s.players.size == 0 {
 		s.meter.ForSend(func(r *room.Room, now time.Time) {
 			if r.Wait(now) == 0 {
 				granted = r.SendToPlayer(size, now)
@@ -50,7 +49,7 @@ func (s *scheduler) enqueuePlayer(by time.Time, size int, gone func() <-chan str
 	}
 	if granted == 0 {
 		t = &ticket{size, gone(), make(chan int, 1)}
-		s.players.push(waiter{deadline: by.Sub(s.started), job: t})
+		s.players.push(waiter{deadline: by.Sub(s.started), job: t}, nil)
 		s.addRunners(1)
 	}
 	return granted, t
@@ -58,11 +57,11 @@ func (s *scheduler) enqueuePlayer(by time.Time, size int, gone func() <-chan str
 
 // popPlayer returns the first ticket, if that is next.
 func (s *scheduler) popPlayer(r *room.Room, now time.Time) job {
-	for len(s.players) > 0 {
-		if q := s.turns; len(q) > 0 && (q[0].before(s.players[0]) || !q[0].sub().owedFrom.After(now)) {
+	for s.players.size > 0 {
+		if q := &s.turns; q.size > 0 && (q.first().compare(s.players.first()) < 0 || !q.first().sub().owedFrom.After(now)) {
 			return nil
 		}
-		t, _ := heap.Pop(&s.players).(*ticket)
+		t, _ := s.players.pop().(*ticket)
 		select {
 		case <-t.gone:
 		default:

@@ -6,10 +6,14 @@ import (
 	"time"
 )
 
-// queue is a heap of turns. The keys are copied into it, since each subscription that a
-// comparison looked at would be a cache miss.
-type queue []waiter
+// queue has turns by their deadlines. The viewers whom one change of a track has woken are sorted outside the scheduler's lock,
+// and are one entry of its heap. So neither adding them nor taking one costs more for there being thousands.
+type queue struct {
+	cohorts cohorts
+	size    int
+}
 
+// A waiter has its keys in it, since each subscription that a comparison looked at would be a cache miss.
 type waiter struct {
 	deadline time.Duration // since the scheduler started
 	rank     uint64
@@ -21,25 +25,48 @@ func (w waiter) sub() *Subscription {
 	return sub
 }
 
-func (w waiter) before(other waiter) bool {
-	return cmp.Or(cmp.Compare(w.deadline, other.deadline), cmp.Compare(w.rank, other.rank)) < 0
+func (w waiter) compare(other waiter) int {
+	if w.deadline != other.deadline {
+		return cmp.Compare(w.deadline, other.deadline)
+	}
+	return cmp.Compare(w.rank, other.rank)
 }
 
-func (q queue) Len() int           { return len(q) }
-func (q queue) Less(i, j int) bool { return q[i].before(q[j]) }
-func (q queue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
-
-func (q queue) Push(any) { panic("push appends, which saves an allocation") }
-
-func (q *queue) push(w waiter) {
-	*q = append(*q, w)
-	heap.Fix(q, len(*q)-1)
+// push adds a waiter, and keeps a sorted list of others that follow it.
+func (q *queue) push(first waiter, rest []waiter) {
+	q.cohorts, q.size = append(q.cohorts, cohort{first, rest}), q.size+1+len(rest)
+	heap.Fix(&q.cohorts, len(q.cohorts)-1)
 }
 
-func (q *queue) Pop() any {
-	last := len(*q) - 1
-	j := (*q)[last].job
-	(*q)[last] = waiter{}
-	*q = (*q)[:last]
+func (q *queue) first() waiter { return q.cohorts[0].first }
+
+func (q *queue) pop() job {
+	c := &q.cohorts[0]
+	j := c.first.job
+	if q.size--; len(c.rest) == 0 {
+		heap.Pop(&q.cohorts)
+		return j
+	}
+	c.first, c.rest[0], c.rest = c.rest[0], waiter{}, c.rest[1:]
+	heap.Fix(&q.cohorts, 0)
 	return j
+}
+
+type cohort struct {
+	first waiter
+	rest  []waiter
+}
+
+// cohorts is a heap.
+type cohorts []cohort
+
+func (h cohorts) Len() int           { return len(h) }
+func (h cohorts) Less(i, j int) bool { return h[i].first.compare(h[j].first) < 0 }
+func (h cohorts) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h cohorts) Push(any)           { panic("push appends, which saves an allocation") }
+
+func (h *cohorts) Pop() any {
+	last := len(*h) - 1
+	(*h)[last], *h = cohort{}, (*h)[:last]
+	return nil
 }

@@ -1,8 +1,8 @@
 package send
 
 import (
-	"container/heap"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,39 +59,53 @@ type scheduler struct {
 	resumed  time.Time     // when one last came far too late
 }
 
-func (s *scheduler) waiting() int { return len(s.turns) }
+func (s *scheduler) waiting() int { return s.turns.size }
 
-// enqueue gets a turn for each of subs, which are of the track that v shows.
+// enqueue gets a turn for each of subs, which are of the track that v shows. It overwrites subs.
 func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
-	now := time.Now()
+	now, newcomers := time.Now(), subs[:0]
+	cohort := make([]waiter, 0, len(subs))
+	for _, sub := range subs {
+		from, by := sub.cursor.Urgency(v, now)
+		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
+		sub.earlyCopy, sub.seat.Overtakes = sub.cursor.EarlyCopy(v), false
+		if sub.cursor.Joining() && by.Sub(now) == cursor.JoinPatience {
+			newcomers = append(newcomers, sub)
+		} else {
+			cohort = append(cohort, waiter{by.Sub(s.started), sub.peer.rank, sub})
+		}
+	}
+	slices.SortFunc(cohort, waiter.compare)
+
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting() == 0 {
+		now := time.Now()
 		s.expected, s.caughtUp, s.burst = now, now, 0
 	}
-	for _, sub := range subs {
-		from, by := sub.cursor.Urgency(v, now)
-		if sub.seat.Overtakes = s.overtakes(sub.cursor.Joining() && by.Sub(now) == cursor.JoinPatience); sub.seat.Overtakes {
-			by = now.Add(cursor.JoinPatience / 4)
+	if len(cohort) > 0 {
+		s.unpassed = min(s.unpassed, s.waiting()) + len(cohort)
+		s.turns.push(cohort[0], cohort[1:])
+	}
+	for _, sub := range newcomers {
+		patience := cursor.JoinPatience
+		if sub.seat.Overtakes = s.overtakes(); sub.seat.Overtakes {
+			patience /= 4
 		}
-		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
-		sub.earlyCopy = sub.cursor.EarlyCopy(v)
-		s.turns.push(waiter{by.Sub(s.started), sub.peer.rank, sub})
+		s.turns.push(waiter{now.Sub(s.started) + patience, sub.peer.rank, sub}, nil)
 	}
 	s.addRunners(s.waiting())
 }
 
-// overtakes counts a turn, and reports whether it may have less patience. A newcomer would wait out a whole burst, and the
+// overtakes reports whether a newcomer may have less patience. It would wait out a whole burst, and the
 // groups that fall due behind it. So a few go sooner, but never enough to make a burst a twentieth longer.
-func (s *scheduler) overtakes(newcomer bool) bool {
+func (s *scheduler) overtakes() bool {
 	const oneIn = 20
-	if !newcomer {
-		s.unpassed = min(s.unpassed, s.waiting()) + 1
-	} else if s.unpassed >= oneIn {
-		s.unpassed -= oneIn
-		return true
+	if s.unpassed < oneIn {
+		return false
 	}
-	return false
+	s.unpassed -= oneIn
+	return true
 }
 
 func later(a, b time.Time) time.Time {
@@ -107,10 +121,10 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	defer s.others.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.turns) == 0 {
+	if s.waiting() == 0 {
 		return 0
 	}
-	first := s.turns[0].sub()
+	first := s.turns.first().sub()
 	if lag = now.Sub(later(first.owedFrom, s.resumed)); first.cursor.Joining() {
 		lag -= cursor.JoinPatience
 	}
@@ -127,7 +141,7 @@ func (s *scheduler) take(first bool) (j job) {
 		s.runners--
 	}
 	alarmAt := s.alarms.next()
-	switch more := alarmAt <= now || j != nil && s.waiting()+len(s.players)+len(s.signs.owed) > 0; {
+	switch more := alarmAt <= now || j != nil && s.waiting()+s.players.size+len(s.signs.owed) > 0; {
 	case more && first:
 		s.addRunners(s.runners + 2)
 	case more:
@@ -157,7 +171,7 @@ func (s *scheduler) next(now time.Duration) job {
 
 // takeTurn returns the next subscription or ticket, unless there is none or it has to wait.
 func (s *scheduler) takeTurn() (j job, coresFree bool) {
-	if s.waiting()+len(s.players) == 0 {
+	if s.waiting()+s.players.size == 0 {
 		return nil, true
 	}
 	s.meter.ForSend(func(r *room.Room, now time.Time) {
@@ -168,7 +182,7 @@ func (s *scheduler) takeTurn() (j job, coresFree bool) {
 		if wait > 0 {
 			s.caughtUp, coresFree = now, true
 		} else if j = s.popPlayer(r, now); j == nil && s.waiting() > 0 {
-			sub, _ := heap.Pop(&s.turns).(*Subscription)
+			sub, _ := s.turns.pop().(*Subscription)
 			s.begin(sub, r, now)
 			j = sub
 		}
@@ -191,7 +205,9 @@ func (s *scheduler) begin(sub *Subscription, r *room.Room, now time.Time) {
 	if sub.waited = max(now.Sub(since), 0); !sub.cursor.Joining() {
 		s.burst = max(s.burst, sub.waited)
 		r.Waited(sub.waited, since, now)
-		s.longest.Store(int64(r.Figures(now).Window))
+		if longest := int64(r.Figures(now).Window); longest != s.longest.Load() { // every core reads it
+			s.longest.Store(longest)
+		}
 	}
 	s.signs.earn(sub.track.Size())
 	if s.waiting() == 0 && s.lull != nil && s.burst > max(shortestBurst, time.Duration(s.longest.Load())/2) {

@@ -18,7 +18,7 @@ func TestSignsKeepToTheirShareWhileGroupsWaitForThePort(t *testing.T) {
 	meter.Send(anyTLS{}, 1, 0, admit.OpeningWrite, false) // a group sets the spacing of signs
 	meter.ForSend(func(*room.Room, time.Time) {})         // once the Room has heard of it
 	for waiting, want := range map[int]int{0: 4000, 1: 1000} {
-		s := scheduler{meter: meter, turns: make(queue, waiting), timer: time.NewTimer(time.Hour)}
+		s := scheduler{meter: meter, turns: queue{size: waiting}, timer: time.NewTimer(time.Hour)}
 		for range 5000 {
 			s.signs.owed = append(s.signs.owed, new(Subscription))
 		}

@@ -45,8 +45,9 @@ type Config struct {
 	Presumed Limits
 	// Gathers makes packets wait for mux.GatherFor when a client's request begins or is given up.
 	Gathers bool
-	// Timers, if set, are shared with other sessions.
-	Timers *machine.Timers
+	// Timers and Workers, if set, are shared with other sessions.
+	Timers  *machine.Timers
+	Workers *machine.Workers
 }
 
 // window is flow control in one direction, in bytes or in streams.
@@ -81,6 +82,7 @@ type Session struct {
 	framing framing
 	gathers bool
 	timers  *machine.Timers
+	workers *machine.Workers
 	side    uint64 // the lowest bit of the ids of streams that this end opens
 	limits  Limits
 	ctx     context.Context
@@ -134,6 +136,7 @@ func Start(cfg Config) *Session {
 		limits:  cfg.Limits,
 		gathers: cfg.Gathers,
 		timers:  cmp.Or(cfg.Timers, new(machine.Timers)),
+		workers: cfg.Workers,
 		streams: map[uint64]*stream{},
 	}
 	if s.Held = cfg.Socket.Account; !cfg.Client {
@@ -204,13 +207,13 @@ func (s *Session) Accept(onUni func(mux.RecvStream), onBidi func(mux.Stream)) {
 }
 
 func (s *Session) handOver(st *stream) {
-	switch {
-	case s.onUni == nil:
+	switch onUni, onBidi := s.onUni, s.onBidi; {
+	case onUni == nil:
 		s.backlog = append(s.backlog, st)
 	case direction(st.id) == uni:
-		go s.onUni(st)
+		s.workers.Go(func() { onUni(st) })
 	default:
-		go s.onBidi(st)
+		s.workers.Go(func() { onBidi(st) })
 	}
 }
 

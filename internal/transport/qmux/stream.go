@@ -164,7 +164,7 @@ func (st *stream) wakeReader() {
 	st.readable.Broadcast()
 	if f := st.onReadable; f != nil {
 		st.onReadable = nil
-		go f()
+		st.session.workers.Go(f)
 	}
 }
 

@@ -197,10 +197,10 @@ func (c *Conn) handOver(s *Stream) {
 		c.backlog = append(c.backlog, s)
 	case s.state.Bidirectional():
 		onBidi := c.onBidi
-		c.loop.server.Go(func() { onBidi(s) })
+		c.loop.server.workers.Go(func() { onBidi(s) })
 	default:
 		onUni := c.onUni
-		c.loop.server.Go(func() { onUni(s) })
+		c.loop.server.workers.Go(func() { onUni(s) })
 	}
 }
 

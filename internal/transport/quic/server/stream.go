@@ -37,7 +37,7 @@ func (s *Stream) ID() int64 { return s.state.ID() }
 
 func (s *Stream) wake() {
 	if s.changed.Broadcast(); s.onReadable != nil && (s.state.Readable() || s.conn.err != nil) {
-		s.conn.loop.server.Go(s.onReadable)
+		s.conn.loop.server.workers.Go(s.onReadable)
 		s.onReadable = nil
 	}
 	if s.onReset != nil && s.state.SendErr() != nil {
