@@ -19,7 +19,7 @@ const hugePage = 2 << 20
 // Only memory that is in use already is moved, and from the side. Asking for huge pages in advance would
 // swell the process, and make a page fault wait while the system defragments its memory.
 var HugePages = sync.OnceFunc(func() {
-	const every = 4 * time.Second
+	const every = 3 * time.Second
 	if mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); !bytes.Contains(mode, []byte("[madvise]")) {
 		return
 	}
@@ -34,32 +34,45 @@ var HugePages = sync.OnceFunc(func() {
 
 type collapser struct {
 	passes uintptr
-	tried  map[uintptr]bool // the huge pages that were dense at the last pass
+	dense  int              // huge pages, at the last pass
+	tried  map[uintptr]bool // those that were dense when it last collapsed any
 }
 
 // pass collapses each huge page's worth of memory that has become dense, and a few of the rest, which may have been split meanwhile.
+// It leaves alone a process that is growing, as one is while a crowd arrives.
 func (c *collapser) pass() {
-	const againEvery = 16
-	self, err := procfs.Self()
-	if err != nil {
+	const againEvery, growth = 16, 16
+	dense, before := densePages(), c.dense
+	if c.dense = len(dense); c.dense > before+before/growth {
 		return
 	}
+	tried := make(map[uintptr]bool, len(dense))
+	for _, at := range dense {
+		if tried[at] = true; !c.tried[at] || (at/hugePage+c.passes)%againEvery == 0 {
+			collapse(at)
+		}
+	}
+	c.passes, c.tried = c.passes+1, tried
+}
+
+func densePages() (dense []uintptr) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil
+	}
 	maps, _ := self.ProcMaps()
-	dense, pages := map[uintptr]bool{}, make([]byte, hugePage/os.Getpagesize())
+	pages := make([]byte, hugePage/os.Getpagesize())
 	for _, m := range maps {
 		if m.Inode != 0 || !m.Perms.Write || !m.Perms.Private {
 			continue
 		}
 		for at := (m.StartAddr + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.EndAddr; at += hugePage {
-			if !isDense(at, pages) {
-				continue
-			}
-			if dense[at] = true; !c.tried[at] || (at/hugePage+c.passes)%againEvery == 0 {
-				collapse(at)
+			if isDense(at, pages) {
+				dense = append(dense, at)
 			}
 		}
 	}
-	c.passes, c.tried = c.passes+1, dense
+	return dense
 }
 
 // collapse makes one huge page, which a kernel before 6.1 refuses. Page faults wait for that, so a long rest follows.

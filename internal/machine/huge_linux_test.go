@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"math"
 	"os"
 	"testing"
 	"unsafe"
@@ -22,6 +23,10 @@ func TestOnlyMemoryThatIsInUseGetsHugePages(t *testing.T) {
 		used[i] = 1
 	}
 	var c collapser
+	if c.pass(); len(c.tried) > 0 {
+		t.Error("a process that had just grown was not left alone")
+	}
+	c.dense = math.MaxInt32 // the test's own memory may grow
 	if c.pass(); !c.tried[first] || c.tried[first+hugePage] || c.tried[first+2*hugePage] {
 		t.Errorf("full: %t, half full: %t, empty: %t", c.tried[first], c.tried[first+hugePage], c.tried[first+2*hugePage])
 	}
