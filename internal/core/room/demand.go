@@ -171,6 +171,7 @@ func phaseOf(t time.Duration) int { return int(t.Abs() % cycle / (cycle / phases
 type job struct {
 	release, due int
 	size         demand
+	counted      demand // its size when the rate was last worked out
 }
 
 // jobs recur in each cycle. Aligned channels' are released together, and add up to one long burst.
@@ -194,14 +195,22 @@ func (j *jobs) add(p Price, delay, span time.Duration, size demand) {
 		if !found {
 			j.all = slices.Insert(j.all, i, one)
 		}
+		j.allowFor(&j.all[i], span, -1)
 		if j.all[i].size.add(size, 1); j.all[i].size.work < 1 { // the rest is a rounding error
-			j.all = slices.Delete(j.all, i, i+1)
+			j.all[i].size = demand{}
 		}
-		// It raises the rate by no more than it would need alone.
-		alone := size.per(span)
-		j.lowest.add(alone.or(demand{}), 1)
-		j.doubt.add(alone.or(alone.times(-1)), 1)
+		j.allowFor(&j.all[i], span, 1)
 	}
+}
+
+// allowFor counts n times what a job has changed by, which raises the rate by no more than it would need alone.
+// A track's new price takes the place of its old one at each group, and the two mostly cancel.
+func (j *jobs) allowFor(one *job, span time.Duration, n float64) {
+	change := one.size
+	change.add(one.counted, -1)
+	alone := change.per(span)
+	j.lowest.add(alone.or(demand{}), n)
+	j.doubt.add(alone.or(alone.times(-1)), n)
 }
 
 func releaseOf(t time.Duration) int { return phaseOf(t) * int(cycle/phases/grain) }
@@ -214,7 +223,9 @@ func (j *jobs) rate() demand {
 	const round = int(cycle / grain)
 	var dueAt [2*round + int(longestSpan/grain)]demand
 	last := 0
-	for _, one := range j.all {
+	j.all = slices.DeleteFunc(j.all, func(one job) bool { return one.size == demand{} })
+	for i, one := range j.all {
+		j.all[i].counted = one.size
 		dueAt[one.due].add(one.size, 1)
 		last = max(last, one.due)
 	}
