@@ -152,3 +152,20 @@ func TestMostGroupsKeepTimeBesideADownloadThatTakesWhatIsLeft(t *testing.T) {
 		t.Errorf("%d of %d groups were late", late, groups)
 	}
 }
+
+// Short bursts cost the relay many times the CPU, and a spell of loss at its own port shortens those of all its viewers.
+func TestBurstsAreLongAgainWithinAMinuteOfASpellOfLoss(t *testing.T) {
+	p := path{rate: 50 * mbit, rtt: 20 * ms, buffer: 100 * ms}
+	p.send(group, 2*time.Second)
+	p.loss = 0.3
+	if p.send(2*group, 2*time.Second); p.sender.burst > 4*packet {
+		t.Fatalf("the loss left bursts of %.0f", p.sender.burst)
+	}
+	p.loss = 0
+	for range 180 {
+		p.send(group/6, 333*ms)
+	}
+	if p.sender.burst < maxBurst {
+		t.Errorf("after a minute they are %.0f", p.sender.burst)
+	}
+}
