@@ -33,6 +33,7 @@ const (
 type heap struct {
 	live, inUse, goal, allocated uint64
 	usualGoal                    uint64 // what the goal would be, if collections are put off; otherwise 0
+	spare                        uint64 // what a failover would take beyond inUse, if that should be kept ready
 	free                         uint64 // and not returned to the system
 	scanned                      uint64 // of live, and the stacks
 	cycles                       uint64 // a count of collections
@@ -77,6 +78,7 @@ type Collector struct {
 	crowd crowd
 
 	busy  sync.Mutex
+	spare spare
 	last  heap      // at the latest lull
 	sizes [4]uint64 // what was in use at the latest few
 
@@ -94,11 +96,12 @@ func (c *Collector) Lull() {
 	time.AfterFunc(settleTime, func() {
 		defer time.AfterFunc(minInterval, c.busy.Unlock)
 		began, now := Spent(), readHeap()
-		now.usualGoal = goal.usual()
+		now.usualGoal, now.spare = goal.usual(), c.spare.needed(now, began, time.Now())
 		switch c.choose(now, began) {
 		case leave:
 			return
 		case collect:
+			c.last.allocated += c.spare.warm(now.spare)
 			runtime.GC()
 		case release:
 			debug.FreeOSMemory()
@@ -161,7 +164,7 @@ func (c *Collector) choose(now heap, spent time.Duration) action {
 	enabled := now.goal < math.MaxInt64/4 // GOGC=off sets a goal that no heap reaches
 	cheap := enabled && c.cost < maxEarlyTime && float64(c.cost) < maxEarlyCost*float64(spent-c.spent)
 	gain := uint64(minGain * float64(now.live))
-	needed := max(slices.Max(c.sizes[:]), now.live)
+	needed := max(slices.Max(c.sizes[:]), now.live) + now.spare
 	switch {
 	case marking: // another collection would wait for this one, and find nothing
 		return leave

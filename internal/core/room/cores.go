@@ -75,19 +75,35 @@ func (r *Room) Read(m Reading, now time.Time) {
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load
 }
 
+const (
+	leastBusy = 0.02 // below this the clock's grain would decide
+	luck      = 0.9  // the quickest of several spans is quicker than the whole
+)
+
 // rate is the work that the cores do in a second. Whatever else keeps them busy makes the
 // readings too low, as a crowd that is joining does.
 func (c *cores) rate() float64 {
-	const leastBusy = 0.02 // below this the clock's grain would decide
 	// Batches cost more for each bit than whole groups, and a burst leaves its acknowledgements for later.
 	const lasting = 0.65
 	return max(c.covered/max(c.busy, leastBusy), lasting*c.sprint.rate(), slowCore*c.count/(1+c.stolen))
 }
 
-// burstRate is that in a burst of whole groups.
-func (c *cores) burstRate() float64 {
-	const luck = 0.9 // the quickest of several spans is quicker than the whole
-	return max(c.rate(), luck*c.sprint.rate())
+// shown is the work that they have been seen to do in a second of a burst.
+func (c *cores) shown() float64 { return max(c.covered/max(c.busy, leastBusy), luck*c.sprint.rate()) }
+
+// burstRate is that which they are counted on for.
+func (c *cores) burstRate() float64 { return max(c.rate(), c.shown()) }
+
+// refetching is the work of the links' second copies, as a share of the viewers', who cause so much work a second.
+// Links go first, in a burst too. So theirs is the time that the readings have beyond what a burst's speed explains.
+func (c *cores) refetching(work float64) float64 {
+	const repeated = 0.5 // of that time: a copy that comes in one piece costs no wake-ups or ticks
+	use := c.use(work)
+	if work == 0 || use >= 1 {
+		return 0
+	}
+	// Some of it may be sources'. Each track has a viewer, so the links take in no more bits than are sent.
+	return min(repeated*max(use*c.burstRate()/work-1, 0)/(1-use), forwardWork)
 }
 
 // behind reports whether the readings have yet to see much of so much work a second.

@@ -332,16 +332,24 @@ func TestCoresThatHaveSlowedStillTakeADeadNeighboursViewersAndNoMore(t *testing.
 	}
 }
 
-func TestTheTimeToResumeFollowsThePortOrTheSpeedThatWasSeen(t *testing.T) {
+func TestTheTimeToResumeFollowsThePortOrTheCoresBestSpeed(t *testing.T) {
 	now := time.Now()
 	r := room.New(hundredViewers, now)
 	var classes [2]room.Class
 	for i := range 50 {
 		r.Admit(&classes[i%2], room.Price{Period: period, Size: group, Weight: 1, Resumes: i%2 == 0}, false, now)
 	}
-	for seen, want := range map[float64]time.Duration{0: 500 * ms, 200 * bitrate: 500 * ms, 50 * bitrate: time.Second} {
-		if got := r.ResumeTime(seen); (got - want).Abs() > ms {
-			t.Errorf("with %.3g seen it is %v, want %v", seen, got, want)
+	for _, c := range []struct {
+		each time.Duration // of the writes in a burst
+		want time.Duration
+	}{{40 * ms, 1110 * ms}, {200 * ms, 1110 * ms}, {10 * ms, 500 * ms}} {
+		for range time.Second / c.each {
+			w := room.Write{Work: room.Work(group, 1), Began: now}
+			now = now.Add(c.each)
+			r.Done(w, now)
+		}
+		if got, idle := r.ResumeTime(true), r.ResumeTime(false); (got-c.want).Abs() > 5*ms || (idle-500*ms).Abs() > ms {
+			t.Errorf("after writes of %v it is %v, or %v with no queue, want %v", c.each, got, idle, c.want)
 		}
 	}
 }

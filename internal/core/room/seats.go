@@ -57,7 +57,14 @@ func (r *Room) coresUsed(t trial) float64 {
 	if t == asIs {
 		return used
 	}
-	return max(used*leastReserve/slowedCores, r.needs(t).work/c.burstRate())
+	bursts, links := r.needs(t).work, c.refetching(r.mean.work)
+	if t&sourcesFail != 0 {
+		bursts = max(bursts, (1+links)*r.copies.rate().work)
+	}
+	if t&sourcesFailLast != 0 {
+		bursts = max(bursts, r.needs(sourcesFailLast).work+links*r.owed.work)
+	}
+	return max(used*leastReserve/slowedCores, bursts/c.burstRate())
 }
 
 // capacityUsed is that for Config.Capacity.

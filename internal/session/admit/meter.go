@@ -49,7 +49,6 @@ func newMeter(cfg room.Config) *Meter {
 // Meter runs a relay's room.Room: it has the lock, the clock and the measurements.
 type Meter struct {
 	arrivals    atomic.Int64              // the CPU time that they are taken to have cost
-	begun       atomic.Int64              // bytes of writes
 	toPlayers   atomic.Int64              // bytes of HLS, since the last reading
 	awaited     atomic.Int64              // likewise; see room.Reading
 	newPlayer   atomic.Pointer[time.Time] // when one was last admitted
@@ -86,9 +85,6 @@ func (m *Meter) left(mover bool) (left float64) {
 	m.Locked(func(r *room.Room, now time.Time) { left = r.Left(mover, now) })
 	return left
 }
-
-// Begun returns the bytes of all the writes that have begun.
-func (m *Meter) Begun() int64 { return m.begun.Load() }
 
 // arrived takes the cost of a handshake or a refusal.
 func (m *Meter) arrived(cost time.Duration) { m.arrivals.Add(int64(cost)) }

@@ -32,7 +32,6 @@ type writeEntry struct {
 // Send takes a write of size bytes that is about to begin, of which prepaid are booked already.
 // It may be of the viewer's first group.
 func (m *Meter) Send(session transport.Session, size, prepaid int, kind WriteKind, first bool) room.Write {
-	m.begun.Add(int64(size))
 	transport.AccountOf(session).Wrote(size)
 	e := writeEntry{Write: room.Write{Bits: 8 * float64(size)}, prepaid: prepaid, offered: size >= leastProbe, opens: kind == OpeningWrite}
 	if e.Work = kind.work(e.Bits, weight(session.Kind())); !e.opens {

@@ -36,12 +36,8 @@ func (h *host) OverflowedSince(t time.Time) (overflowed bool) {
 }
 
 func (h *host) ResumeTime() (needs time.Duration) {
-	const telling = 500 * time.Millisecond // a wait so long shows the speed of the sends
-	meter, seen := h.peer.sender.Gate.Meter, 0.0
-	if h.waited > telling {
-		seen = 8 * float64(meter.Begun()-h.begunBefore) / time.Since(h.queuedAt).Seconds()
-	}
-	meter.ForSend(func(r *room.Room, _ time.Time) { needs = r.ResumeTime(seen) })
+	const telling = 500 * time.Millisecond // after a wait so long, the cores may be what is short
+	h.peer.sender.Gate.Meter.ForSend(func(r *room.Room, _ time.Time) { needs = r.ResumeTime(h.waited > telling) })
 	return needs
 }
 

@@ -67,7 +67,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 	cohort := make([]waiter, 0, len(subs))
 	for _, sub := range subs {
 		from, by := sub.cursor.Urgency(v, now)
-		sub.queuedAt, sub.owedFrom, sub.begunBefore = now, later(from, now), s.meter.Begun()
+		sub.queuedAt, sub.owedFrom = now, later(from, now)
 		sub.earlyCopy, sub.seat.Overtakes = sub.cursor.EarlyCopy(v), false
 		if sub.cursor.Joining() && by.Sub(now) == cursor.JoinPatience {
 			newcomers = append(newcomers, sub)

@@ -55,7 +55,6 @@ type Subscription struct {
 	footprint    footprint.List // of a turn
 	queuedAt     time.Time
 	owedFrom     time.Time     // that, or when its group will be whole, if that is later
-	begunBefore  int64         // Meter.Begun, at queuedAt
 	waited       time.Duration // from then for the latest turn
 	earlyCopy    int           // cursor.Cursor.EarlyCopy, at queuedAt
 	grown        int64         // fanout.Track.Grown, at the last turn that left nothing to send
