@@ -59,6 +59,9 @@ func (v *View) noteFailover(g, previous *media.Group, now time.Time) {
 		ended := g.Born.Add(g.Lag + v.Period + way)
 		if ended.Sub(v.Open.cutBy) <= unseenDelay && ended.Before(nextFrame) { // the standby may have ended g already
 			v.ResumesWith = lite.At(g.Seq + 1)
+			if ended = ended.Add(-way); ended.After(cut) { // and then the fault was no earlier than that
+				v.FailedAt = ended
+			}
 		}
 	} else if g.Source != previous.Source {
 		v.FailedAt = v.WholeAt
