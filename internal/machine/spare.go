@@ -23,18 +23,19 @@ type spare struct {
 	at        time.Time
 	spent     time.Duration
 	allocated uint64
+	rate      float64 // of allocations since the one before, in bytes a second
 }
 
 // needed returns the bytes to keep in hand, given the process's CPU time so far. They would set off no collection.
 func (s *spare) needed(h heap, spent time.Duration, now time.Time) uint64 {
 	last := *s
-	*s = spare{now, spent, h.allocated}
 	span := now.Sub(last.at).Seconds()
+	*s = spare{now, spent, h.allocated, float64(h.allocated-last.allocated) / span}
 	if (spent - last.spent).Seconds() <= busyShare*span*float64(runtime.GOMAXPROCS(0)) {
 		return 0
 	}
 	room := float64(h.live) + earliestTrigger*(float64(h.goal)-float64(h.live)) - float64(h.inUse)
-	return uint64(max(min(float64(h.allocated-last.allocated)*spareFor.Seconds()/span, room), 0))
+	return uint64(max(min(min(s.rate, last.rate)*spareFor.Seconds(), room), 0)) // a failover needs no second one
 }
 
 // warm leaves so many bytes of garbage on pages that it has touched, and returns their exact number. The runtime keeps as much
