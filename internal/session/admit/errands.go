@@ -65,6 +65,15 @@ func (m *Meter) Packet() (wait time.Duration) {
 	return wait
 }
 
+// BookNext books more of a write that is under way, ahead of every turn that waits, and returns how long it should wait for the port.
+func (m *Meter) BookNext(size int) (wait time.Duration) {
+	m.ForSend(func(r *room.Room, now time.Time) {
+		wait = r.Wait(now)
+		r.Book(8*float64(size), now)
+	})
+	return wait
+}
+
 // Sign books a sign of life, or the answer to a question. It never waits, and leaves that to the next if the lock is taken.
 func (m *Meter) Sign() {
 	if m.signs.Add(1); !m.mu.TryLock() {
