@@ -149,7 +149,11 @@ func (p *Port) Observe(probe Probe, floor float64, now time.Time) {
 		return
 	}
 	p.fitAt = now
-	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > ProbeLife })
+	life := ProbeLife
+	if len(p.probes) < maxProbes/8 { // the few viewers of a small port take longer to prove anything
+		life *= 3
+	}
+	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > life })
 	p.fit(now)
 	if p.checkBacklog(now); p.rate > 0 {
 		p.rate = max(p.rate, floor)
