@@ -104,11 +104,15 @@ func TestACrowdWithoutSparesMovesInTime(t *testing.T) {
 
 func TestAFullSiteTakesItsStockViewersBack(t *testing.T) {
 	t.Parallel()
-	markAll(t, map[string]knownHarm{
-		"restart": {crowd{
-			edges: 2, viewers: []string{newsViewers + "count: 71, stock: 20%, quic: 30%, join: 1s..8s"},
+	restart := func(viewers string) crowd {
+		return crowd{
+			edges: 2, viewers: []string{newsViewers + "stock: 20%, quic: 30%, join: 1s..8s, count: " + viewers},
 			faults: []string{"do: kill, relays: [r0-0], at: 14s, for: 12s", "do: kill, relays: [r0-1], at: 14s, for: 18s"},
-		}, harm{breaches{p2: 100}, 12, 110}},
+		}
+	}
+	markAll(t, map[string]knownHarm{
+		"restart":                    {restart("71"), harm{breaches{p2: 100}, 12, 110}},
+		"restart with some too many": {restart("78"), harm{breaches{p2: 220}, 12, 220}},
 	})
 }
 

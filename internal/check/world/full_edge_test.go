@@ -3,6 +3,9 @@ package world_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/world"
 )
 
 // More are offered than fit. The port would carry 95.
@@ -37,4 +40,47 @@ func TestAnEdgeThatMoversHaveFilledOutlastsAFaultAtTheLastFrame(t *testing.T) {
 		faults: []string{"do: drain, relays: [r0-1], at: 16s", "do: stall, sources: {role: active}, at: 26s, position: 95%"},
 	}
 	sweep(t, "drain", drained.run(t), 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 25}, 35, 40}))
+}
+
+// The promise to resume rests on the next group, from the standby's end and not from the stalled source's last frame.
+func TestAFullEdgeOutlastsAStallAtTheEndOfALeadingStandbysGroup(t *testing.T) {
+	t.Parallel()
+	for skew, position := range map[int]int{-210: 81, -226: 84, -323: 78, -338: 80} {
+		sweep(t, fmt.Sprint(skew), brief(skew, "stall", position, newsViewers+"count: 90, join: 1s..8s").run(t), 1, "", servesUnharmed(55, 14))
+	}
+}
+
+func TestAFullCoreOutlastsTheStallOfEverySource(t *testing.T) {
+	t.Parallel()
+	sweep(t, "full-core", world.Run{Scenario: "testdata/full-core.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+		if servesUnharmed(620, 14)(t, r); r.Refusals == 0 {
+			t.Fatal("it was not full")
+		}
+	})
+}
+
+func TestHLSPlayersHoldTheirShareOfAFullEdge(t *testing.T) {
+	t.Parallel()
+	edge := crowd{
+		seconds: 40, faults: []string{"do: stall, sources: {role: active}, at: 30s, position: 95%"},
+		viewers: []string{newsViewers + "count: 40, hls: 100%, join: 6s..8s", newsViewers + "count: 74, join: 16s..20s"},
+	}
+	sweep(t, "stall", edge.run(t), 1, "", func(t *testing.T, r *judge.Report) {
+		if servesUnharmed(70, 28)(t, r); playingBy(r, 28) > 86 {
+			t.Fatalf("%d were admitted, where the port carries 95", playingBy(r, 28))
+		}
+	})
+}
+
+func TestHLSPlayersWhoAreSteeredFromADrainedEdgeKeepNewcomersOut(t *testing.T) {
+	t.Parallel()
+	site := crowd{
+		edges: 2, seconds: 50, faults: []string{"do: drain, relays: [r0-1], at: 16s"},
+		viewers: []string{"at: [r0-1], channels: [news], count: 40, hls: 100%, join: 6s..8s", "at: [r0-0], channels: [news], count: 74, join: 38s..42s"},
+	}
+	sweep(t, "drain", site.run(t), 1, "", func(t *testing.T, r *judge.Report) {
+		if servesUnharmed(70, 48)(t, r); playingBy(r, 36) != 40 || playingBy(r, 48) > 86 {
+			t.Fatalf("%d played after the drain, and %d at the end", playingBy(r, 36), playingBy(r, 48))
+		}
+	})
 }

@@ -38,6 +38,9 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 		if playingBy(r, ends+10) < viewers*99/100 || playingBy(r, ends+16) < viewers {
 			t.Fatalf("they were slow to return:\n%v", r)
 		}
+		if r.Skipped > viewers*31/100 { // whether they were let in late or kept dark
+			t.Fatalf("%d skipped:\n%v", r.Skipped, r)
+		}
 		keepsPromises(t, r, breaches{p2: 250}) // a mover who is let in late counts, and one who is kept dark does not
 	})
 }

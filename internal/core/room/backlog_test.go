@@ -23,12 +23,13 @@ func TestHalfABurstShowsHowManyViewersMustLeave(t *testing.T) {
 		lasts           time.Duration
 		excess          float64
 	}{
-		"a failover's long burst":      {1, 0, 1500 * time.Millisecond, 0},
-		"stolen time that harms none":  {1, 0.5, 900 * time.Millisecond, 0},
-		"a hiccup":                     {0.1, 0, 400 * time.Millisecond, 0},
-		"a little slow":                {0.8, 0, 600 * time.Millisecond, 0},
-		"a little slow on a slow host": {0.8, 0.5, 600 * time.Millisecond, 0},
-		"half the speed":               {0.5, 0, 600 * time.Millisecond, 0.82},
+		"a failover's long burst":       {1, 0, 1500 * time.Millisecond, 0},
+		"stolen time that harms none":   {1, 0.5, 900 * time.Millisecond, 0},
+		"a hiccup":                      {0.1, 0, 400 * time.Millisecond, 0},
+		"a little slow":                 {0.8, 0, 600 * time.Millisecond, 0},
+		"a little slow on a slow host":  {0.8, 0.5, 600 * time.Millisecond, 0},
+		"half the speed on a slow host": {0.5, 0.5, 600 * time.Millisecond, 0.82},
+		"half the speed":                {0.5, 0, 600 * time.Millisecond, 0.82},
 	} {
 		e := newEdge(250)
 		e.strainAfter(4*time.Second, c.withheld)
@@ -38,5 +39,34 @@ func TestHalfABurstShowsHowManyViewersMustLeave(t *testing.T) {
 		if left := e.Excess(e.now.Add(3 * time.Second)); left != 0 {
 			t.Errorf("%s: it is still %.2f after a burst that was in time", name, left)
 		}
+	}
+}
+
+// Its viewers are handed over before any burst is late, and not called away at once. See journal/eased-checks.md.
+func TestStolenTimeCostsSeatsBeforeABurstIsLate(t *testing.T) {
+	for _, c := range []struct {
+		withheld, speed float64
+		drops           int
+		least, most     int // seats
+	}{{0, 0.8, 0, 200, 270}, {0, 1, 3, 200, 270}, {0.6, 0.8, 0, 0, 140}, {0.6, 1, 3, 0, 140}} {
+		e := newEdge(250)
+		e.strainAfter(4*time.Second, c.withheld)
+		e.burst(c.speed, 600*time.Millisecond)
+		for range c.drops {
+			e.now = e.now.Add(room.GlanceEvery)
+			e.Glance(room.Glance{Dropped: true}, e.now)
+		}
+		if seats := e.Seats(e.now); seats < c.least || seats > c.most {
+			t.Errorf("%+v: it has %d seats", c, seats)
+		}
+	}
+}
+
+func TestAnIdleMachinesWaitsForItsHostDoNotMakeItSlow(t *testing.T) {
+	e := newEdge(0)
+	e.now = e.now.Add(room.ReadEvery)
+	e.Read(room.Reading{CPU: 20 * ms, Stolen: 3, Withheld: 3 * 0.02 / 2 / 8}, e.now)
+	if e.seat(200); e.Seats(e.now) != newEdge(200).Seats(e.now) {
+		t.Errorf("it has only %d seats", e.Seats(e.now))
 	}
 }

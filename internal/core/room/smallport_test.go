@@ -65,27 +65,16 @@ func TestASmallPortThatStaysFullIsNotOverrated(t *testing.T) {
 	}
 }
 
-// slowlyFilled returns a small port to which viewers have come one by one, and the rate that it is taken for.
-func slowlyFilled() (w *world, found float64) {
-	w = newWorld(machine{port: 15e6, queue: 20 * ms, cores: 10e9}, 1)
+// Two viewers fit, and their probes can't show a queue of a few milliseconds, which is a twentieth of one write.
+func TestAPortOfFifteenMegabitsIsBelieved(t *testing.T) {
+	w := newWorld(machine{port: 15e6, queue: 20 * ms, cores: 10e9}, 1)
 	w.run(period)
 	for range 10 {
 		w.offer(1, viewer{}, ms)
 		w.run(10 * time.Second)
 	}
-	return w, w.room.Figures(w.time()).Port
-}
-
-func TestAPortOfFifteenMegabitsIsNotOverfilled(t *testing.T) {
-	if w, found := slowlyFilled(); found == 0 || found > 2*w.port || len(w.viewers) < 2 || len(w.viewers) > 4 {
+	if found := w.room.Figures(w.time()).Port; found == 0 || found > 1.05*w.port || len(w.viewers) < 2 || len(w.viewers) > 3 {
 		t.Errorf("it is taken for %.3g, and has %d viewers", found, len(w.viewers))
-	}
-}
-
-func TestAPortOfFifteenMegabitsIsBelieved(t *testing.T) {
-	knownbug.Always(t, `it is taken for`)
-	if w, found := slowlyFilled(); found > w.port {
-		t.Errorf("it is taken for %.3g", found)
 	}
 }
 
