@@ -42,6 +42,9 @@ func (r *Room) Reserve(rate float64) {
 	}
 }
 
+// Reserves reports whether it keeps any.
+func (r *Room) Reserves() bool { return r.reserve.kept > 0 }
+
 // SetNeighbours takes the number of relays whose viewers may move here.
 func (r *Room) SetNeighbours(n int) { r.neighbours = n }
 

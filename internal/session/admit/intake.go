@@ -86,7 +86,11 @@ func (g *Gate) Excess() (share float64) {
 	return share
 }
 
-func (g *Gate) siteHasRoom() bool { return site.Shortage(g.shortage.Load()) == site.None }
+// siteHasRoom is for a caller who holds Meter.mu. A pair knows of no shortage, and its reserve speaks for the other.
+func (g *Gate) siteHasRoom(r *room.Room) bool {
+	s := site.Shortage(g.shortage.Load())
+	return s == site.None || s == site.Unknown && r.Reserves()
+}
 
 // PortShares returns site.Member's PortNeeded and PortFree.
 func (g *Gate) PortShares() (needed, free int) {
