@@ -150,7 +150,7 @@ func (p *Port) Observe(probe Probe, floor float64, now time.Time) {
 	}
 	p.fitAt = now
 	life := ProbeLife
-	if len(p.probes) < maxProbes/8 { // the few viewers of a small port take longer to prove anything
+	if p.Load.Ceiling == 0 && len(p.probes) < maxProbes/8 { // the few viewers of a small port take longer to prove anything
 		life *= 3
 	}
 	p.probes = slices.DeleteFunc(p.probes[max(0, len(p.probes)-maxProbes):], func(old Probe) bool { return now.Sub(old.at) > life })

@@ -78,6 +78,18 @@ func TestAPortOfFifteenMegabitsIsBelieved(t *testing.T) {
 	}
 }
 
+func TestAHandfulOfViewersCannotDisproveEgressButACrowdCan(t *testing.T) {
+	w := newWorld(machine{port: 50e6, queue: 20 * ms, cores: 10e9}, 1)
+	w.room = room.New(room.Config{Cores: 1, Egress: 1e9}, w.time())
+	w.run(period)
+	for _, narrow := range []bool{false, true} {
+		w.offer(5, viewer{}, 5*time.Second)
+		if w.run(30 * time.Second); w.room.Figures(w.time()).Narrow != narrow {
+			t.Errorf("with %d viewers: %+v", len(w.viewers), w.room.Figures(w.time()))
+		}
+	}
+}
+
 func TestASuddenCrowdDoesNotOverfillASmallPort(t *testing.T) {
 	knownbug.Always(t, `are in, where 16 would fill the port`)
 	w := newWorld(machine{port: 50e6, queue: 20 * ms, cores: 10e9}, 1)

@@ -57,6 +57,11 @@ func (r *Room) Answered(probe egress.Probe, now time.Time) {
 
 // Observe takes a probe whose fate is known.
 func (r *Room) Observe(probe egress.Probe, now time.Time) {
+	// A handful of viewers may share a narrow path, and can't disprove a rate that was set.
+	const handful, theirBits = 32, 25e6
+	if r.viewers < handful && r.mean.bits < min(theirBits, r.cfg.Egress/10) && r.egress.Found() == 0 {
+		return
+	}
 	var floor float64
 	if now.Sub(r.overfill.measuredAt) < 2*egress.ProbeLife { // those who were dismissed leave a queue behind
 		floor = r.overfill.measured
