@@ -103,7 +103,7 @@ The other harm came when every source died, with the movers in: some channels' s
 
 QUIC's connections send after their turn, so no deadline puts a second copy before the next group. Its work again counts for 35% more, as at c47ae07b, which costs a third of its viewers.
 
-**The harm on TLS is open.** Six more runs alternated with c47ae07b's relay, two at a time:
+**The harm on TLS** was [traced and mended later](full-core.md). Six more runs alternated with c47ae07b's relay, two at a time:
 
 | | Admitted | Groups skipped | Froze | Breaches of P2 |
 |---|---|---|---|---|

@@ -1,6 +1,7 @@
 package world_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
@@ -127,14 +128,20 @@ func TestAStandbyThatLeadsTakesNothingFromAPlayersMargin(t *testing.T) {
 
 func TestNobodyFreezesAtABusySite(t *testing.T) {
 	t.Parallel()
-	const mixed = newsViewers + "count: 12, quic: 40%, join: 1s..10s, line: "
-	markAll(t, map[string]knownHarm{
-		"on mixed lines without egress": {crowd{
-			edges: 3, seconds: 32, edits: []string{"machine: {egress: 20Mbit}", "", "20Mbit", "200Mbit", "200kbit", "5Mbit"},
-			viewers: []string{newsViewers + "count: 24, join: 1s..10s, line: {rtt: 10ms}", mixed + "{rtt: 80ms, loss: 1%}", mixed + "{rtt: 40ms, rate: 20000kbit}"},
-			faults:  []string{"do: kill, sources: {role: active}, at: 16s, position: 92%", "do: kill, relays: [r0-1], at: 24s, position: 95%"},
-		}, harm{breaches{p2: 12}, 10, 36}},
-	})
+	for name, c := range map[string]struct {
+		edges int
+		fault string
+	}{"crash": {3, "kill, position: 92%"}, "stall": {6, "stall, position: 77%"}} {
+		mixed := fmt.Sprintf("%scount: %d, quic: 40%%, join: 1s..10s, line: ", newsViewers, 4*c.edges)
+		site := crowd{
+			edges: c.edges, seconds: 32, edits: []string{"machine: {egress: 20Mbit}", "", "20Mbit", "200Mbit", "200kbit", "5Mbit"},
+			viewers: []string{
+				fmt.Sprintf("%scount: %d, join: 1s..10s, line: {rtt: 10ms}", newsViewers, 8*c.edges), mixed + "{rtt: 80ms, loss: 1%}", mixed + "{rtt: 40ms, rate: 20000kbit}",
+			},
+			faults: []string{"sources: {role: active}, at: 16s, do: " + c.fault, "do: kill, relays: [r0-1], at: 24s, position: 95%"},
+		}
+		sweep(t, name, site.run(t), 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 4}, 4, 6}))
+	}
 }
 
 func TestNobodyFreezesInTheDrillOfViewersFaults(t *testing.T) {
