@@ -113,7 +113,7 @@ func TestAFullSiteTakesItsStockViewersBack(t *testing.T) {
 	}
 	markAll(t, map[string]knownHarm{
 		"restart":                    {restart("71"), harm{breaches{p2: 100}, 12, 110}},
-		"restart with some too many": {restart("78"), harm{breaches{p2: 180}, 12, 180}},
+		"restart with some too many": {restart("78"), harm{breaches{p2: 140}, 14, 140}},
 	})
 }
 
