@@ -59,6 +59,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [recovery](recovery.md) | Why an overloaded site stayed dark, and what each remedy gained |
 | [send-order](send-order.md) | A viewer is owed its group by its shortest wait so far |
 | [fixed-age](fixed-age.md) | Libraries hand each group over at one age |
+| [full-core](full-core.md) | What a full core does when every source dies, and why it is filled to 60% |
+| [mixed-lines](mixed-lines.md) | A second copy is paced batch by batch, with its repairs |
 | [one-test](one-test.md) | One demand test admits newcomers, movers and HLS players |
 | [one-queue](one-queue.md) | Every write to a viewer goes by its deadline, HLS included |
 | [burst-order](burst-order.md) | A thin burst goes in the order of its groups' ends, behind stock viewers and movers |

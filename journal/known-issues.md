@@ -114,9 +114,7 @@
 | A stock viewer on TCP that loses packets just as a group's budget runs out can be [disconnected](bugs/slow-host-gives-stock-viewers-stale-groups.md). If it has several tracks, and that is its first loss for a group's time, it can instead get the group up to a round trip over its budget (P3). One was once 0.9 s over, on a host that had lost two thirds of its speed. The likely cause of that is fixed. | | `TestALossAtTheEndOfItsBudgetGivesAStockViewerNoStaleGroup` and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, on some seeds |
 | A relay that is dropping packets can put a group [up to 1.3 s over its budget](bugs/slow-host-gives-stock-viewers-stale-groups.md) on a library's TCP connection. The library drops it, but a drill's judge counts a breach of P3. | | `TestARelayThatDropsPacketsPutsNoStaleGroupOnALibrarysWire` |
 | Without `egress`, a crowd that comes within 2 s can [overfill a network of 100 Mbit/s or less](bugs/small-port-is-overfilled.md). So can a slower crowd, on 20 to 30 Mbit/s behind a token bucket. Most viewers then lose groups for 10 to 30 s, until the relay [has dismissed the excess](bugs/overfilled-port-never-recovers.md), and a few for longer. | Set `egress`. | `TestASuddenCrowdDoesNotOverfillASmallPort`, `TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` |
-| Without `egress`, a network of 15 Mbit/s that fills slowly is taken for about 25. | Set `egress`. | `TestAPortOfFifteenMegabitsIsBelieved` |
 | A bitrate that rises above any of the last 15 minutes can [use up the room that a site keeps for a dead relay's viewers](bugs/a-waiting-crowd-takes-the-whole-reserve.md). After such a rise of 70% in a full pair, a third of the viewers stay dark when one edge dies (P2). | Size for the peak bitrate. | `TestARisenBitrateLeavesRoomForANeighboursViewers` |
-| If every source of 160 channels dies at a group's end on a full core, viewers on TLS can [skip that group, freeze or resume late](link-reads.md#a-full-core) (P2). | Set `capacity` lower. That has not been measured. | None: it has shown only in `bench/capacity`, in five runs of twelve |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
 | [Full size](measurements.md#full-size) is not met. At 25,000 viewers per relay, faults [freeze tens to hundreds](bugs/dense-site-freezes-when-a-relay-fails.md), and one relay can freeze over 1,000. Some skip, or resume late (P2), as 123 did when a transit relay crashed. 876 froze when 400 sources died. This was last measured before the present limits on admission. | Size below the [table](../docs/performance.md#sizing). | Not reproduced: it needs many machines |
@@ -130,7 +128,7 @@
 | A stock viewer [cannot leave a relay](bugs/a-stock-viewer-stays-at-a-relay-that-is-cut-off.md) that is starved or cut off. | Have the player reconnect to another relay on `unavailable`. | `TestAStockViewerOutlastsItsRelaysBeingCutOff` |
 | A stock viewer whose relay restarts or pauses [comes back as a newcomer](bugs/viewers-who-left-during-a-pause-keep-their-seats.md). A site at its limit can refuse it until others leave. After a pause, seats of QUIC viewers who have gone can also keep it out for about 14 s. | Keep a site a tenth below its limit. | `TestAFullSiteTakesItsStockViewersBack` |
 | With ports 70% full and lossy lines, a few viewers [skip or resume late](bugs/full-ports-on-lossy-lines-skip.md) (P2) when a source or a relay fails. | | `TestAPauseInASiteOfThreeFillsTheOtherPorts` |
-| Without `egress`, and with viewers of 5 Mbit/s on mixed lines, a few freeze, skip or resume late when a source or an edge fails, even at 40% of the network's rate. | Set `egress`, which lessens it. | `TestNobodyFreezesAtABusySite` |
+| With viewers of 5 Mbit/s on mixed lines, about one in a hundred on QUIC can [skip, freeze or resume late](mixed-lines.md) when a source fails late in a group, even at 40% of a small network's rate. | Set `egress`, which lessens it. | `TestNobodyFreezesAtABusySite` |
 | An edge that movers or a risen bitrate have filled above 62% can make viewers [skip a group or resume 0.2 s late](bugs/a-full-edge-is-late-with-its-second-copies.md) (P2) if a source then fails at a group's last frame. | | `TestAnEdgeThatMoversHaveFilledOutlastsAFaultAtTheLastFrame` |
 | Without `egress`, an edge can [fill before it has found its network's rate](bugs/a-full-edge-is-late-with-its-second-copies.md), and so before it allows for skew. So can any edge that has served a channel for 15 minutes without seeing its second source. A failover with 450 ms of skew then makes up to a third skip or resume late (P2). | Set `egress`, and [size for the skew](../docs/performance.md#sizing). | `TestAFullEdgeOutlastsEveryFaultOfASource` |
 | A viewer with a budget under 2.8 s can [skip a group](bugs/a-full-edge-is-late-with-its-second-copies.md) at a failover. | Use the default budget. | `TestAFullEdgeHarmsNobodyWhomItHasAdmitted` |
