@@ -39,6 +39,7 @@ type Machine struct {
 func ThisMachine() *Machine {
 	machine.SteadyHeap()
 	machine.HugePages()
+	runtime.MemProfileRate = 4 << 20 // at the usual rate, recording frames for the heap's profile took 0.6% of an edge
 	collector := new(machine.Collector)
 	return &Machine{
 		Cores: runtime.GOMAXPROCS(0), Memory: machine.Memory(), Files: socket.FileLimit,

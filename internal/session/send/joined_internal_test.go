@@ -29,7 +29,7 @@ func TestOnlyAWholeGroupInItsOwnEncodingIsShared(t *testing.T) {
 			t.Errorf("case %d: got %d pieces, want %d, with the same bytes", i, len(got), c.pieces)
 		}
 	}
-	if &a.join(g, g.Frames)[0][0] != &a.join(g, g.Frames)[0][0] {
+	if one, another := a.join(g, g.Frames), a.join(g, g.Frames); &one[0][0] != &another[0][0] {
 		t.Error("two viewers have a copy each")
 	}
 }
