@@ -7,14 +7,14 @@ A turn follows about 25 objects, and a frame ten, pointer by pointer. A turn cos
 
 ## A thin group
 
-These are µs for one viewer's group in `bench/thin`, by `perf`, on a busy Xeon. The first column is af014e68, from a run beside the second.
+These are µs for one viewer's group in `bench/thin`, by `perf`, on a busy Xeon. The first column is af014e68, and the second 6a8f097e, from a later run in which the kernel cost the same.
 
 | | Before | After | Floor |
 |---|---|---|---|
 | The kernel's sends, with loopback's receiving | 14.2 | 14.6 | 14 |
 | The cipher | 2.9 | 2.7 | 2.5 |
 | Fetching footprints | | 3.6 | |
-| Taking a turn from the queue | 4.4 | 2.8 | |
+| Taking a turn from the queue | 4.4 | 4.8 | |
 | Its notice and pulse | 7.4 | 3.1 | |
 | The transports' own code | 10.0 | 5.2 | 1 |
 | The meter, the cursor and the rest of a turn | 8.8 | 6.9 | 1 |
@@ -24,7 +24,7 @@ These are µs for one viewer's group in `bench/thin`, by `perf`, on a busy Xeon.
 | The 200 channels: frames; steps; the link, ticks and tracks | 7.2; 9.2; 8.0 | 3.0; 7.0; 7.4 | 1.5 |
 | The runtime's scheduler; its collector | 14.8; 3.0 | 13.0; 2.6 | |
 | The drill's reading of metrics; the rest | 5.2; 3.9 | 5.2; 4.7 | |
-| All | 121 | 99 | 24 |
+| All | 121 | 101 | 24 |
 
 A group takes 0.74 `sendto`, 0.43 `sendmsg`, 0.42 `recvmmsg`, 0.8 `getsockopt`, 1.0 `epoll_pwait` and 0.6 `futex`, as counted before the changes.
 
@@ -67,12 +67,12 @@ Each pair ran side by side. Gains are the profile's, since whole runs differ by 
 
 ## What stands in the way
 
-**Deciding once for a whole cohort was not built.** All that is ours in a turn, footprint included, is now 22 µs of 99, and the cursor's decisions are about 2 of those. With no turns at all a group would cost 60.
+**Deciding once for a whole cohort was not built.** All that is ours in a turn, footprint included, is now 24 µs of 101, and the cursor's decisions are about 2 of those. With no turns at all a group would cost 60.
 A second path for viewers in step could save about 10, and would repeat the rules of P1 and P3.
 
 - **Waking.** The edge wakes from idle about 1,000 times a second, 690 of them for QUIC's socket, and each costs about 25 µs and leaves the caches cold. A fuller relay shares that among more viewers.
 - **Steps.** Seven of a track's ten and a half steps in a group are the look every 250 ms. Fewer need every rule to state its deadline.
-- **Twice the viewers a core** would be about 25 points on the machine above, of which the cipher and the kernel take 20.
+- **Twice the viewers a core** of the first column would be 26 points, of which the cipher and the kernel take 20.
 - **A join on TLS** is 31% P-256 and hashes, for the key exchange, the certificate and the token. The kernel and page faults take 12%, and allocation 7%. Nothing else has 2%.
 - **An ingress** took 0.73 of three cores for 200 sources, or 47 µs a frame. The kernel and the cipher are a quarter of that, the scheduler 14%, and the rest is misses. Nothing was changed there.
 

@@ -25,3 +25,5 @@ But more movers came to each core, whose handshakes were no faster: up to 90 fro
 **Why it was not taken.** It gains about 30%, but it is unreviewed cryptography behind an experimental flag.
 It also brings a second record layer, which does not yet update its keys after many records.
 To ship, it would need published test vectors, a fuzzer against the standard library, a check at start-up, and an independent review.
+
+The sending half of such a layer, with the standard cipher, was [taken later](own-records.md).
