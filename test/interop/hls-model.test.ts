@@ -28,8 +28,6 @@ const spare = ({ leastBuffered, frozen }: Course): number => leastBuffered - fro
 
 // Where players join in a group, and where faults come, in seconds. A player reloads at the first, and has its segments within 1.1 s.
 const [joining, failing] = [0.7, Number(process.env.PHASE ?? 0.25)];
-/** What a start and the sampling take on an idle host, in seconds. */
-const usualStall = 0.3;
 /** Whether a fault came between a player's last segment and its next reload. On the other side of either, it has 2 s more or less. */
 const between = (reloaded: number, fault: number): boolean => Math.abs(((fault - reloaded) % 2000) - 1550) < 400;
 
@@ -69,19 +67,18 @@ for (const [fault, signal] of [["crashes", "SIGKILL"], ["goes silent", "SIGSTOP"
         for (const [from, to] of times) {
           const [real, modelled] = [await read(from, to), courseOfModel(turns, from, to)];
           const both = `the player had ${describeCourse(real)}; the model ${describeCourse(modelled)}`;
-          t.diagnostic(both);
           // Shaka and its model each draw their own wait before a retry, and look for segments at their own point in a second.
           const slack = name.startsWith("shaka") ? 2.1 : 0.8;
-          const apart = Math.max(Math.abs(spare(real) - spare(modelled)), Math.abs(2 * Math.round(real.skipped / 2) - modelled.skipped));
-          if (apart <= slack) continue;
-          // A slow start stays in a player's delay, and any later stall may too.
+          // Whichever began to play later is that much further behind, and has that much more in hand.
           const began = turns[0]?.came ?? NaN;
-          const { starved, started } = await read(joined, to);
-          const stalled = starved + Math.max(began - joined, started - joined) / 1000;
+          const later = ((await read(joined, to)).started - began) / 1000;
+          const apart = Math.max(Math.abs(spare(real) - later - spare(modelled)), Math.abs(2 * Math.round(real.skipped / 2) - modelled.skipped));
+          t.diagnostic(`${both}; the player began ${later.toFixed(1)} s later`);
+          if (apart <= slack) continue;
           const onTime = between(began, from) && between(reloads.findLast((at) => at < from) ?? NaN, from);
-          assert.ok(apart <= slack + stalled + (onTime ? 0 : 2), both);
-          assert.ok(!onTime || stalled > usualStall, both);
-          t.skip(`the host held the players up for ${stalled.toFixed(1)} s${onTime ? "" : ", and the fault missed its place in the group"}`);
+          if (apart <= slack + real.starved) t.skip(`the host kept the page waiting for ${real.starved.toFixed(1)} s`);
+          else if (!onTime && Math.abs(apart - 2) <= slack) t.skip("the fault missed its place in the group, and they are a segment apart");
+          else assert.fail(both);
         }
       });
     }

@@ -16,7 +16,7 @@ import (
 var harmToHLS = map[string]harm{
 	"outage":                {glitches: 8},
 	"edge-silence-defaults": {breaches{p2: 64, p4: 128}, 24, 110},
-	"edge-cut-off":          {breaches{p2: 550, p4: 64}, 32, 610},
+	"edge-cut-off":          {glitches: 8},
 }
 
 func TestDrillsWithHLSViewers(t *testing.T) {
@@ -66,11 +66,17 @@ func TestDrillsWithPacedParts(t *testing.T) {
 	}
 }
 
-// Groups that are owed to other viewers go first, and Shaka has only half a second in hand.
 func TestNoPlayerOfPartsFreezesAtABusyEdge(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, withinKnownHarm)
 	r := run(t, world.Run{Scenario: variantOf(t, "hls/bursts.yaml", " hls: ", " parts: true, hls: ")})
+	harmOf(r).expectNone(t, r, harm{})
+}
+
+// Groups that are owed to other viewers go first, and Shaka has under a second in hand.
+func TestNoPlayerOfPartsFreezesInARush(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, withinKnownHarm)
+	r := run(t, world.Run{Scenario: variantOf(t, "hls/rush.yaml", " hls: ", " parts: true, hls: "), Seed: 1})
 	harmOf(r).expectNone(t, r, harm{glitches: 20})
 }
 

@@ -191,6 +191,9 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		p.language, p.waits = query.Get(languageParam), parseWaiting(query.Get(waitParam))
 		p.trimmed = p.low && !n.awaited.blocks
 		p.cached = p.low && r.Header.Get(failoverHeader) != ""
+		if p.waits == never && h.newlyAlone(n.channel) {
+			return errAlone
+		}
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
 		f, err = h.openOrDecline(b, n, p.links)

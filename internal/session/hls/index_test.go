@@ -52,8 +52,8 @@ func TestEachSoundCodecHasItsOwnGroupAndVariant(t *testing.T) {
 		sound("ad", aacLC, "eng", catalog.Description), sound("en", aacLC, "eng", ""), sound("other", aacLC, "", ""), sound("dolby", "ac-3", "eng", ""),
 	}
 	equal(t, string(indexPlaylist(video, audio, links{})), preamble+
-		`#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC1",INSTREAM-ID="CC1"
-#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC3",INSTREAM-ID="CC3"
+		`#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC1",LANGUAGE="und",INSTREAM-ID="CC1"
+#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="captions",NAME="CC3",LANGUAGE="und",INSTREAM-ID="CC3"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="ad",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="en",CHARACTERISTICS="public.accessibility.describes-video",URI="ad.list.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="en",DEFAULT=YES,AUTOSELECT=YES,LANGUAGE="en",URI="en.list.m3u8"
 #EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="audio",NAME="other",DEFAULT=NO,AUTOSELECT=YES,LANGUAGE="und",URI="other.list.m3u8"
@@ -124,7 +124,7 @@ func TestOnlyAPlayerThatTalksStraightToARelayIsGivenOthers(t *testing.T) {
 		const own, other = "https://a.example/hls/news/one/", "https://b.example:443/hls/news/one/"
 		for id, folder := range []string{own, other, own, other, own, other} {
 			const quietly = "&wait=quietly"
-			plain := listLinks.ReplaceAllString(plain, "${0}"+[]string{"", "", quietly, quietly, quietly, "&wait=always"}[id])
+			plain := listLinks.ReplaceAllString(plain, "${0}"+[]string{"&wait=never", "&wait=never", quietly, quietly, quietly, "&wait=always"}[id])
 			want += strings.NewReplacer(
 				`GROUP-ID="audio"`, fmt.Sprintf(`GROUP-ID="audio-%d"`, id), `AUDIO="audio"`, fmt.Sprintf(`AUDIO="audio-%d",PATHWAY-ID="%d"`, id, id),
 				"audio.list", folder+"audio.list", "video.list", folder+"video.list", preamble, "",

@@ -16,6 +16,8 @@ type waiting string
 
 const (
 	waitParam = "wait"
+	// never: the playlist is refused for a while by a relay that has lost all the others. Shaka leaves for no other reason.
+	never waiting = "never"
 	// quietly: the playlist lists no outage. It stands still during one, and begins anew after it.
 	quietly waiting = "quietly"
 	// always: the playlist is not refused by a relay that has never had the channel.
@@ -23,7 +25,7 @@ const (
 )
 
 func parseWaiting(text string) waiting {
-	if w := waiting(text); w == quietly || w == always {
+	if w := waiting(text); w == never || w == quietly || w == always {
 		return w
 	}
 	return ""

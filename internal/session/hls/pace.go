@@ -23,7 +23,8 @@ const (
 )
 
 const (
-	partHoldBack = 3 * partTarget
+	// partHoldBack is a little over the least of three parts, since Shaka counts it from the end of the hinted one. More would take hls.js past 4 s.
+	partHoldBack = 1850 * time.Millisecond
 	// cachedHoldBack adds the time that a cache takes to give up on a silent relay, and to wake the requests that it has collapsed.
 	cachedHoldBack = 6 * partTarget
 
@@ -59,18 +60,23 @@ func parseAwaited(query url.Values) (a awaited, err error) {
 	return a, nil
 }
 
+// pacedFrom returns when a segment's first part is due.
+func (s *segment) pacedFrom() time.Time {
+	if due := s.finished().Add(s.lag); due.Before(s.came) {
+		return due.Add(s.standbyLag)
+	}
+	return s.came.Add(s.standbyLag)
+}
+
 // due returns how many parts of the newest segment are listed by now, and when the next will be, unless that was the last.
 func (w *window) due(now time.Time) (listed int, next time.Time) {
 	s := w.newest()
-	parts, begins := s.parts(), s.finished().Add(s.lag)
+	parts, begins := s.parts(), s.pacedFrom()
 	if s.gap() || len(w.listed()) == 1 { // a playlist needs one whole segment
 		return len(parts), next
 	}
-	if s.came.Before(begins) {
-		begins = s.came
-	}
 	for ; listed < len(parts); listed++ {
-		if at := begins.Add(s.standbyLag + parts[listed].from.Round(partStep)); at.After(now) {
+		if at := begins.Add(parts[listed].from.Round(partStep)); at.After(now) {
 			return listed, at
 		}
 	}
@@ -82,6 +88,10 @@ func (w *window) lists(a awaited, now time.Time) (ok bool, again time.Time) {
 	const lookEvery = 250 * time.Millisecond // for a gap or a stand-in, which nothing announces
 	if !a.blocks && !w.empty() {             // hls.js keeps the trim only if the playlist slides with its next part
 		a.number, a.part = w.newest().number, 1
+		// After a reload that waited in vain hls.js asks without blocking, and would then ask again only after a second.
+		if s := w.newest(); !s.gap() && now.Sub(s.pacedFrom()) > s.duration+partStep {
+			a.number++
+		}
 	}
 	if w.empty() || a.number < w.newest().number {
 		return true, now

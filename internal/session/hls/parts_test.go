@@ -80,6 +80,24 @@ func TestOnlyAPlayersFirstPlaylistIsTrimmed(t *testing.T) {
 	})
 }
 
+// The slate's first group comes up to a second late, just after a blocked reload has been answered in vain.
+func TestAReloadThatDoesNotBlockWaitsForAGroupThatIsOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, came := pacing("main"), time.Now()
+		go func() {
+			time.Sleep(period)
+			g, _ := testGroup(10, media.Slate)
+			time.Sleep(time.Second)
+			r.deliver(g)
+		}()
+		time.Sleep(3 * partStep)
+		equal(t, edgeOf(r.parsed(t, lowList)), "10.0")
+		equal(t, edgeOf(r.parsed(t, blocked(10, 0))), "10.0")
+		equal(t, edgeOf(r.parsed(t, lowList)), "10.3")
+		equal(t, time.Since(came), period+time.Second)
+	})
+}
+
 func TestALateGroupCatchesUpAndAnEarlySourceWaitsForItsStandby(t *testing.T) {
 	for edge, change := range map[string]func(*media.Group){
 		"10.3": func(g *media.Group) { g.Born = g.Born.Add(-1100 * time.Millisecond) },

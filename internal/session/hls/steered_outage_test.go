@@ -103,3 +103,18 @@ func TestADevicesOwnPlayerGetsEachRelayOnceAndNoPlaylistThatStandsStill(t *testi
 		}
 	})
 }
+
+func TestARelayThatHasLostAllOthersSendsSteeredPlayersAwayForAWhile(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		const steered = "video" + listSuffix + "?wait=never"
+		anyNear := true
+		r.Steering.Refer = func(bool) (lite.Referral, bool) { return lite.Referral{}, anyNear }
+		r.cutOff, r.gone = true, true
+		expect(t, r.get(steered), http.StatusOK) // an outage
+		anyNear = false
+		expect(t, r.get(steered), http.StatusServiceUnavailable)
+		expect(t, r.get("video"+listSuffix), http.StatusOK)
+		time.Sleep(5 * period)
+		equal(t, r.outlineAt(t, steered), r.outline(t))
+	})
+}

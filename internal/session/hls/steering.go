@@ -3,13 +3,16 @@ package hls
 import (
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
 	"path"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -50,6 +53,23 @@ func (s Steering) folders(r *http.Request) string {
 	return strings.Join(folders, " ")
 }
 
+var errAlone = errors.New("this relay is cut off from the sources and from its neighbours; try another")
+
+// newlyAlone reports whether the relay has just lost a channel and all its neighbours, which a steered player may yet reach.
+// If they have died instead, the player comes back and is listed gaps.
+func (h *Handler) newlyAlone(channel string) bool {
+	const timeToLeave = 8 * time.Second
+	if !h.cutOff(channel) || h.Steering.Refer == nil || h.table.edge.Sourced(channel) {
+		return false
+	}
+	if _, anyNear := h.Steering.Refer(false); anyNear {
+		return false
+	}
+	h.table.mu.Lock()
+	defer h.table.mu.Unlock()
+	return h.table.channels[channel].anyTrack(func(t *track) bool { return t.condition != contract.Ended && time.Since(t.came) < t.period+timeToLeave })
+}
+
 // pathway is one relay's copy of the renditions. Without steering there is one, with no id.
 type pathway struct {
 	id string
@@ -70,9 +90,11 @@ func (l links) pathways() (all []pathway) {
 		}
 	}
 	folders := strings.Fields(l.folders)
-	if add("", folders...); l.native { // the rest bend the specification for hls.js
+	if l.native { // the rest bend the specification for hls.js, and such a player may give up at a refusal
+		add("", folders...)
 		return all
 	}
+	add(never, folders...)
 	add(quietly, folders...)
 	add(quietly, folders[0])
 	add(always, folders[1])
