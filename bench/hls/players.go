@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"log"
@@ -18,12 +17,12 @@ import (
 )
 
 // play has models of hls.js and Shaka share out some indexes, and prints how many such players would fill a core of the server.
-// One that is refused asks again, for a while. Those who then play are measured.
+// One that cannot start tries again, for a while. Those who then play are measured.
 func play(pid, players int, lasts time.Duration, transport func(int) http.RoundTripper, profile string, indexes []string) {
 	const between, settling, patience, unseen = 20 * time.Millisecond, 4 * time.Second, 15 * time.Second, 20 * time.Millisecond
 	var sums sync.Map
 	var closed atomic.Bool
-	var size, freezes, playing atomic.Int64
+	var size, freezes, playing, stopped atomic.Int64
 	for i := range players {
 		index, dry := indexes[i%len(indexes)], time.Time{}
 		_, channel, _ := strings.Cut(index[:strings.LastIndexByte(index, '/')], "/hls/")
@@ -54,9 +53,11 @@ func play(pid, players int, lasts time.Duration, transport func(int) http.RoundT
 		}
 		go func() {
 			for !closed.Load() {
-				err := p.Play(context.Background(), index)
-				if refusal, ok := errors.AsType[*hlsplayer.StatusError](err); !ok || refusal.Code != http.StatusServiceUnavailable || !dry.IsZero() {
-					log.Fatal(auth.Redact(err.Error()))
+				if err := p.Play(context.Background(), index); !dry.IsZero() {
+					log.Print(auth.Redact(err.Error()))
+					playing.Add(-1)
+					stopped.Add(1)
+					return
 				}
 				time.Sleep(time.Second)
 			}
@@ -73,6 +74,6 @@ func play(pid, players int, lasts time.Duration, transport func(int) http.RoundT
 	time.Sleep(lasts)
 	share := (spent(pid) - before).Seconds() / lasts.Seconds()
 	players = int(playing.Load())
-	fmt.Printf("%.0f players a core, of %.2f Mbit/s, with %d freezes: %d took %.0f%%\n",
-		float64(players)/share, float64(size.Load()-sent)*8/1e6/lasts.Seconds()/float64(players), freezes.Load()-frozen, players, 100*share)
+	fmt.Printf("%.0f players a core, of %.2f Mbit/s, with %d freezes: %d took %.0f%%, and %d had stopped\n",
+		float64(players)/share, float64(size.Load()-sent)*8/1e6/lasts.Seconds()/float64(players), freezes.Load()-frozen, players, 100*share, stopped.Load())
 }

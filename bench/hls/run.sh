@@ -64,7 +64,7 @@ if [ -n "${PLAYERS:-}" ]; then
           indexes+=("https://127.0.0.1:$at/$([ "$name" = nginx ] && echo "$each/hls/$channel/$kind.m3u8" || echo "hls/$channel/$kind.m3u8?jwt=$each")")
         done
         printf '%s\t%s\t%s\n' "$kind HTTP/$http" "${name##*/}" \
-          "$(./ask -pid "$pid" -for "${FOR:-10s}" -players "$PLAYERS" ${ALL:+-all} -http "$http" -perf "${PERF:+$PERF/${name##*/}-$kind-$http}" "${indexes[@]}" 2>&1)"
+          "$(./ask -pid "$pid" -for "${FOR:-10s}" -players "$PLAYERS" ${ALL:+-all} -http "$http" -perf "${PERF:+$PERF/${name##*/}-$kind-$http}" "${indexes[@]}" 2>&1 | tail -n 1)"
       done
     done
   done
