@@ -47,7 +47,8 @@ func TestPipelinedAnswersOfAnySizeComeWholeAndInOrder(t *testing.T) {
 	must(io.WriteString(conn, requests))
 	answers := bufio.NewReader(conn)
 	for _, size := range sizes {
-		answer := must(http.ReadResponse(answers, nil))
+		answer, err := http.ReadResponse(answers, nil)
+		must(0, err)
 		if body := must(io.ReadAll(answer.Body)); !bytes.Equal(body, media[:size]) {
 			t.Fatalf("the answer of %d bytes has %d, or others", size, len(body))
 		}

@@ -46,7 +46,8 @@ type frameBatcher struct {
 func (b *frameBatcher) Write(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for rest, began := p, false; len(rest) > 0; {
+	for rest := p; len(rest) > 0; {
+		var began bool
 		if rest, began = b.frames.scan(rest); began {
 			b.sequel = (b.frames.is(http2.FrameData) || b.frames.is(http2.FrameHeaders)) && !b.frames.has(http2.FlagDataEndStream)
 		}
