@@ -96,6 +96,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
 | [keeping-admission](keeping-admission.md) | Admission is tested again after it was given |
 | [hls-parts](hls-parts.md) | Whole groups are listed as parts, at their own pace |
+| [hls-speed](hls-speed.md) | Where the CPU for an HLS player goes, and what HTTP/2 adds |
 | [hls-periods](hls-periods.md) | A player's playlist after a change of period |
 
 ## Moves between relays
@@ -735,6 +736,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [Groups of 8 s or more bring a false `unavailable`](bugs/groups-of-eight-seconds-bring-a-false-signal.md)
 - [Groups that an undeclared source means to be short are lost (partly open)](bugs/groups-that-are-meant-to-be-short-are-lost.md)
 - [HE-AAC is described as plain AAC at half its rate](bugs/he-aac-is-described-as-plain-aac.md)
+- [The playlist of a live channel says that it has ended](bugs/hls-playlist-of-a-live-channel-ends.md)
 - [HLS ends the wrong break](bugs/hls-ends-the-wrong-break.md)
 - [HLS keeps the old picture shape after a restart](bugs/hls-keeps-the-old-picture-shape.md)
 - [HLS lists silence in place of sound that has arrived](bugs/hls-lists-silence-for-sound-that-has-arrived.md)

@@ -59,13 +59,31 @@ The first model of Shaka was too kind by a part: Shaka counts its hold-back from
 
 At an edge that is three quarters full (`bursts` and `rush`, two seeds each), 2 to 6 of 36 players of parts froze for up to 0.2 s, nearly all of them Shaka. A deadline 0.7 s earlier for parts changed nothing, since groups that are owed go first. A longer hold-back would take hls.js further past 4 s.
 
+## The hold-back
+
+That 4.3 s came from pages that started together on a busy machine: the time that hls.js takes to start stays in its delay. `hls-delay.bench.ts` starts them one at a time, at eight places in a group.
+
+| Hold-back | hls.js: 2 s groups; 0.5 s | Shaka: 2 s; 0.5 s | Shaka's least buffer | Models that froze in `bursts`; `rush` |
+|---|---|---|---|---|
+| 1.6 s | 3.47-3.69; 1.74-2.21 | 2.73-3.05; 1.15-1.57 | 0.8 s | 2 to 6 of 36 in each run |
+| **1.85 s** | 3.70-3.92; 2.13-2.43 | 2.99-3.31; 1.48-1.86 | 1.0 s | None in five seeds; 1 to 6 freezes in three of five |
+| 1.6 s, and no hint in a browser's first playlist | | 3.28-3.59 | 1.3 s | None in one seed of `bursts` |
+
+In one of the 16 starts with 1.85 s, on groups of 0.5 s, Shaka stood for 0.1 s in its first seconds. The other rows did not look so early.
+
+The last row looked best, and passed the drills. But with no hint real Shaka takes the open segment for finished, waits for the next, and stops once. `EXT-X-START` can't set the two players apart either, since both take it for their hold-back.
+
+**At a change to the slate** hls.js stopped for 0.4 s. Its blocked reload was answered in vain just before the slate's group came. It then asked without blocking, was answered at once, and waited a second. Such a request is now held too, once the next group is overdue by a part. In three runs in Chromium hls.js did not stop, nor did Shaka in the two with this hold-back.
+
+ffmpeg 5.1, GStreamer 1.22 and mpv 0.35 each played both kinds through a source's death, for 24 s or more, and lost no picture.
+
 ## Presets
 
 The manual's recipe gave hls.js no retry after a segment's timeout. With parts one is nearly always in flight, so the playlist's timeout and the part's came together, and the second was fatal. The preset for parts allows two, and stays 3 s from the end. With 2.8 s, Shaka had 0.3 s left at worst.
 
 ## Against the specification
 
-Only excerpts of its second edition were at hand, so part of this is from memory. No Apple or Android player ran.
+Only excerpts of its second edition were at hand, so part of this is from memory. Apple's authoring rules of June 2025 were read. No Apple or Android player ran.
 
 | Mismatch | Verdict |
 |---|---|
@@ -75,7 +93,9 @@ Only excerpts of its second edition were at hand, so part of this is from memory
 | No blocking reloads or rendition reports | Playlists with parts have both, subtitles included. Reports name only the renditions that the relay is serving. Whole playlists need neither. |
 | The steering manifest is fixed | Allowed: `RELOAD-URI` and stable ids are optional. A drain is survived as a crash is. |
 | The relay prefers HTTP/1.1 | True: the low-latency profile asks for HTTP/2, and TLS has chosen before the player is known. The packaged nginx now offers it. |
-| No I-frame playlists, caption language or `CLOSED-CAPTIONS=NONE` | All optional. The last would be false once a source began to send captions, so it is said only [where Shaka needs it](bugs/shaka-fails-on-a-short-playlist-of-parts.md). |
+| No I-frame playlists, caption language or `CLOSED-CAPTIONS=NONE` | Apple's authoring rules (4.4, 8.10) ask for the language, so captions now have `und`. They ask for I-frames only for scrubbing (6.1), and a relay keeps 12 s. The last would be false once a source began to send captions, so it is said only [where Shaka needs it](bugs/shaka-fails-on-a-short-playlist-of-parts.md). |
+| A standby's segment is a redirect | Apple's rule 8.18 forbids that, and the specification doesn't. Kept: [otherwise one URL has two bodies](bugs/one-segment-url-has-two-sources-bytes.md). |
+| The index gave the slate's format | Fixed, and `slate.test.ts` checks it. |
 | `Vary: User-Agent` splits a cache's index | Needed, since the index depends on it. It is one small file a player. |
 
 ## Shaka at a crash, on whole segments
@@ -95,7 +115,7 @@ The targets, 2,300 with whole segments and 1,300 with parts, came from adding up
 
 No player froze. The relay's figure includes the ingest of its two channels. On an idle machine with 400 players nginx gave 796-1,107 and 585-690, so the load here explains little. There the relay, before parts too, refused some of the 400, who came within 6 s.
 
-A profile with parts has a third in writing bodies, and 3% in blocking. The rest is spread over `net/http`, and nothing was optimized.
+[Later work](hls-speed.md) found that the light load was half of that. A profile with parts has a third in writing bodies, and 3% in blocking. The rest is spread over `net/http`, and nothing was optimized.
 
 ## The details at 4b03ebaa
 

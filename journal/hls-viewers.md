@@ -61,7 +61,9 @@ On real processes, one run each of all but the last two gave the same verdicts. 
 
 The fault came 0.3 s before the players' next reload. A stall of that length put a page or its model on the other side of the fault, with a segment more or less. A slow start also stays in a player's delay, and only stalls after the fault were counted. This is read from the timing of four runs that passed; the failure itself was not seen again.
 
-The fault now comes 0.45 s from either edge of the time in which no player asks. The test measures where it fell for each, and how long each took to start. A difference that those explain voids the run, and the limits are the same.
+The fault now comes 0.45 s from either edge of the time in which no player asks. The test measures where it fell for each, and how long each took to start. At first any difference within the sum of those voided the run. A start always takes 0.2 s or more, so that widened the limit of 0.8 s by half, and by 2 s more if the fault had missed its place.
+
+The start is now a correction with a sign: the player that began later has that much more in hand. With it hls.js and its model were within 0.2 s in all 12 comparisons of two runs. A stall of the page voids what it did before, and a fault that missed its place voids only a difference of one segment.
 
 ## The details at 85d7d45d
 

@@ -203,9 +203,9 @@ Speeds are in multiples of the channel's bitrate.
 |---|---|---|
 | With their default timeouts, players [freeze for up to 10 s](hls-viewers.md#what-it-found) when their relay goes silent (P2, P4), and Shaka can stop. | [Use the presets](../docs/hls.md#when-the-players-relay-goes), or put a cache in front. | `TestDrillsWithHLSViewers/edge-silence-defaults` |
 | A player of parts that changes relay within a group can [join two sources' copies](bugs/parts-of-two-copies.md) (P1). | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
-| At a busy edge, players of parts [can freeze for 0.2 s](hls-parts.md#the-drills-viewers), most often Shaka. | Use the presets, or a cache. | `TestNoPlayerOfPartsFreezesAtABusyEdge` |
+| Players of parts who join a busy edge all at once [can freeze for a moment](hls-parts.md#the-hold-back). | Use the presets, or a cache. | `TestNoPlayerOfPartsFreezesInARush` |
 | When its relay crashes, Shaka with its defaults [now and then freezes for a moment](hls-viewers.md#what-it-found). | [Have it start further back](../docs/hls.md#when-the-players-relay-goes). | `TestNoShakaFreezesAtItsRelaysCrash` |
-| Shaka [stays at a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) (P2, P4). | Put a cache in front. | `TestDrillsWithHLSViewers/edge-cut-off` |
+| A few players [freeze as they leave a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md). Native players, and Shaka at a relay that still has a neighbour, stay there (P2, P4). | Put a cache in front. | `TestDrillsWithHLSViewers/edge-cut-off` |
 | After an outage hls.js can freeze once more, for up to 1 s. | | `TestDrillsWithHLSViewers/outage` |
 | With its defaults, Shaka [stops for good](bugs/shaka-stops-at-a-long-outage.md) at an outage of over 900 groups, or 30 minutes of usual ones. | Set its [`failureCallback`](../docs/hls.md#what-a-player-gets). | `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` |
 | Shaka that [joins a few groups into an outage](bugs/shaka-that-joins-in-an-outage-never-starts.md) fails to load, with error 1001. | Load it again until that succeeds. | "Shaka that joins in an outage plays after it" |

@@ -17,7 +17,7 @@ All figures are from one core of a busy Xeon virtual machine, over loopback. Bui
 
 An earlier set gave 1,400 and 1,130 for the first two on HTTP/2.
 **A wrong guess:** that the goroutine for each frame was most of the rest. The last row has a quarter of them and is no faster, so large frames that the relay would split were not built.
-In the profile the library's loop, its scheduling and its two extra copies take 40%. Only a server of our own would avoid them.
+In the profile the library's loop, its scheduling and its two extra copies take 40%. Only a server of our own would avoid them. [Later work](hls-speed.md#http2) built them, and agrees.
 
 ## QUIC
 

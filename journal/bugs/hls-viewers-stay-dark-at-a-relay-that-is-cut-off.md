@@ -25,4 +25,6 @@ So does an older relay with a channel that nobody was watching, so the relays mu
 | 503 to any request with `Via` | A cache with one relay, or with all of them cut off, would hand players errors for gaps. nginx also counts a 503 against the whole relay, and would move or refuse its other channels. |
 | Fail `/readyz` | A relay that is cut off may have a source of its own, and the last two relays of a mesh would both be taken out. |
 
-**With no cache.** This is open. A steered hls.js leaves at the first gap, but Shaka leaves a relay only if a request fails. `TestDrillsWithHLSViewers/edge-cut-off` shows that with its model, and is expected to fail.
+**With no cache.** A steered hls.js leaves at the first gap, but Shaka leaves a relay only if a request fails, so all stayed dark. A browser's first round of pathways now has `wait=never`. A relay that has lost the channel and all its neighbours answers those playlists with 503, for 8 s. If it was the neighbours that died, the player comes back to gaps, as before. Native players are not given it, since they may give up.
+
+In six seeds of `hls/edge-cut-off` no promise was breached and nobody skipped, but there were up to 5 freezes among about 100 players. So `TestDrillsWithHLSViewers/edge-cut-off` stays marked, for those alone. Real hls.js and Shaka, whose requests were given that answer, moved with no freeze on both kinds of playlist. `TestARelayThatHasLostAllOthersSendsSteeredPlayersAwayForAWhile` has the rule.

@@ -6,6 +6,8 @@ This is open. **Found by** a model of two edges that played different sources.
 
 **Cause.** Each edge splices for itself, and a request does not say which parts its player has. A part's URL names its copy, but the player takes the next URL from the new relay's playlist.
 
+**Why no relay can prevent it.** Shaka's first request at the new relay has the index's URL and the number of a part, and its browser keeps no cookie or tag across relays. Nor does a relay know which copy a dead neighbour had. To refuse every mover the rest of its group would freeze them all, for the few whose relays differed.
+
 **What avoids it.** Relays agree except around a failover or a cut. Groups of 0.5 s have one part, and whole segments have none.
 
 **Test.** `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` in `internal/session/hls` is expected to fail.
