@@ -1,16 +1,11 @@
 import type { Clock } from "./clock.ts";
 import type { Event, Signal } from "./event.ts";
-import type { Whole } from "./request.ts";
 import { after } from "./timer.ts";
+import { isStale, type Whole } from "./whole.ts";
 
 /** A group is kept back until it is `due`. Its `onMissed` is called if the application will never get it. */
 type Queued = Whole & { type: "group"; relay: string; due?: number; onMissed?: () => void };
 type Entry = Signal | (Queued & { arrived: number });
-
-/** A hundredth of the budget, up to 40 ms, is kept for the hand-over itself and for a date that is a little out. */
-export function isStale(age: number, budget: number): boolean {
-  return age > budget - Math.min(budget / 100, 40);
-}
 
 /** Holds a watch's events until the application asks. The budget bounds it: what goes stale here is dropped. */
 export class Inbox {

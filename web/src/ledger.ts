@@ -1,5 +1,5 @@
 import { type Cue, cueOf, sameCue } from "./cues.ts";
-import type { Whole } from "./request.ts";
+import type { Whole } from "./whole.ts";
 
 // This is a library's part of package event in Go, which gives the reasons. Two relays may number one event
 // differently, and their sources may word it differently, so it is known by its time and content.

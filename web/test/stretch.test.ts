@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import * as Moq from "@moq/net";
-import type { Whole } from "../src/request.ts";
+import type { Whole } from "../src/whole.ts";
 import { Track } from "../src/watch.ts";
 
 /** A group of 2 s from a publisher, which began at a time on its feed's clock and is born at another on ours. */

@@ -20,6 +20,12 @@ const (
 	OfAll
 )
 
+// HearsMost reports whether the relay has several neighbours, and hears most of them.
+func (s *Site) HearsMost() bool {
+	v := s.heard.Load()
+	return len(v.members) > max(v.silent, 1)
+}
+
 // Cramped reports whether any neighbour says that it is.
 func (s *Site) Cramped() bool {
 	return slices.ContainsFunc(s.heard.Load().members, func(m Member) bool { return m.Cramped })

@@ -37,6 +37,9 @@ func TestARelayKnowsWhenMostOfItsSiteHasNoRoom(t *testing.T) {
 		if named := lite.IsAlsoFull(lite.WithRetry(m.sites["a"].AlsoFull(), time.Second), "D:1"); named != strings.HasPrefix(about, "most") {
 			t.Errorf("%s: a refusal's naming of d is %v", about, named)
 		}
+		if m.sites["a"].HearsMost() == strings.HasPrefix(about, "half") {
+			t.Errorf("%s: that it hears most is %v", about, m.sites["a"].HearsMost())
+		}
 		parks := false
 		for range m.sites["a"].Successors(nil, 1000) {
 			parks = true

@@ -122,6 +122,7 @@ type Site struct {
 type view struct {
 	self     Member
 	members  []Member // those that somebody hears, by name
+	silent   int      // and how many have lately fallen silent
 	shortage Shortage
 	alsoFull string
 }
@@ -310,7 +311,7 @@ func (s *Site) review() {
 		s.silentAt[name] = s.tickedAt
 	}
 	maps.DeleteFunc(s.silentAt, func(name string, at time.Time) bool { return heard[name].Name != "" || s.tickedAt.Sub(at) > awaited })
-	now := &view{self: self, members: members, shortage: shortage(self, members, len(s.silentAt)), alsoFull: alsoFull(members)}
+	now := &view{self: self, members: members, silent: len(s.silentAt), shortage: shortage(self, members, len(s.silentAt)), alsoFull: alsoFull(members)}
 	last := s.heard.Swap(now)
 	if now.shortage != last.shortage && s.cfg.OnShortage != nil {
 		s.cfg.OnShortage(now.shortage)

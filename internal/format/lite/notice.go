@@ -33,7 +33,7 @@ const (
 	// newest whole group Seq, and as Age how long it has had it. Text may be NoSource.
 	NoticeAlive
 	// NoticeMove asks the viewer to try another relay while this one goes on
-	// serving it: Code. With no Path it is about the whole session.
+	// serving it: Code. With no Path it is about the whole session. Frames is 1 if the relay's whole site is cut off.
 	NoticeMove
 	// NoticeSignal explains why a subscription is being ended: Code, Text.
 	NoticeSignal

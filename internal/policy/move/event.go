@@ -66,7 +66,7 @@ const (
 	Opened EventKind = "opened"
 	// Vouched says that the relay has all of a group and is sending it: Seq, Spare (the advice to keep one), Full.
 	Vouched EventKind = "vouched"
-	// CutOff says that another relay may do better, and Stay takes that back.
+	// CutOff says that another relay may do better: Site. Stay takes that back.
 	CutOff EventKind = "cut-off"
 	Stay   EventKind = "stay"
 	// Behind says that a link sheds the track's groups on their way to the relay. It promises nothing.
@@ -114,6 +114,7 @@ type Event struct {
 	Whole    bool        `json:"whole,omitempty"`  // the relay reaches the whole mesh
 	Spare    bool        `json:"spare,omitempty"`
 	Full     bool        `json:"full,omitempty"` // the relay's neighbours have no room for the viewer
+	Site     bool        `json:"site,omitempty"` // they are cut off too
 	State    bool        `json:"state,omitempty"`
 	Event    bool        `json:"event,omitempty"`
 	Outdated bool        `json:"outdated,omitempty"`

@@ -35,6 +35,7 @@ type leg struct {
 	proven   bool  // it has brought a group, and not failed since
 	answered Time  // when the relay first showed life
 	cutOff   Time  // when it said that it has no path; Never if it has not
+	siteCut  bool  // and that its neighbours have none
 	overdue  bool  // see judgeDelay
 	excused  Time  // until then a delay is not its own
 	upstream Time  // nor until then, if its word that the source is late is to be believed
@@ -166,7 +167,7 @@ func (l *leg) notice(e Event) {
 	}
 	switch e.Kind { //nolint:exhaustive // the rest only promise
 	case CutOff:
-		l.cutOff = min(l.cutOff, now)
+		l.cutOff, l.siteCut = min(l.cutOff, now), e.Site
 	case Stay:
 		l.cutOff = Never
 	case Opened:

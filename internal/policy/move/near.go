@@ -78,7 +78,7 @@ func (p *Policy) candidates(farFirst bool) [3][]string {
 // spreadOut has a crowd whose site may be lost begin at different relays of the others, one more for each leastCrowd.
 // All who share an application's order would otherwise dial the same one.
 func (p *Policy) spreadOut() {
-	far := p.candidates(true)[0]
+	far := slices.DeleteFunc(p.candidates(true)[0], p.connected)
 	if among := min(Time(len(far)), 1+p.gate.crowd/leastCrowd); p.cfg.InOrder && len(p.near) > 0 && among > 1 {
 		for _, relay := range far[:p.random.below(among)] {
 			p.roster.putLast(relay)

@@ -84,6 +84,25 @@ func TestACrowdThatSharesAnOrderSpreadsOverOtherSites(t *testing.T) {
 	}
 }
 
+func TestACrowdsOwnRelayTakesNoPlaceInTheSpread(t *testing.T) {
+	const viewers = 300
+	reached := map[string]int{}
+	for seed := range uint32(viewers) {
+		w := newWorld(t, "abxy", "abxy", move.Config{InOrder: true, Spare: move.SpareNever, Seed: 1 + seed*40_503})
+		w.site("ab")
+		w.each("ab", func(r *relay) { r.viewers = 25_000 })
+		w.watch()
+		w.until(3000)
+		w.each("ab", func(r *relay) { r.cutOff = true })
+		w.resumed()
+		_, relay, _ := strings.Cut(w.story[len(w.story)-1], "@")
+		reached[relay]++
+	}
+	if min(reached["x"], reached["y"]) < viewers*42/100 {
+		t.Errorf("they went to %v", reached)
+	}
+}
+
 func TestAHandshakeThatEndsJustInTimeIsKept(t *testing.T) {
 	for queued := move.Time(2000); queued < 2400; queued += step {
 		w := newWorld(t, "ab", "ab", inOrder)

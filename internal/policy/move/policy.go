@@ -2,7 +2,7 @@
 // try next, which copy of a group to hand over, and when to say that there is none.
 //
 // A Policy is a pure state machine. Events and the time go in, and actions come out.
-// web/src/move is the same policy in TypeScript, file for file, and both must answer
+// web/src/move is the same policy in TypeScript, nearly file for file, and both must answer
 // the traces in testdata alike, so change the two together.
 //
 // A subscription has a leg at each relay that it is asking. In health there is one.

@@ -18,7 +18,7 @@ const (
 	lastCall, sweepPatience Time = 2000, 400
 
 	// A dial to another site gets a millisecond for each farPerMilli of the crowd. That relay is more likely busy with the rest than dead.
-	farPerMilli = 20
+	farPerMilli = 10
 
 	// The first tries of an urgent search go in waves of 1, 2 and 4, and on in fours through a longer
 	// list. Later ones, and all those of a calm search, are paced: from firstPace, doubling to maxPace.

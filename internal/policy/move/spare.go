@@ -211,5 +211,8 @@ func (s *subscription) staysUntil() (near, far Time) {
 	if near = l.cutOff + l.conn.crowd/stayingPerMilli; l.playing() {
 		near = min(near, s.lastChance())
 	}
+	if l.siteCut {
+		return near, longAgo
+	}
 	return near, min(near, l.cutOff+urgentPatience) // the alarm may be on its way
 }

@@ -313,3 +313,23 @@ func TestASpareRaisesTheAlarmForTheRelayThatAPlannedMoveLedTo(t *testing.T) {
 	w.expectPlaying("b", 100)
 	w.share("successor-redirected")
 }
+
+func TestACrowdWaitsForNoAlarmIfItsRelayHearsItsSite(t *testing.T) {
+	var took [2]move.Time
+	for i, hearsSite := range []bool{false, true} {
+		w := parked(t, 25_000)
+		w.until(9000)
+		w.each("abc", func(r *relay) { r.cutOff, r.hearsSite = true, hearsSite })
+		for w.dials = nil; len(w.dials) == 0 && took[i] < 1000; took[i] += step {
+			w.until(9000 + took[i] + step)
+		}
+		w.resumed()
+		w.expect("dials", w.dials, "z")
+		if hearsSite {
+			w.share("site-cut")
+		}
+	}
+	if took[0] < 200 || took[1] > 2*step {
+		t.Errorf("it dialled another site after %d ms, and after %d if it was told", took[0], took[1])
+	}
+}

@@ -50,29 +50,30 @@ type world struct {
 }
 
 type relay struct {
-	name     string
-	thaw     move.Time  // it does nothing until then
-	refuses  move.Cause // connections fail with this
-	verdict  move.Cause // requests end with this, after a while
-	cutOff   bool
-	findsCut move.Time // so long after a request
-	stalled  bool      // it has no new groups, but says that it lives
-	sheds    bool      // it never gets a group with an even number
-	knows    bool      // and says so, once a period
-	whole    bool      // it says that it reaches the whole mesh
-	draining bool
-	crowded  bool
-	siteFull bool // it says so in each notice
-	viewers  int
-	lag      move.Time // of its signs of life, after their promises
-	holds    move.Time // it sits on each whole group for this long
-	stutter  move.Time // it does nothing for this long whenever a group ends
-	grace    move.Time // is added to the promise that comes with a group
-	retry    move.Time // what its refusals say
-	near     []move.Neighbour
-	alsoFull []move.Neighbour // as its refusals say
-	shed     bool
-	parks    bool // it tells a viewer that has no spare to park one, every 6 s
+	name      string
+	thaw      move.Time  // it does nothing until then
+	refuses   move.Cause // connections fail with this
+	verdict   move.Cause // requests end with this, after a while
+	cutOff    bool
+	hearsSite bool      // and says so when it is cut off
+	findsCut  move.Time // so long after a request
+	stalled   bool      // it has no new groups, but says that it lives
+	sheds     bool      // it never gets a group with an even number
+	knows     bool      // and says so, once a period
+	whole     bool      // it says that it reaches the whole mesh
+	draining  bool
+	crowded   bool
+	siteFull  bool // it says so in each notice
+	viewers   int
+	lag       move.Time // of its signs of life, after their promises
+	holds     move.Time // it sits on each whole group for this long
+	stutter   move.Time // it does nothing for this long whenever a group ends
+	grace     move.Time // is added to the promise that comes with a group
+	retry     move.Time // what its refusals say
+	near      []move.Neighbour
+	alsoFull  []move.Neighbour // as its refusals say
+	shed      bool
+	parks     bool // it tells a viewer that has no spare to park one, every 6 s
 
 	mediaOnly  bool // its verdict spares state tracks
 	noQUIC     bool // it has no room for a viewer on a borrowed transport
@@ -259,7 +260,7 @@ func (w *world) speak(c *conn, q *request) bool {
 		return false
 	case r.cutOff != q.cutOff && w.now >= q.since+r.findsCut:
 		q.cutOff = r.cutOff
-		say(move.Event{Kind: map[bool]move.EventKind{true: move.CutOff, false: move.Stay}[r.cutOff]}, w.now+200)
+		say(move.Event{Kind: map[bool]move.EventKind{true: move.CutOff, false: move.Stay}[r.cutOff], Site: r.cutOff && r.hearsSite}, w.now+200)
 	}
 	if r.sheds && r.knows && w.now >= q.warned+period {
 		q.warned = w.now

@@ -58,7 +58,11 @@ func (s *Subscription) advise(v *fanout.View) {
 	}
 	if !a.told && !now.Before(a.at) {
 		a.told = true
-		s.notify(&lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.Detail}, time.Time{}, v.Due)
+		move := lite.Notice{Kind: lite.NoticeMove, Code: lite.CodeCutOff, Text: v.Detail}
+		if hears := s.peer.sender.hearsSite; hears != nil && hears() { // the neighbours reach no more than this relay does
+			move.Frames = 1
+		}
+		s.notify(&move, time.Time{}, v.Due)
 	}
 }
 

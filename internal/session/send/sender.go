@@ -27,6 +27,8 @@ type Config struct {
 	Runnable func() int
 	// Yield waits behind them.
 	Yield func()
+	// HearsSite, if set, reports whether most neighbours are heard. It must not block.
+	HearsSite func() bool
 }
 
 // Counts are summed over viewers.
@@ -46,6 +48,7 @@ type Sender struct {
 	pauses    pauses
 	cores     int
 	runnable  func() int
+	hearsSite func() bool
 	mayHide   atomic.Pointer[func(channel string) bool] // see SetMayHide
 
 	dismissing                atomic.Bool
@@ -57,7 +60,7 @@ type Sender struct {
 
 // NewSender returns a Sender, which measures its relay until ctx ends.
 func NewSender(ctx context.Context, cfg Config) *Sender {
-	s := &Sender{cores: cfg.Gate.Cores, runnable: cfg.Runnable}
+	s := &Sender{cores: cfg.Gate.Cores, runnable: cfg.Runnable, hearsSite: cfg.HearsSite}
 	s.Gate = admit.NewGate(ctx, cfg.Gate, s)
 	s.scheduler = &scheduler{maxRunners: s.cores, meter: s.Gate.Meter, lull: cfg.Lull, yield: cfg.Yield, started: time.Now()}
 	context.AfterFunc(ctx, s.scheduler.close)

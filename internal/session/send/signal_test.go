@@ -391,3 +391,18 @@ func TestALongRoundTripDoesNotMakeGroupsTooLong(t *testing.T) {
 		c.ExpectSignal(lite.CodeUnavailable, "the latency budget is 3s")
 	})
 }
+
+func TestAdviceToMoveSaysWhetherTheWholeSiteIsCutOff(t *testing.T) {
+	for heard, want := range map[bool]uint64{false: 0, true: 1} {
+		hubtest.Run(t, viewer.Options{HearsSite: func() bool { return heard }}, func(r *hubtest.Rig) {
+			sink, c := r.Sink("video"), r.Connect(0, false)
+			c.WatchWithNotices(lite.Terms{})
+			hubtest.Play(sink, 0, 2)
+			sink.Signal(contract.CutOff, "")
+			hubtest.Sleep(hubtest.Period)
+			if got := c.Advice(); len(got) != 1 || got[0].Frames != want {
+				r.Errorf("if it hears its site (%v): %+v", heard, got)
+			}
+		})
+	}
+}

@@ -1,22 +1,18 @@
 import { type Event, type Failure, longAgo, type Neighbour, never, type Time, type Verdict } from "./event.ts";
 import { firstSpacing, largestCrowd, leastCrowd } from "./gate.ts";
-import { leaveBy, slowToMove, streamsFar } from "./haste.ts";
-import { framePause, type Leg, lineGap } from "./leg.ts";
-import { passOver, referred } from "./near.ts";
+import { leaveBy, slowToMove, streamsFar, timeToLeave } from "./haste.ts";
+import type { Leg } from "./leg.ts";
+import { adoptNeighbours, guarded, passOver, witnessed } from "./near.ts";
+import { plan } from "./plan.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
-import { calmPatience } from "./search.ts";
-import { broughtSuccessor, guarded, keepAlive, witnessed } from "./spare.ts";
+import { broughtSuccessor, keepAlive, toldToPark } from "./spare.ts";
+import { answerGrace, calmPatience, framePause, lineGap, silenceGrace } from "./times.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
 const silenceLimit = 3000;
-export const silenceGrace = 200;
 const maxSlack = 450;
 const outage = 1000;
-export const resumeWithin = 3000;
-export const moveTime = 250;
-const queuedPerMilli = 160;
-export const answerGrace = 500;
 const suspectGrace = 50;
 const maxRoundTrip = 300;
 const [clockRefresh, idleRefresh] = [30_000, 1000];
@@ -221,7 +217,16 @@ function dialLimit(p: Policy): Time {
   return p.plans.playedAt ? Math.min(quickDial + 4 * p.handshake + p.gate.crowd, dialTimeout) : dialTimeout;
 }
 
-/** How long after a relay's death a move may begin, to end in time. */
-export function timeToLeave(p: Policy): Time {
-  return resumeWithin - moveTime - 2 * p.handshake - share(p.gate.crowd, 1, queuedPerMilli);
+/** Takes in what a relay says of its neighbours. */
+function referred(p: Policy, conn: Conn, { name = "", near: named = [], shed, park }: Event): void {
+  const near = named.filter((n) => n.public === true || (!p.config.inOrder && p.roster.queue.includes(n.relay)));
+  const [first] = near;
+  const crossed = guarded(p, conn) && !conn.toldParked;
+  [conn.name, conn.toldParked] = [name, conn.toldParked && !park];
+  if (!first) return;
+  conn.near = near;
+  if (conn === p.home || !p.home) adoptNeighbours(p, conn);
+  if (conn !== p.home) return;
+  if (shed && first.relay === named[0]?.relay) plan(p, first.relay, "join");
+  if (park && !crossed) toldToPark(p, conn);
 }

@@ -59,6 +59,8 @@ export interface Event {
   whole?: boolean;
   spare?: boolean;
   full?: boolean;
+  /** The relay's neighbours are cut off too. */
+  site?: boolean;
   state?: boolean;
   event?: boolean;
   outdated?: boolean;

@@ -1,6 +1,6 @@
 import { type Failure, longAgo, type Time, type Verdict } from "./event.ts";
 import { doubled, maxBackoff, type Random, type Roster, share } from "./roster.ts";
-import { urgentPatience } from "./search.ts";
+import { urgentPatience } from "./times.ts";
 
 export const firstSpacing = 40;
 export const [leastCrowd, largestCrowd] = [500, 30_000];

@@ -1,10 +1,13 @@
 // On a long, lossy or narrow line a move takes most of a second, so such a viewer looks for its relay's death sooner. In a crowd it keeps its patience.
-import { type Conn, moveTime, resumeWithin, silenceGrace } from "./conn.ts";
+import type { Conn } from "./conn.ts";
 import { never, type Time } from "./event.ts";
 import { leastCrowd } from "./gate.ts";
 import type { Leg } from "./leg.ts";
-import { witnessed } from "./spare.ts";
+import { witnessed } from "./near.ts";
+import type { Policy } from "./policy.ts";
+import { share } from "./roster.ts";
 import type { Subscription } from "./subscription.ts";
+import { moveTime, queuedPerMilli, resumeWithin, silenceGrace } from "./times.ts";
 
 const promiseMargin = 100;
 const longTrip = 50;
@@ -63,4 +66,14 @@ export function leaveBy({ legs, lastHeard }: Conn): Time {
 /** The last moment at which a dial would bring the next group within its budget. */
 export function lastChance(sub: Subscription): Time {
   return sub.lastBorn + sub.period + sub.budget - moveNeeds(sub);
+}
+
+/** How long after a relay's death a move may begin, to end in time. */
+export function timeToLeave(p: Policy): Time {
+  return resumeWithin - moveTime - 2 * p.handshake - share(p.gate.crowd, 1, queuedPerMilli);
+}
+
+/** The earliest that the viewer's relay can have failed. */
+export function lastHeard({ p: { gate }, legs }: Subscription): Time {
+  return gate.newcomer ? never : Math.max(gate.played, ...legs.filter(({ proven }) => proven).map(({ conn }) => conn.fed));
 }

@@ -1,23 +1,20 @@
-import { type Conn, resumeWithin, silenceGrace, timeToLeave } from "./conn.ts";
+import type { Conn } from "./conn.ts";
 import { type Doubt, type Event, type Failure, longAgo, never, type Time, type Verdict } from "./event.ts";
 import { busySite, leastCrowd } from "./gate.ts";
-import { leaveBy, needsLead, playing, slowToMove, streamsFar } from "./haste.ts";
+import { leaveBy, needsLead, playing, slowToMove, streamsFar, timeToLeave } from "./haste.ts";
 import { lineFreeAt } from "./line.ts";
+import { guarded, witnessed } from "./near.ts";
 import { shedding } from "./plan.ts";
 import { share, without } from "./roster.ts";
-import { mayBeCutOff } from "./search.ts";
-import { guarded, witnessed } from "./spare.ts";
 import type { Subscription } from "./subscription.ts";
+import { framePause, lineGap, resumeWithin, retryInterval, silenceGrace } from "./times.ts";
 
-export const retryInterval = 1000;
 const relayGivesUp = 6000;
-export const lineGap = 500;
 const leastOverdue = 600;
 const sendWindow = 1600;
 const noticeablyLate = 50;
 const unpunctual = 150;
 const usualPause = 300;
-export const framePause = 80;
 const tight = 1500;
 const checkUpMargin = 100;
 
@@ -71,6 +68,8 @@ export class Leg {
   answered: Time = never;
   /** When it said that it has no path. */
   cutOff: Time = never;
+  /** And that its neighbours have none. */
+  siteCut = false;
   overdue = false;
   /** Its relay has said that a link sheds the track. */
   behind = false;
@@ -208,7 +207,7 @@ export class Leg {
     else if (event.kind === "alive" || event.kind === "vouched") conn.siteFull = longAgo;
     [this.answered, request.spoken, request.promise] = [Math.min(this.answered, now), true, event.promise ?? never];
     if (event.period) [sub.period, sub.periodTold] = [event.period, true];
-    if (event.kind === "cut-off") this.cutOff = Math.min(this.cutOff, now);
+    if (event.kind === "cut-off") [this.cutOff, this.siteCut] = [Math.min(this.cutOff, now), event.site === true];
     if (event.kind === "stay") this.cutOff = never;
     if (event.kind === "opened" && event.held && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + lineGap);
     if (event.kind === "vouched" && !request.owes) request.owedSince = now;
@@ -275,4 +274,11 @@ export class Leg {
     sub.search.waitedInVain ||= this.overdue;
     return this.overdue ? never : limit;
   }
+}
+
+/** Whether the channel may come back at just one relay. A state track goes by its channel's others too. */
+export function mayBeCutOff(sub: Subscription): boolean {
+  if (sub.legs.some((leg) => leg.seesNoSource)) return false;
+  const explains = (other: Subscription): boolean => other.search.noSource && (other === sub || (sub.state && other.channel === sub.channel && !other.search.cut));
+  return sub.search.cut || (sub.search.urgent && !sub.p.subs.some(explains));
 }

@@ -1,8 +1,9 @@
 // Every relay that is asked sends its copy down the viewer's one line, so a search races handshakes but not copies.
 import { longAgo, never, type Time } from "./event.ts";
-import { type Leg, lineGap } from "./leg.ts";
+import type { Leg } from "./leg.ts";
 import { share } from "./roster.ts";
 import type { Subscription } from "./subscription.ts";
+import { lineGap } from "./times.ts";
 
 const contest = 100;
 const lookEvery = 50;

@@ -1,24 +1,7 @@
 import type { Conn } from "./conn.ts";
-import type { Event } from "./event.ts";
 import { leastCrowd } from "./gate.ts";
-import { plan } from "./plan.ts";
 import type { Policy } from "./policy.ts";
 import { share, without } from "./roster.ts";
-import { guarded, toldToPark } from "./spare.ts";
-
-/** Takes in what a relay says of its neighbours. */
-export function referred(p: Policy, conn: Conn, { name = "", near: named = [], shed, park }: Event): void {
-  const near = named.filter((n) => n.public === true || (!p.config.inOrder && p.roster.queue.includes(n.relay)));
-  const [first] = near;
-  const crossed = guarded(p, conn) && !conn.toldParked;
-  [conn.name, conn.toldParked] = [name, conn.toldParked && !park];
-  if (!first) return;
-  conn.near = near;
-  if (conn === p.home || !p.home) adoptNeighbours(p, conn);
-  if (conn !== p.home) return;
-  if (shed && first.relay === named[0]?.relay) plan(p, first.relay, "join");
-  if (park && !crossed) toldToPark(p, conn);
-}
 
 /** Keeps the connection's own relay too, which does not name itself. A crowd also keeps the listed relays that its site has stopped hearing. */
 export function adoptNeighbours(p: Policy, conn: Conn): void {
@@ -65,8 +48,18 @@ export function passOver(p: Policy, relay: string, until: number): void {
 
 /** Has a crowd whose site may be lost begin at different relays of the others. */
 export function spreadOut(p: Policy): void {
-  const [far = []] = candidates(p, true);
+  const far = (candidates(p, true)[0] ?? []).filter((relay) => !p.connTo(relay));
   const among = Math.min(far.length, 1 + share(p.gate.crowd, 1, leastCrowd));
   if (!p.config.inOrder || p.near.length === 0 || among < 2) return;
   for (const relay of far.slice(0, p.random.below(among))) p.roster.putLast(relay);
+}
+
+/** Whether a spare raises the alarm for a connection's relay, which therefore need name no successor. */
+export function guarded({ spares }: Policy, conn: Conn): boolean {
+  return !!spares.conn && spares.conn !== conn && spares.conn.answers > 0 && !spares.conn.closed && spares.watches === conn.name;
+}
+
+/** Whether that spare is in the connection's site, and so will say if its relay dies. */
+export function witnessed(p: Policy, conn: Conn): boolean {
+  return guarded(p, conn) && conn.near.length > 0;
 }

@@ -5,7 +5,6 @@ import type { Leg } from "./leg.ts";
 import { adoptNeighbours, candidates, isNear, tried } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled } from "./roster.ts";
-import { attempt } from "./search.ts";
 
 const planLimit = 10_000;
 const [returnWait, longestReturn] = [45_000, 600_000];
@@ -116,7 +115,7 @@ export function followPlans(p: Policy): Time {
   if (!from || !to) return again;
   if (!plans.asked && to.answers > 0 && !to.closed && !from.closed) {
     plans.asked = true;
-    for (const { sub } of from.legs) if (!sub.legAt(to)) attempt(sub, to);
+    for (const { sub } of from.legs) if (!sub.legAt(to)) sub.try(to);
   }
   const failed = to.closed || (from.closed && !plans.asked) || p.now >= plans.until || to.legs.some((leg) => leg.doubt !== undefined || leg.behind);
   if (!failed && !(plans.asked && to.legs.every((leg) => leg.proven))) return Math.min(again, plans.until);

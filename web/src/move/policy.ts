@@ -1,7 +1,7 @@
 // Decides which relay a viewer watches from. It is a pure state machine, and the twin of the Go package
-// internal/policy/move, file for file. That has the reason for each rule and constant, and the traces that both
+// internal/policy/move, nearly file for file. That has the reason for each rule and constant, and the traces that both
 // must answer alike, so change the two together.
-import { Conn, silenceGrace } from "./conn.ts";
+import { Conn } from "./conn.ts";
 import { type Action, type Config, type Event, longAgo, type Neighbour, never, type Purpose, type Time } from "./event.ts";
 import { Gate } from "./gate.ts";
 import { awaited, Jam, offTheLine } from "./line.ts";
@@ -9,6 +9,7 @@ import { followPlans, Plans } from "./plan.ts";
 import { Random, Roster, without } from "./roster.ts";
 import { awaitsSpare, keepSpare, Spares } from "./spare.ts";
 import { Subscription } from "./subscription.ts";
+import { silenceGrace } from "./times.ts";
 
 const overslept = 50;
 const maxDrowsy = 1500;

@@ -1,14 +1,14 @@
 // Parks an idle connection at a second relay, the successor, which also says at once when the site stops hearing the first.
-import { type Conn, resumeWithin, timeToLeave } from "./conn.ts";
+import type { Conn } from "./conn.ts";
 import { longAgo, type Neighbour, never, type Time } from "./event.ts";
 import { firstSpacing } from "./gate.ts";
-import { lastChance, needsSpare, playing } from "./haste.ts";
+import { lastChance, lastHeard, needsSpare, playing, timeToLeave } from "./haste.ts";
 import type { Leg } from "./leg.ts";
-import { known } from "./near.ts";
+import { guarded, known, witnessed } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
-import { lastHeard, urgentPatience } from "./search.ts";
 import type { Subscription } from "./subscription.ts";
+import { resumeWithin, urgentPatience } from "./times.ts";
 
 const [keepAliveEach, leastKeepAlive, longestKeepAlive] = [4, 8000, 25_000];
 const stayingPerMilli = 12;
@@ -35,19 +35,9 @@ export function keepAlive({ gate }: Policy, { crowd }: Conn): Time {
   return Math.min(Math.max(keepAliveEach * Math.max(crowd, gate.crowd), leastKeepAlive), longestKeepAlive);
 }
 
-/** Whether a spare raises the alarm for a connection's relay, which therefore need name no successor. */
-export function guarded({ spares }: Policy, conn: Conn): boolean {
-  return !!spares.conn && spares.conn !== conn && spares.conn.answers > 0 && !spares.conn.closed && spares.watches === conn.name;
-}
-
-/** The name of that spare's relay, if another relay than the connection's chose it. */
+/** The name of the spare's relay, if another relay than the connection's chose it. */
 export function broughtSuccessor(p: Policy, conn: Conn): string | undefined {
   return (guarded(p, conn) && p.spares.guards !== conn.name && p.spares.conn?.name) || undefined;
-}
-
-/** Whether that successor is in the connection's site, and so will say if its relay dies. */
-export function witnessed(p: Policy, conn: Conn): boolean {
-  return guarded(p, conn) && conn.near.length > 0;
 }
 
 /** Whether a connection is a crowd's spare that is worth keeping through a silence. */
@@ -151,5 +141,5 @@ export function staysUntil(sub: Subscription): [Time, Time] {
   if (full > p.now && leg.conn.silent) return [full, longAgo];
   if (leg.doubt !== "cut-off" || leg.overdue || !witnessed(p, leg.conn)) return [longAgo, longAgo];
   const near = Math.min(leg.cutOff + share(leg.conn.crowd, 1, stayingPerMilli), playing(leg) ? lastChance(sub) : never);
-  return [near, Math.min(near, leg.cutOff + urgentPatience)];
+  return [near, leg.siteCut ? longAgo : Math.min(near, leg.cutOff + urgentPatience)];
 }

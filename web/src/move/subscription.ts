@@ -1,15 +1,15 @@
-import { type Conn, resumeWithin } from "./conn.ts";
+import type { Conn } from "./conn.ts";
 import { type Event, type Failure, longAgo, never, type Signal, type Time, type Verdict } from "./event.ts";
 import { leastCrowd } from "./gate.ts";
 import { Crossing } from "./haste.ts";
-import { type Leg, retryInterval } from "./leg.ts";
+import { type Leg, mayBeCutOff } from "./leg.ts";
 import { shareLine } from "./line.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { quorum, share, without } from "./roster.ts";
-import { keep, makeRoom, mayBeCutOff, Search, seek, settlesAt, sweeping } from "./search.ts";
+import { attempt, keep, makeRoom, Search, seek, settlesAt, sweeping } from "./search.ts";
+import { resumeWithin, retryInterval, unavailableAfter } from "./times.ts";
 
-export const unavailableAfter = 8000;
 const overtime = 1200;
 /** A group that is due within `jitterRoom` of that, or after it, gets `lastOvertime`. */
 const [jitterRoom, lastOvertime] = [200, 1900];
@@ -88,6 +88,11 @@ export class Subscription {
   /** Whether some relay that has brought groups still seems able to. */
   get healthy(): boolean {
     return this.legs.some((leg) => leg.proven && !leg.conn.silent && leg.cutOff === never);
+  }
+
+  /** Asks one more relay. */
+  try(conn: Conn): void {
+    attempt(this, conn);
   }
 
   jittered(time: Time): Time {
