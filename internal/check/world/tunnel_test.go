@@ -64,6 +64,6 @@ func TestASiteThatIsCutOffMovesToTheOthers(t *testing.T) {
 		if othersSkipNothing(t, r, "site"); playingBy(r, begins+8) < viewers*99/100 {
 			t.Fatal(r)
 		}
-		harmOf(r).expectNone(t, r, harm{breaches{p2: 130}, 130, 400})
+		harmOf(r).expectNone(t, r, harm{breaches: breaches{p2: 10}})
 	})
 }
