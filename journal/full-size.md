@@ -107,7 +107,7 @@ The seven faults of relays cost their own viewers no skip in the 6 s that follow
 | 1,103 froze at r0-9 as the ingress beside it paused | It grew from 26,500 viewers to 29,100, and used up to 6.6 cores while its host withheld up to 1.8. Its port dropped nothing. The worst hit was 254 ms. |
 | 876 froze at 120 s, at nearly every relay, after the 400 sources' death | In the three stories read, the standby's second group came 1 s late. Not traced. |
 | P2: 123 after the transit relay's crash | As in the first run, the next group had to arrive within 1 s of its end. The one story read had it 18 ms too late, at the tail of a burst. |
-| P5: 713 viewers changed source four times with no fault, and there were 20,753 needless switches | Not traced. The first came during the joins. |
+| P5: 713 viewers changed source four times with no fault, and there were 20,753 needless switches | The first came during the joins. In a later run the story of 599 such was a source whose ingress had 60% of its cores withheld, and which edges left for real silences. |
 | One stock viewer skipped two groups | Its relay had crashed 15 s before, and restarted. Not traced. |
 
 ## The third run

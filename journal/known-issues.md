@@ -118,7 +118,7 @@
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
 | [Full size](measurements.md#full-size) is not met. At 25,000 viewers per relay, faults [freeze tens to hundreds](bugs/dense-site-freezes-when-a-relay-fails.md), and one relay can freeze over 1,000. Some skip, or resume late (P2), as 123 did when a transit relay crashed. 876 froze when 400 sources died. This was last measured before the present limits on admission. | Size below the [table](../docs/performance.md#sizing). | Not reproduced: it needs many machines |
-| When a whole dense site is lost, a few in a hundred of its viewers [freeze or resume late](bugs/a-lost-sites-crowd-resumes-late.md) (P2). | List several relays of other sites. | `TestASiteThatIsCutOffMovesToTheOthers` |
+| When a whole dense site is lost and the others take a third more viewers, one or two in a thousand can [resume just after 3 s](bugs/a-lost-sites-crowd-resumes-late.md) (P2). | List several relays of other sites. | `TestASiteThatIsCutOffMovesToTheOthers` |
 | In a full site, over 1,000 newcomers a second per relay can [make viewers skip](bugs/a-flood-of-newcomers-harms-a-weak-relay.md) on a slow machine, and can stop it altogether. | Limit the rate of new connections in front of the site. | `TestTwiceWhatFitsDoesNotDarkenASite` |
 | Refusing a browser or a stock client [costs a whole handshake](bugs/refused-newcomers-make-admitted-viewers-skip.md). On QUIC, 2,000 of them per core make some current viewers freeze or skip, and 6,000 do that to most. | Steer them away from full relays. | `TestAFullRelayPacesItsRefusalsOfOtherClients` |
 | A crowded relay that loses half of its speed [makes some viewers freeze, skip or resume late](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md) (P2) before it can hand them over. | Use cores that are not shared. | `TestARelayWhoseHostSlowsDownHarmsNobody`, `TestARelayWhoseHostSuddenlyHalvesItHarmsNobody` |

@@ -29,3 +29,4 @@ So the skips probably came from the starved load, but the library's own waits al
 
 Neither change was kept. The same advice comes from a relay that alone is cut off or starved. Its successor is then the right place, and a crowd's dials are the [storm](storms.md) that the waits prevent.
 The missing fact is the relay's: it hears its neighbours, and none of them has a path. The advice should carry that, and only then should the library act as in the last row.
+That has [since been built](bugs/a-lost-sites-crowd-resumes-late.md#with-a-fixed-age).

@@ -27,7 +27,7 @@ The rule went by the time stolen for each second that the cores *ran*. A relay t
 
 ## What was chosen
 
-- **A relay states one number**, the share of its seats that is open. It has fewer while its host withholds over 35% of the whole machine, or after a burst that was far too slow. It keeps room for a full neighbour's share.
+- **A relay states one number**, the share of its seats that is open. It has fewer while its host withholds over 35% of the whole machine (now [30%](#how-much-a-host-may-withhold)), or after a burst that was far too slow. It keeps room for a full neighbour's share.
   Replayed on AK's readings, the site lacks 0.2 of a relay on average, where it lacked 1.3. That flatters it, since emptied relays have less to steal.
 - **Nobody is shunned**, and `Slow` has left the reports.
 - **A spare stays through a planned move.** The viewer names its successor to its new relay. A relay of c47ae07b does not know that word, and names another as before.
@@ -85,7 +85,41 @@ About 115,000 of AL's moves refilled a relay, which leaves 1.5 for each displace
 | Stock viewers after the edge's pause, when bursts took up to 1.4 s | 5 | 0 |
 | Not traced: three at the gateway's crash, and one stock viewer at 227 s | 3 | 3 |
 
-Still open: within 4 s of the edge's crash its neighbours ranged from 26,400 to 30,700, though their spares had been even. Probably relays whose first burst was long all handed over to the same few.
+Within 4 s of the edge's crash its neighbours ranged from 26,400 to 30,700, though their spares had been even. Those whose first bursts took just over 1 s had handed over to the rest; see below.
+
+## An inrush is no slow machine
+
+A later run at full size, on noisy hosts, made 2.1 million moves. The bursts after a neighbour's fault were slow at every relay, and relays on *quiet* hosts took that for their own slowness.
+One had two thirds of its viewers called away, which filled five others to 37,000 or more. In another site every edge counted on under 14,000 seats, and took over 25 s to regain them.
+
+So for 8 s after spares have been warned or called, long waits only keep further viewers away. They cause no hand-over and no call, and are not remembered. A relay that was known to be slow can still call.
+
+In the world, one of nine relays pauses, which displaces about 500 viewers, and another runs at 40% for 1.5 s of the next burst. Two seeds made 1,249 and 1,319 moves before, and 845 and 875 after. Nobody was harmed in either.
+Without that slow burst both builds make 592 and 631. The price is that a quiet machine which really slows in those 8 s is relieved as much later.
+
+## How much a host may withhold
+
+Does a relay need relief at all when half its cores are withheld? These are that run's readings with over 15,000 viewers.
+
+| Withheld over 4 s | Readings | Burst in µs a viewer: median, worst tenth | Share with drops |
+|---|---|---|---|
+| Under 5% | 3,129 | 32, 37 | 0 |
+| 25 to 30% | 265 | 34, 43 | 3% |
+| 35 to 40% | 125 | 37, 54 | 10% |
+| 45 to 50% | 64 | 41, 80 | 44% |
+| 55 to 60% | 9 | 66, 83 | 56% |
+
+It does: at 25,000 viewers, 62 µs use up a library's margin. The rule was then replayed on all 60 relays' readings, away from faults. The replay takes a burst to shrink with its viewers, and the neighbours to have room.
+
+| Seats fall from | Groups that wait over 1.55 s | Relays that a site of 12 lacks, on average | Moves |
+|---|---|---|---|
+| Never | 1,303,000 | 0 | 0 |
+| 35% (before) | 357,000 | 0.32 | 878,000 |
+| **30%** | 243,000 | 0.46 | 1,184,000 |
+| 25% | 212,000 | 0.62 | 1,560,000 |
+| 20% | 195,000 | 0.83 | 2,032,000 |
+
+In the world's five cases of a slow host, four harm nobody with either figure, and the steepest has 4 glitches before and 6 after. No rule makes such hosts harmless: they lose half their speed within two bursts.
 
 ## A viewer's own deadline
 
