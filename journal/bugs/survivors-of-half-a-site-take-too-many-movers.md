@@ -17,3 +17,6 @@ Those refusals and that load together were more packets than its machine carried
 **Test.** That one, whose first seed fails without the fix. Five seeds are little evidence, so the known issue stays.
 
 **Cost.** More movers are refused while a site is that full, as the table shows. It has not run on real machines.
+
+**Seen since, and left.** On real machines a site of eight had lost two edges, and its other four were late, so it counted as full. Two of those then paused, and 47,000 of their 65,000 viewers asked no neighbour for 7 s, though its two ingress relays had room for some.
+The word that a site is full goes by the majority, and holds for all its relays. Sending that crowd to the two was not tried: at the first fault a smaller one had made their own viewers skip 8,000 groups.
