@@ -87,7 +87,8 @@ func (c *Cursor) lineTime(v *fanout.View) time.Duration {
 	return c.Line.needs(groupSize(v))
 }
 
-func (t *Turn) onSlowLine() bool { return t.lineTime(&t.View) >= slowLine }
+// onSlowLine does not go by a single batch, which a crowd may have held up.
+func (t *Turn) onSlowLine() bool { return t.lineTime(&t.View) >= slowLine && t.Line.timings != 1 }
 
 // forgetHopelessLine drops a timing by which the line can't carry the track, once that has left it idle. No write would renew it.
 func (t *Turn) forgetHopelessLine() {
