@@ -24,6 +24,7 @@
 16. Does the last build pass three times of three, and do twelve relays recover from overload? The same machines run the six sweeps.
 17. With [one fixed age](fixed-age.md) and a core for each 1,000 viewers, who still freezes? One machine holds a twelfth of that load. How many of a crashed relay's closes are resets, and how many are dropped?
 18. With one queue, one test of admission and [a site that settles](settling.md), does the load stay even on real hosts? The world's hosts can't withhold time that costs nothing.
+19. With [latches](latch.md), [bursts in the order of their ends](burst-order.md), and an inrush that costs no seats, does it pass three times in a row?
 
 ## Runs
 
