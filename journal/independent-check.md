@@ -601,6 +601,48 @@ Sessions, the monitor's word, slates and the pool refused all that they should. 
 | `lastPicture`; the two narrowed marks | Stricter. |
 | The tests of names in short runs | They still run, but **no longer under the race detector**. |
 
+## The new features under random faults
+
+A model that wrote none of this code checked 15f18887 to de147c8d as they landed.
+
+**Random faults, with the rules unchanged.** Of 46 fresh seeds of [the recorded check](broadcast-check.md), from 96000 up and each run once, 40 were clean. One of those, 96000, had lateness that a stall of the machine excused. The splicer with one penalty came later: it had only 96090 and 96091, before it was merged, and both were clean.
+
+| Seeds | What happened |
+|---|---|
+| 96002, 96003, 96008, 96009 | Void. The recorder ran late 116 to 302 times, at load averages of up to 260. |
+| 96007 | One ingest was silent for 0.2 s with no fault, so an edge cut a group. Nothing was skipped. A starved process is likely, but not shown. |
+| 96058 | **A cue came twice, the second time 5 s late.** A standby had restarted, and its first keyframe came with a step of 5 s and a cue. A small case shows it in 0 of 12 channels just before a89c5132, and in 3 and 7 of 12 after. |
+
+**A wider mode.** The same mesh and faults also had two slates, a pair that goes black, players of parts, an HLS session, a pool of two behind a name whose server stops, a channel of 3 Mbit/s, jumbo frames on paths that narrow, four outputs of MPEG-TS, and two recorders with one store. Sources, slates, recorders and the pool had faults of their own.
+Twelve rules were added, and a planted breach was found for eleven; that nobody moves when both sources are black had none. One rule was first wrong, since a blocked reload [may end after 1.2 s](hls-parts.md).
+Of 21 runs, three were void on a starved machine, five were clean, and 96106 broke only that wrong rule. In the valid runs no URL had two bodies, no part was withdrawn, no listed recording changed, and no output broke its clock or counters.
+
+| Seeds | What happened |
+|---|---|
+| 96105, 96109, 96111, 96112, 96114 to 96117, 96120 | **When the slate on the air dies silently, viewers lose one or two of the second slate's groups,** and wait up to 6 s with no signal. In a small case its pictures were 3.7 s old for two groups, or lost. A slate on TCP that is killed costs nothing. |
+| 96107, 96118 | **An almost idle edge took its port of 1 Gbit/s for 23 Mbit/s,** and refused newcomers for a minute. Joiners got `unavailable`, and a recorder lost a group. 96107 did so twice, and was clean after fca2aeef. Edges with over 30 subscriptions still did it, and a joiner in 96118 waited 4.5 s. What the rig's own wires can carry was not measured. |
+| 96110 | A publisher with two connections stopped sending on its first in mid-group, with no fault, and edges changed source. Nothing was skipped. Not traced. |
+| 96112 | Both gateways of a site drained at once, and the first one's timeout cut a group. |
+| 96100, which was void | **A picture came twice.** A receiver restarted while its partner changed relay, and shifted its times by -2 s for two groups. Eleven small cases did not repeat it. |
+
+**An upgrade.** Six secured relays went from c47ae07b to the new build one at a time, and back, with a take and a failover each way. Then all were killed together, twice, so that each release had only the other's files of takes.
+Publishers and about 65 viewers were of both releases, on four transports with jumbo frames, and 16 watched 3 Mbit/s. Every rule held on f11451b1 and on a25824ce. Two earlier runs were void, and their drains overlapped.
+The mesh file, credentials and tokens of 05732aa served viewers unchanged. Of both releases' 135 scenarios, 128 load in a drill, and the other seven are for the simulator.
+
+**The README,** in a fresh clone: the install, the four terminals and `scripts/test changed` worked. The demo failed once at a load average of 140, when both of its encoders stalled, and printed a Go structure as its reason. It passed on a second try.
+
+**Changed tests,** from af014e68 to 26cc89d8. Those that are not listed are as strict or stricter.
+
+| Check | Verdict |
+|---|---|
+| `TestAStreamOnALossyLineSkipsNothingAtAStallLateInAGroup` | **Looser:** it passed, and is now marked for one skip on TLS, which a change to QUIC's bursts brought out. |
+| `TestWithheldCoresCostARelaySeatsOnlyPastThreeTenthsAndAreForgottenSlowly` | **Looser:** 30% of the time may be withheld at no cost, and not 35%. The changelog still says a third. |
+| `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` | Lost its mark, but now allows 120 ms of picture twice. The marked test that forbids that has three of its six cases. |
+| `TestWorkThatNoDeadlineOrdersFillsLessOfTheCores`, `TestQUICSendsFollowTheCores`, `TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers`, `TestQUICViewersWhoHaveLeftTakeNoneOfTheCoresTime` | Went with QUIC's own queue. The third checked an outcome, that a crowd on QUIC delays no viewer on TLS, and has no successor. |
+| The recorder's `shape` | No longer checks that dates follow on across a browser's discontinuity, where time is now skipped by design. |
+| `hls-model.test.ts` | Takes the real player's later start off the difference, and skips in fewer cases. |
+| `TestARealFailureIsStillMetAfterAFalseAlarm`, with that splicer | **Looser:** it now runs for 4 minutes, as the failback after two stalls takes about two. |
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,
