@@ -122,6 +122,16 @@ func (r *Room) fits(p Price, mover bool, now time.Time) bool {
 		max(r.portUsed(worstFault), r.capacityUsed(worstFault), r.reservedUse(), r.used(worstFault, now)/onCores) <= overdraft
 }
 
+// plainlyLacks reports whether a crowd has left less room than a newcomer's share of its load. Trying the seat would redo the sums for each of thousands who ask.
+func (r *Room) plainlyLacks(p Price, now time.Time) bool {
+	const crowd, sliver = 200, 0.005
+	if r.viewers < crowd || p.Period == 0 || r.mean.bits < 1 || p.Exchanged || p.Stranded || p.Apart {
+		return false
+	}
+	asks := p.of(p.Size).per(p.Period)
+	return r.Left(false, now) < min(asks.bits/r.mean.bits, asks.work/r.mean.work, sliver)
+}
+
 // Full reports whether hardly any viewer would fit.
 func (r *Room) Full(mover bool, now time.Time) bool {
 	const sliver = 200 // among fewer viewers, the next may well be cheaper than their mean
