@@ -184,7 +184,7 @@ func BenchmarkRefuseAmongManyChannels(b *testing.B) {
 	now, random := time.Unix(0, 0), rand.New(rand.NewPCG(1, 1))
 	r, p := room.New(room.Config{Cores: 32, Egress: 3e9}, now), library(period, 0)
 	for fits := true; fits; {
-		p.Whole = time.Duration(random.IntN(200)) * ms
+		p.Whole = time.Duration(random.IntN(2000)) * ms
 		_, fits = r.Admit(new(room.Class), p, false, now)
 	}
 	for class := new(room.Class); b.Loop(); {
