@@ -48,6 +48,8 @@ func TestAFullEdgeOutlastsAStallAtTheEndOfALeadingStandbysGroup(t *testing.T) {
 	for skew, position := range map[int]int{-210: 81, -226: 84, -323: 78, -338: 80} {
 		sweep(t, fmt.Sprint(skew), brief(skew, "stall", position, newsViewers+"count: 90, join: 1s..8s").run(t), 1, "", servesUnharmed(55, 14))
 	}
+	paused := crowd{seconds: 26, skewMS: -244, viewers: []string{newsViewers + "count: 90, join: 1s..8s"}, faults: []string{"do: pause, relays: [a], at: 16s, position: 83%"}}
+	sweep(t, "its relay pauses", paused.run(t), 1, "", servesUnharmed(55, 14))
 }
 
 func TestAFullCoreOutlastsTheStallOfEverySource(t *testing.T) {

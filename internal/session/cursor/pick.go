@@ -127,11 +127,11 @@ func (t *Turn) needs(g *media.Group, behind int) (need time.Duration) {
 // longer bring everybody the next group in time, where the promise to resume rests on that one.
 // A failover may cost a group, but not that promise.
 func (t *Turn) crowdsOutNext(g *media.Group) bool {
-	const promised = 2900 * time.Millisecond // the port is not kept busy all the while
+	const promised = 2950 * time.Millisecond // the port is not kept busy all the while
 	v := &t.View
 	if v.ResumesWith != lite.At(g.Seq+1) || !t.joined || g != v.Latest() {
 		return false
 	}
 	next := t.host.ResumeTime()
-	return next > 0 && t.now.Add(next).Sub(v.FailedAt) > promised
+	return next > 0 && t.now.Add(next+t.Line.RTT/2).Sub(v.FailedAt) > promised
 }
