@@ -126,8 +126,13 @@ Everybody who was seated must still play at the end. The bounds on harm are the 
 
 ## With one test of admission
 
-- `TestAPortOfFifteenMegabitsIsBelieved` keeps its limit, and is marked: without `egress`, such a port is now taken for 24.8 Mbit/s. The relay seats two viewers there, so it is not overfilled.
-- `TestHalfASitesPauseLeavesTheOtherHalfPlaying` allows 250 breaches of P2, not 150, and demands that three quarters play, not half. More movers are seated, and more of those resume late.
+| Check | What became of it |
+|---|---|
+| `TestAPortOfFifteenMegabitsIsBelieved` | Its mark is off. The port is [taken for 15.7 Mbit/s](mixed-lines.md#few-viewers-probes), and not 24.8. The old limit of 15 needed a third and a fourth viewer's probes, and those no longer fit. So it allows 5% more, and three viewers in place of four. |
+| `TestHalfASitesPauseLeavesTheOtherHalfPlaying` | It allows 250 breaches of P2, not 150, and demands that three quarters play, not half. A mover who is let in late counts there, and one who is kept dark does not. So it also bounds both together, at 31% of the viewers. It was 35% before. |
+| `TestAFullSiteTakesItsStockViewersBack` | It filled a pair to its limit, which was 78 viewers and is 71. That keeps its bounds, and 78 is back as a case of its own, with wider ones. Its harm was 76 to 105 breaches, where the old bound was 100. |
+| A slow host's excess of 0.84, and its test with drops | They can't return: stolen time that slowed nothing [emptied sound relays](settling.md). `TestStolenTimeCostsSeatsBeforeABurstIsLate` has both cases, and demands that such a relay gives up nearly half of its seats, but by handing over. |
+| `TestAnIdleMachinesWaitsForItsHostDoNotMakeItSlow` | It is back. |
 
 ## Stalls of the machine
 

@@ -24,6 +24,8 @@ Stock viewers' whole groups are still one write.
 
 With a lead of 200 to 340 ms, 6 of 60 such runs at a full edge skipped 2 or 3 second copies for the next group's sake. The time to resume ran from the stalled source's last frame.
 But the promise rests on the next group only if the fault came after the standby's end, so it runs from that. None of 66 stalls then harmed anybody.
+The skip also began at 2.9 s, where admission allows 3 s, and now begins at 2.95 s. Of 50 runs that were aimed at the worst moment, two still cost one viewer a group.
+Both were a pause of the ingress, beside a lead of 290 ms. The splicer waits for the active source's usual end and 0.2 s more, however early the standby's copy is whole.
 
 ## Few viewers' probes
 

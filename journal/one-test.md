@@ -82,3 +82,18 @@ With `egress` set, a relay also keeps room for its fullest neighbour's viewers, 
 **Bandwidth**
 
 Without `egress`, the relay finds the rate by trial. A crowd then takes up to 6 s longer to join, and can overfill a network of 100 Mbit/s or less for 10 to 30 s, until the excess is dismissed.
+
+## What it has not made needless
+
+These were switched off in one build, to see whether they could be deleted. None could.
+
+| Without | Result |
+|---|---|
+| The trials of a port's rate | Six of the room's tests fail. A rate that was first found too low stays so. |
+| The slow start | Crowds overfill ports, and are harmed at the first fault. |
+| The cut for blocked writes, and the rest for a queue | Four rushes without `egress` skipped 42 to 394 groups, in place of 0 to 36. |
+| The twentieth for short packets | 37 groups were skipped in place of none. |
+| Seven brakes on a storm: lag, struggling, stalls, overflow, deafness, padding and lone packets | When half a site paused, 292 and 287 breaches of P2, in place of 209 twice. |
+| Inviting only the kept seats when a site is full | Far fewer movers skipped: 730-930 of 3,750, in place of 1,150-1,270. But the survivors' own skipped up to 123 groups, where it was up to 23. They come first. |
+
+The rest of `room` and `admit` serves seats, storms and ports that must be found, which the demand test does not touch.

@@ -58,7 +58,7 @@ func (r *Room) Answered(probe egress.Probe, now time.Time) {
 // Observe takes a probe whose fate is known.
 func (r *Room) Observe(probe egress.Probe, now time.Time) {
 	// A handful of viewers may share a narrow path, and can't disprove a rate that was set.
-	const handful, theirBits = 32, 25e6
+	const handful, theirBits = 200, 25e6 // subscriptions
 	if r.viewers < handful && r.mean.bits < min(theirBits, r.cfg.Egress/10) && r.egress.Found() == 0 {
 		return
 	}
