@@ -16,7 +16,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [link-governor](link-governor.md) | Only a burst that fills a path may say what its rate is |
 | [link-bytes](link-bytes.md), [link-packets](link-packets.md) | How a link spends its bytes and its packets |
 | [footprints](footprints.md) | Where a viewer's microseconds go, and its memory fetched in one go |
-| [own-records](own-records.md) | The relay seals a viewer's TLS records itself, with the standard cipher |
+| [own-records](own-records.md) | Sealing a viewer's TLS records in the relay gained a seventh, and was not kept |
 | [link-reads](link-reads.md) | An edge reads its busy links every 5 ms, and the roofline of a channel |
 | [transport-costs](transport-costs.md) | Frames of HTTP/2 share system calls, and where QUIC and a join spend their CPU |
 | [redial](redial.md) | Redials back off, and a healed link still counts within 3 s |

@@ -59,7 +59,7 @@ Each pair ran side by side. Gains are the profile's, since whole runs differ by 
 | The viewers that a track wakes are sorted outside the lock, and are one entry of the queue | 1.3 µs, with the end of QUIC's own queue | Yes |
 | Probes share timers, and are not sorted while none has failed | 1.8 µs | Yes |
 | A new price cancels the old one before the Room's tables are redone | They had cost 1 µs, and 0.8 points | Yes |
-| [Records are sealed by the relay](own-records.md) | 0.6 µs; 4.7 points | Yes |
+| [Records are sealed by the relay](own-records.md) | 0.6 µs; 4.7 points | No, though the figures here include it |
 | Handshakes and requests on TCP reuse goroutines | 1.2 µs; 3-13% of a join | Yes |
 | Splicers take their routine looks together, every 125 ms | 1 µs | No: it would move every seeded test's timing |
 | Links are read every 20 ms, and not 5 | 9%, in one pair | No: failovers and early frames would wait |

@@ -1,9 +1,11 @@
-# A viewer's TLS records are sealed by the relay
+# Sealing a viewer's TLS records in the relay
 
 **The problem.** Each byte was copied three times before the kernel's copy: gathered from its frames, into `crypto/tls`'s record, and into the socket's buffer.
 That was 13% of a relay with one channel, and 7% of one with 200. A whole record layer of our own was [twice](fanout.md) [refused](wide-cipher.md), since it would have to follow every fix to the standard one.
 
-**The decision.** `transport/sealer` only seals. `crypto/tls` makes the handshake, and parses everything that a peer sends. The cipher is `crypto/cipher`'s.
+**Not kept.** TLS stays the standard library's, and this is a second record layer, in which one mistake repeats a nonce. [The patch](own-records.patch) has it.
+
+**What was built.** `transport/sealer` only seals. `crypto/tls` makes the handshake, and parses everything that a peer sends. The cipher is `crypto/cipher`'s.
 
 - The key comes from the handshake's key log. The sequence number is never assumed: it is the one that opens a record which `crypto/tls` has just sealed. If none does, as with TLS 1.2 and ChaCha20, the connection stays with `crypto/tls`.
 - What `crypto/tls` writes afterwards, an alert or the answer to a KeyUpdate, is opened and sealed again under the next number. Its own ciphertext repeats a nonce, and is never sent.

@@ -59,6 +59,9 @@ func (l *List) AddOwned(objects ...any) {
 	}
 }
 
+// AddList adds all of another list.
+func (l *List) AddList(other *List) { l.spans = append(l.spans, other.spans...) }
+
 // AddField adds each object on the way from root to a field, and reports whether there is such a field. It is for
 // the private parts of other packages' types, which nothing may be changing meanwhile.
 func (l *List) AddField(root any, path ...string) bool {

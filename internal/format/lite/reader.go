@@ -96,7 +96,7 @@ func (r *Reader) Frame() (media.Frame, error) {
 func (r *Reader) FrameBody(delta int64, size int) (media.Frame, error) {
 	// A peer must send what it claims before it is given much memory for it.
 	const trusted = 256 << 10
-	f := make([]byte, 0, 12+min(size, trusted)+1)
+	f := make([]byte, 0, 12+min(size, trusted))
 	f = appendUint(f, uint64(delta<<1^delta>>63))
 	f = appendUint(f, uint64(size))
 	for size > 0 {
@@ -107,7 +107,6 @@ func (r *Reader) FrameBody(delta int64, size int) (media.Frame, error) {
 		}
 		size -= n
 	}
-	media.Frame(f).Trail()
 	return f, nil
 }
 

@@ -43,7 +43,7 @@ type Reader struct {
 	slab   []byte
 	memory memory
 	large  Frame // being put together from Pieces; its capacity is its size
-	direct Frame // being read; its capacity is one more
+	direct Frame // being read; likewise
 	glance bool
 	err    error
 }
@@ -75,9 +75,8 @@ func (r *Reader) Read() ([]Message, error) {
 // fill reads once, and adds the messages that this completes to the batch.
 func (r *Reader) fill(read func([]byte) (int, error)) (n int) {
 	if f := &r.direct; f.Data != nil {
-		n, r.err = read(f.Data[len(f.Data) : cap(f.Data)-1])
-		if f.Data = f.Data[:len(f.Data)+n]; len(f.Data) == cap(f.Data)-1 {
-			f.Data.Trail()
+		n, r.err = read(f.Data[len(f.Data):cap(f.Data)])
+		if f.Data = f.Data[:len(f.Data)+n]; len(f.Data) == cap(f.Data) {
 			r.batch, r.glance = append(r.batch, *f), true
 			*f = Frame{}
 		}
@@ -154,7 +153,6 @@ func (r *Reader) frame(b []byte) (int, error) {
 		r.direct = f
 		return len(b), nil
 	}
-	f.Data.Trail()
 	r.glance = r.glance || payload >= leastDirect
 	r.memory.note(f)
 	r.batch = append(r.batch, f)
@@ -175,10 +173,10 @@ func frameHeader(b []byte) (payload uint64, header int) {
 	return payload, n + m
 }
 
-// allocate returns an empty slice with room for size bytes, and for a large frame's trailer.
+// allocate returns an empty slice with room for exactly size bytes.
 func (r *Reader) allocate(size int) []byte {
 	if size > slabFrame {
-		return make([]byte, 0, size+1)
+		return make([]byte, 0, size)
 	}
 	if len(r.slab) < size {
 		r.slab = make([]byte, slabSize)

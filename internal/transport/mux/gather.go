@@ -33,25 +33,3 @@ func (g *Gather) Append(b []byte, n int) []byte {
 	g.next = g.next[n:]
 	return b
 }
-
-// NextTrailed finds the first frame, or rest of one, that is media.Frame.Trailed and ends within the next n bytes.
-// It returns how many bytes come before that, or else n and nil.
-func (g *Gather) NextTrailed(n int) (before int, trailed media.Frame) {
-	for f, rest := media.Frame(g.next), g.frames; before+max(len(f), media.LeastTrailed) <= n; f, rest = rest[0], rest[1:] {
-		if f.Trailed() {
-			return before, f
-		}
-		if before += len(f); len(rest) == 0 {
-			break
-		}
-	}
-	return n, nil
-}
-
-// SkipFrame takes the next frame, or the rest of one.
-func (g *Gather) SkipFrame() {
-	for len(g.next) == 0 {
-		g.next, g.frames = g.frames[0], g.frames[1:]
-	}
-	g.left, g.next = g.left-len(g.next), nil
-}

@@ -50,7 +50,7 @@ func (st *stream) pad(size int) error {
 		default:
 			n, buf := min(size, maxPayload), newBuffer()
 			clear(buf.begin()[:n]) // each is a framePadding
-			s.queueRecord(ws.OpBinary, buf, n, nil)
+			s.queueRecord(ws.OpBinary, buf, n)
 			buffers.Put(buf)
 			s.flush()
 			size -= n

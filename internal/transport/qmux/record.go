@@ -9,22 +9,15 @@ import (
 
 	"github.com/gobwas/ws"
 	"github.com/quic-go/quic-go/quicvarint"
-
-	"github.com/hitless/hitless/internal/format/media"
-	"github.com/hitless/hitless/internal/transport/sealer"
-	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 const (
 	maxRecord = 16382 // the default max_record_size
 	// maxPayload keeps a STREAM frame, with the longest headers that it and its
-	// record can have, within one TLS record, and leaves its buffer a byte for that record's type.
-	maxPayload = 16384 - maxPrefix - (1 + 8 + 8 + 2) - 1
+	// record can have, within one TLS record.
+	maxPayload = 16384 - maxPrefix - (1 + 8 + 8 + 2)
 	maxPrefix  = 8 // a masked WebSocket header
 )
-
-// A frame's trailer is what ends a record of TLS.
-const _ = uint(media.Trailer-sealer.Data) + uint(sealer.Data-media.Trailer)
 
 // buffer holds one record.
 type buffer [16384]byte
@@ -40,7 +33,6 @@ type violation struct{ error }
 // record in a pooled buffer, which is taken only once the record has begun.
 type framing struct {
 	conn      io.ReadWriter
-	sock      *socket.Conn // under it
 	websocket bool
 	client    bool
 	size      [8]byte // the reader's scratch space
@@ -117,17 +109,17 @@ func (f *framing) readMessage(control func(op ws.OpCode, payload []byte)) (buf *
 // begin returns an empty record in buf, with room before it for write's prefix.
 func (b *buffer) begin() []byte { return b[maxPrefix:maxPrefix] }
 
-// write sends the n bytes appended to buf.begin() and then shared, which is nil or media.Frame.Trailed, as one record.
-func (f *framing) write(op ws.OpCode, buf *buffer, n int, shared media.Frame) error {
+// write sends the n bytes appended to buf.begin() in a single Write.
+func (f *framing) write(op ws.OpCode, buf *buffer, n int) error {
 	var scratch [maxPrefix]byte
 	prefix := scratch[:0]
-	switch size := n + len(shared); {
+	switch {
 	case !f.websocket:
-		prefix = quicvarint.Append(prefix, uint64(size))
-	case size < 126:
-		prefix = append(prefix, 0x80|byte(op), byte(size))
+		prefix = quicvarint.Append(prefix, uint64(n))
+	case n < 126:
+		prefix = append(prefix, 0x80|byte(op), byte(n))
 	default:
-		prefix = binary.BigEndian.AppendUint16(append(prefix, 0x80|byte(op), 126), uint16(size))
+		prefix = binary.BigEndian.AppendUint16(append(prefix, 0x80|byte(op), 126), uint16(n))
 	}
 	if f.websocket && f.client {
 		mask := ws.NewMask()
@@ -137,8 +129,6 @@ func (f *framing) write(op ws.OpCode, buf *buffer, n int, shared media.Frame) er
 	}
 	record := buf[maxPrefix-len(prefix) : maxPrefix+n]
 	copy(record, prefix)
-	if err := f.sock.Seal(f.conn, append(record, media.Trailer)); err != nil || shared == nil {
-		return err
-	}
-	return f.sock.Seal(f.conn, shared[:len(shared)+1])
+	_, err := f.conn.Write(record)
+	return err
 }

@@ -25,20 +25,20 @@ func (s *Session) queue(frame ...uint64) {
 		return
 	}
 	buf := newBuffer()
-	s.queueRecord(ws.OpBinary, buf, len(appendVarints(buf.begin(), frame...)), nil)
+	s.queueRecord(ws.OpBinary, buf, len(appendVarints(buf.begin(), frame...)))
 	buffers.Put(buf)
 }
 
 func (s *Session) queueRaw(op ws.OpCode, payload []byte) {
 	buf := newBuffer()
-	s.queueRecord(op, buf, len(append(buf.begin(), payload...)), nil)
+	s.queueRecord(op, buf, len(append(buf.begin(), payload...)))
 	buffers.Put(buf)
 }
 
 // queueRecord is given one frame at a time, which is all that draft 00 allows.
-func (s *Session) queueRecord(op ws.OpCode, buf *buffer, n int, shared media.Frame) {
+func (s *Session) queueRecord(op ws.OpCode, buf *buffer, n int) {
 	s.spoke = true
-	if err := s.framing.write(op, buf, n, shared); err != nil {
+	if err := s.framing.write(op, buf, n); err != nil {
 		s.end(&mux.SessionError{Lost: true, Reason: err.Error()})
 	}
 }
@@ -266,20 +266,14 @@ func (s *Session) queueData(id, offset uint64, data *mux.Gather, n int, fin bool
 	buf := newBuffer()
 	defer buffers.Put(buf)
 	for more := true; more && s.err == nil; more = n > 0 {
-		copied, shared := min(n, maxPayload), media.Frame(nil)
-		if !s.framing.client { // which masks what it sends, and whose frames are its application's
-			copied, shared = data.NextTrailed(copied)
-		}
-		size := copied + len(shared)
+		size := min(n, maxPayload)
 		n -= size
 		kind := uint64(frameStream | flagOffset | flagLength)
 		if fin && n == 0 {
 			kind |= flagFin
 		}
 		frame := appendVarints(buf.begin(), kind, id, offset, uint64(size))
-		if s.queueRecord(ws.OpBinary, buf, len(data.Append(frame, copied)), shared); shared != nil {
-			data.SkipFrame()
-		}
+		s.queueRecord(ws.OpBinary, buf, len(data.Append(frame, size)))
 		offset += uint64(size)
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport/mux"
 	"github.com/hitless/hitless/internal/transport/socket"
@@ -80,6 +81,7 @@ type Session struct {
 	mux.Info
 	sock    *socket.Conn
 	framing framing
+	below   footprint.List // of those two
 	gathers bool
 	timers  *machine.Timers
 	workers *machine.Workers
@@ -132,7 +134,7 @@ func Start(cfg Config) *Session {
 	s := &Session{
 		Info:    cfg.Info,
 		sock:    cfg.Socket,
-		framing: framing{conn: cfg.Conn, sock: cfg.Socket, websocket: cfg.Over == mux.WebSocket, client: cfg.Client},
+		framing: framing{conn: cfg.Conn, websocket: cfg.Over == mux.WebSocket, client: cfg.Client},
 		limits:  cfg.Limits,
 		gathers: cfg.Gathers,
 		timers:  cmp.Or(cfg.Timers, new(machine.Timers)),
@@ -150,6 +152,7 @@ func Start(cfg Config) *Session {
 	s.recv.limit = s.limits.Session
 	s.accepted[bidi].limit, s.accepted[uni].limit = s.limits.Streams, s.limits.Streams
 	s.sock.Cork()
+	s.listLayersBelow()
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

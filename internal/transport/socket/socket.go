@@ -14,7 +14,6 @@ import (
 	"syscall"
 
 	"github.com/hitless/hitless/internal/transport/ledger"
-	"github.com/hitless/hitless/internal/transport/sealer"
 )
 
 // MaxUnsent is how much a sender should leave waiting in the kernel, where bytes
@@ -56,7 +55,6 @@ type Conn struct {
 	hurried bool // Read must not ask the kernel for more
 
 	mu       sync.Mutex
-	sealer   sealer.Sealer
 	corked   bool
 	draining bool               // Drain is writing bytes that precede queued
 	taken    int                // the memory of those bytes
@@ -174,62 +172,25 @@ func (c *Conn) Cork() {
 
 func (c *Conn) Write(p []byte) (int, error) {
 	c.mu.Lock()
-	p, err := c.sealer.Pass(p)
-	if err == nil && !c.corked {
-		c.written += uint64(len(p))
+	if c.written += uint64(len(p)); !c.corked {
 		c.mu.Unlock()
 		return c.Conn.Write(p)
 	}
 	defer c.mu.Unlock()
-	if err == nil {
-		err = c.makeRoom(len(p))
-	}
-	if err != nil {
-		return 0, err
-	}
-	c.queued = append(c.queued, p...)
-	return len(p), nil
-}
-
-// makeRoom counts n bytes that are about to be appended to c.queued.
-func (c *Conn) makeRoom(n int) error {
-	if c.written += uint64(n); len(c.queued)+n > maxQueued {
-		return ErrBacklog
+	if len(c.queued)+len(p) > maxQueued {
+		return 0, ErrBacklog
 	}
 	// A few bytes that will wait behind a backlog do not deserve a large buffer.
 	if c.queued == nil && !c.draining {
 		c.out = buffers.Get().(*[largeBuffer]byte)
 		c.queued = c.out[:0]
 	}
-	c.unsent += n
+	c.unsent += len(p)
 	before := cap(c.queued)
-	if c.queued = slices.Grow(c.queued, n); c.draining && cap(c.queued) != before {
+	if c.queued = append(c.queued, p...); c.draining && cap(c.queued) != before {
 		c.Account.Unsent(c.taken + cap(c.queued))
 	}
-	return nil
-}
-
-// KeyLog is for the tls.Config of a server's handshake on c. It lets Seal do that connection's work.
-func (c *Conn) KeyLog() io.Writer { return &c.sealer }
-
-// Seal is a write of one record to secure, which writes to c. It follows Cork. The last byte of p is sealer.Data, and is not sent.
-func (c *Conn) Seal(secure io.Writer, p []byte) error {
-	const worthAKey = 1 << 10 // a connection that carries no groups saves the memory
-	c.mu.Lock()
-	if !c.sealer.Active() {
-		if len(p) >= worthAKey {
-			c.sealer.Want()
-		}
-		c.mu.Unlock()
-		_, err := secure.Write(p[:len(p)-1])
-		return err
-	}
-	defer c.mu.Unlock()
-	err := c.makeRoom(len(p) + sealer.Overhead)
-	if err == nil {
-		c.queued = c.sealer.Seal(c.queued, p)
-	}
-	return err
+	return len(p), nil
 }
 
 // LimitUnsent makes a write wait while the kernel holds MaxUnsent, so one that succeeds has nearly all gone.
