@@ -105,10 +105,10 @@ func (s *Splicer) isNoWider(now time.Time, c *candidate) bool {
 	if s.sharesOverfullLink(now, c) {
 		return true
 	}
-	if c.Source == a.Source || !a.Usable() || a.queuesWith(c) || len(s.failback.failures) == 0 {
+	if c.Source == a.Source || !a.Usable() || a.queuesWith(c) || len(s.failback.penalties) == 0 {
 		return false
 	}
-	if past := s.failback.failures[c.key()]; !past.queued || a.queues() && now.Sub(past.at) >= recentChange {
+	if past := s.penalty(c); past.queued != c.key() || a.queues() && now.Sub(past.at) >= recentChange {
 		return false
 	}
 	if !a.queues() {

@@ -56,7 +56,7 @@ func (s *Splicer) SetShortBudgets(budgets []time.Duration) { s.tight.asked = bud
 // noteTight brings that up to date, after a delivery.
 func (s *Splicer) noteTight(now time.Time) {
 	t, needs := &s.tight, viewerMargin+s.edge.Cover+s.edge.Period+s.active.transit
-	if now.Sub(t.seen) > forgiveAfter {
+	if now.Sub(t.seen) > halfLife {
 		t.budget = 0
 	}
 	if i := slices.IndexFunc(t.asked, func(b time.Duration) bool { return b > needs }); i >= 0 && (t.budget == 0 || t.asked[i] <= t.budget) {
@@ -90,7 +90,7 @@ func (s *Splicer) haven(now time.Time) *candidate {
 	if c == nil || !s.tight.seen.Equal(now) || !c.Finished(s.output.Last.Seq) || s.delay(now, c) > lateAllowance || s.active.queuesWith(c) {
 		return nil
 	}
-	if past := s.failback.failures[c.key()]; past.count > 1 && now.Sub(past.at) <= forgiveAfter {
+	if s.penalty(c).left(now) > leastPenalty {
 		return nil
 	}
 	return c

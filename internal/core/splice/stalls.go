@@ -33,7 +33,7 @@ func (k *stalls) hear(now time.Time, c *candidate) {
 
 // recur reports whether the next silence is likely to be as brief.
 func (k *stalls) recur(now time.Time) bool {
-	return k.last.Sub(k.before) < stallsWithin && now.Sub(k.last) < forgiveAfter
+	return k.last.Sub(k.before) < stallsWithin && now.Sub(k.last) < halfLife
 }
 
 // waitsOutStalls reports whether brief stalls recur, and every viewer's budget has room for one more.

@@ -135,9 +135,9 @@ func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
 // rejoins reports whether the track can go back to the taken source, which has since finished a group on time. Reports don't show
 // that a link has room again. Under manual failback a source that failed by itself is about to lose its place.
 func (s *Splicer) rejoins(now time.Time, c *candidate) bool {
-	past := s.failback.failures[c.key()]
+	past := s.penalty(c)
 	keepsPlace := !s.channel.Entry.Manual || s.take.outage && s.take.byOperator || s.siblingHears(now, c)
-	return c.insisted() && keepsPlace && c.Planned() && !past.queued && c.DoneAt.After(past.at) && s.delay(now, c) <= c.allowing(lateAllowance)
+	return c.insisted() && keepsPlace && c.Planned() && past.queued != c.key() && c.DoneAt.After(past.at) && s.delay(now, c) <= c.allowing(lateAllowance)
 }
 
 // noteSupply comes with each delivery, before the position moves on.
