@@ -27,8 +27,11 @@ type penalty struct {
 }
 
 func (p penalty) left(now time.Time) time.Duration {
-	return time.Duration(float64(p.length) * math.Exp2(-now.Sub(p.at).Seconds()/halfLife.Seconds()))
+	return time.Duration(float64(p.length) * decay(now.Sub(p.at)))
 }
+
+// decay returns the share of a memory that is left after some time.
+func decay(after time.Duration) float64 { return math.Exp2(-after.Seconds() / halfLife.Seconds()) }
 
 // culprit is a source, or only one path to it.
 type culprit struct {
