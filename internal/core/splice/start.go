@@ -141,14 +141,6 @@ func (s *Splicer) awaitsCount(now time.Time) bool {
 	return astray && s.awaitsOwnCount(now)
 }
 
-// startsInTime reports whether the active source's groups are too old as soon as they are whole, and c's is ahead of it.
-// Its lateness may have been there since its first report, and then passes for the path's usual delay.
-func (s *Splicer) startsInTime(now time.Time, c *candidate) bool {
-	a := s.active
-	return a.Live() && now.Sub(a.tooOldAt) < a.Report.Period+workingSlack &&
-		c.healthy() && c.Aligned() && !s.failsJoiner(now, c) && c.Report.Head > s.edge.Stride.Next(a.Report.Head)
-}
-
 // startsAsSoon reports whether c ranks before the active route, has turned up since, and is as far on.
 // Encoders that start together connect in any order, and the viewer would be moved a few groups later.
 func (s *Splicer) startsAsSoon(now time.Time, c *candidate) bool {
