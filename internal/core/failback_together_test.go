@@ -29,3 +29,30 @@ func TestAnEdgeThatHasOnlyChangedPathFailsBackWithItsNeighbour(t *testing.T) {
 	there.mustSee(18*time.Second, "main backup main")
 	here.mustSee(0, "main backup main")
 }
+
+// A source's failures are held against it by whichever path it returns.
+func TestAnEdgeWithANewPathToAFailingSourceFailsBackWithItsNeighbour(t *testing.T) {
+	m := newMesh(t, "edge", "other", "in1", "in2")
+	for _, link := range [][2]string{{"edge", "in1"}, {"edge", "other"}, {"other", "in1"}, {"edge", "in2"}, {"other", "in2"}} {
+		m.link(link[0], link[1])
+	}
+	m.run(22 * time.Second)
+	main := m.encodeNews("in1", "main", 0)
+	m.encodeNews("in2", "backup", 100)
+	m.run(5 * time.Second)
+	here, there := m.watch("edge", "news", "video"), m.watch("other", "news", "video")
+	for crash := range 3 {
+		m.run(60500 * time.Millisecond)
+		if main.leave(false); crash == 2 {
+			m.unlink("edge", "in1")
+		}
+		m.run(3500 * time.Millisecond)
+		main = m.encodeNews("in1", "main", 0)
+	}
+	here.mustSee(time.Minute, "main backup main backup main backup main")
+	for i, g := range here.groups {
+		if theirs := there.groups[i]; g.Seq != theirs.Seq || g.Source != theirs.Source {
+			t.Fatalf("one edge had group %d from %s, and the other %d from %s", g.Seq, g.Source, theirs.Seq, theirs.Source)
+		}
+	}
+}
