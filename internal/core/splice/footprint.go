@@ -11,7 +11,7 @@ func (c *candidate) AddFootprint(l *footprint.List) {
 
 // AddFootprint implements footprint.Owner, for Step.
 func (s *Splicer) AddFootprint(l *footprint.List) {
-	l.Add(s, s.channel, s.candidates, s.edge, s.edge.Feeds, s.events)
+	l.Add(s, s.channel, s.candidates, s.edge, s.edge.Feeds, s.events, s.end)
 	for _, c := range s.candidates {
 		l.Add(c, c.Feed, c.Clock)
 		l.AddOwned(c.Hold)

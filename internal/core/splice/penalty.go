@@ -14,6 +14,8 @@ import (
 const (
 	leastPenalty, mostPenalty = 6 * time.Second, 5 * time.Minute
 	halfLife                  = 10 * time.Minute
+	// forgotten: a penalty that has decayed to this counts no more.
+	forgotten = time.Second
 	// A stall that follows another weighs more. It costs viewers more than a crash, and routing damps only sources that disconnect.
 	failureWeight, relapseWeight = 2.5, 24
 )
@@ -59,7 +61,7 @@ func (f *failback) blame(now time.Time, c, instead *candidate, stalled bool) {
 	if f.penalties == nil {
 		f.penalties = map[culprit]penalty{}
 	}
-	maps.DeleteFunc(f.penalties, func(_ culprit, old penalty) bool { return old.left(now) < time.Second })
+	maps.DeleteFunc(f.penalties, func(_ culprit, old penalty) bool { return old.left(now) < forgotten })
 	past, weight := f.penalties[c.beside(instead)], failureWeight
 	if stalled && past.stalled {
 		weight = relapseWeight

@@ -43,6 +43,9 @@ func (s *Splicer) relief() *candidate {
 // Viewers with a short budget among longer ones can't have that relief, which cuts the open group and skips the hold.
 // For them the track moves only as a failback does, at a group's end, and stays until they have long gone.
 
+// tightFor is how long that is.
+const tightFor = 10 * time.Minute
+
 // tight is the shortest budget that a viewer has lately had, of those that the earliest source can meet.
 type tight struct {
 	asked  []time.Duration // see contract.ShortBudgets
@@ -56,7 +59,7 @@ func (s *Splicer) SetShortBudgets(budgets []time.Duration) { s.tight.asked = bud
 // noteTight brings that up to date, after a delivery.
 func (s *Splicer) noteTight(now time.Time) {
 	t, needs := &s.tight, viewerMargin+s.edge.Cover+s.edge.Period+s.active.transit
-	if now.Sub(t.seen) > halfLife {
+	if now.Sub(t.seen) > tightFor {
 		t.budget = 0
 	}
 	if i := slices.IndexFunc(t.asked, func(b time.Duration) bool { return b > needs }); i >= 0 && (t.budget == 0 || t.asked[i] <= t.budget) {
