@@ -63,6 +63,8 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [fixed-age](fixed-age.md) | Libraries hand each group over at one age |
 | [full-core](full-core.md) | What a full core does when every source dies, and why it is filled to 60% |
 | [mixed-lines](mixed-lines.md) | A second copy is paced batch by batch, with its repairs |
+| [one-penalty](one-penalty.md), [one-grace](one-grace.md) | One decaying memory of a source's failures, and one of false alarms |
+| [splicer-rules](splicer-rules.md) | Which of the splicer's rules can go |
 | [one-test](one-test.md) | One demand test admits newcomers, movers and HLS players |
 | [one-queue](one-queue.md) | Every write to a viewer goes by its deadline, HLS included |
 | [burst-order](burst-order.md) | A thin burst goes in the order of its groups' ends, behind stock viewers and movers |

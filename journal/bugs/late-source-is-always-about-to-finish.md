@@ -6,7 +6,7 @@
 
 **Cause.** A route [keeps a group that it has all but brought](source-changes-once-too-often-after-faults.md). The spare was asked only when main was overdue, and by then main always lacked under 190 ms.
 
-**Fix.** That holds only for 450 ms after the rival's source finished the group (`aboutToFinish` in `splice/verdict.go`).
+**Fix.** That holds only for 450 ms after the rival's source finished the group (`aboutToFinish`, [since deleted](../splicer-rules.md)).
 
 **Test.** The simulator's `late-source-is-always-about-to-finish`. Of 200 scenarios near it, 104 failed, and none does.
 

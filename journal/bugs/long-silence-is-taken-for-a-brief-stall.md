@@ -6,7 +6,7 @@
 
 **Cause.** For ten minutes every silence got the longest grace, however long it had lasted and whatever the viewers' budgets.
 
-**Fix.** A source that is a second behind is given up at once, as it is at other times. The longer grace is not given if the shortest budget has less than 1.2 s to spare (`waitsOutStalls` in `splice/stalls.go`).
+**Fix.** A source that is a second behind is given up at once, as it is at other times. The longer grace is not given if the shortest budget has less than 1.2 s to spare (`waitsOutStalls` in `splice/grace.go`).
 
 **Tests.** `TestALongSilenceIsNotTakenForOneMoreBriefStall` in `internal/check/sim`, and `TestBriefStallsAreNotWaitedOutAtTheCostOfAShortBudget` in `internal/core`.
 

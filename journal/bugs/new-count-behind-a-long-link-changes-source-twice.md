@@ -8,7 +8,7 @@ The edge takes the other source, goes back to the first as "late", leaves that a
 **Cause.** The new count's cached groups came in one burst. In the middle of it, the next group was long overdue and the other source's copy was in the cache, so that took over.
 It needed a round trip of the long link to send more, and lost the next group.
 
-**Fix.** A route that has supplied a late group within the last 55 ms keeps the next (`aboutToFinish` in `splice/verdict.go`).
+**Fix.** A route that has supplied a late group within the last 55 ms keeps the next (`aboutToFinish`, [since deleted](../splicer-rules.md)).
 
 **Test.** `TestANewCountBehindALongLinkSettlesOnOneSource` in `internal/check/sim`. Of 200 scenarios near it, 188 failed and none does.
 

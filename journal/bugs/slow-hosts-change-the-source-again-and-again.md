@@ -15,7 +15,7 @@
 **Cause.** In three seeds of the second row, all but two changes were failovers from a source whose relay had just paused. Damping failback can't prevent those, and waiting longer would delay every real failover.
 Nothing shows which row, if any, happened at full size.
 
-**Fix.** Half of those failovers were early: the source had been silent for 700 ms in mid-group, and would have finished the group on time. The splicer now counts failovers after which the source turned out under 900 ms late, whichever source it was (`splice/stalls.go`).
+**Fix.** Half of those failovers were early: the source had been silent for 700 ms in mid-group, and would have finished the group on time. The splicer now counts failovers after which the source turned out under 900 ms late, whichever source it was (`splice/grace.go`).
 After two in five minutes, no source is given up early for ten minutes, and the grace is all that players have.
 
 **Tests.** `TestBriefPausesOfBothIngressesChangeTheSourceSeldom` in `internal/check/sim`. The judge now allows four changes in five minutes if a run's only faults are stalls that players can wait out.

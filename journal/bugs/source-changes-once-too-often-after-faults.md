@@ -10,7 +10,7 @@
 - Each such link sheds a group now and then, and the edge changed source for every one.
 - Viewers [passed through a third source](viewers-pass-through-a-third-source.md), which has its own entry.
 
-**Fix.** When a group is too late for players either way, a route that is still sending keeps it if it lacks 190 ms or less (`aboutToFinish` in `splice/verdict.go`).
+**Fix.** When a group is too late for players either way, a route that is still sending keeps it if it lacks 190 ms or less (`aboutToFinish`, [since deleted](../splicer-rules.md)).
 Viewers who have left a link for its backlog don't go back across it for the sake of another link's, unless it shows room (`isNoWider` in `splice/crowd.go`).
 
 **Tests.** `TestSourcesSettleLongAfterTheLastFault` and `TestViewersBehindTwoLinksThatAreTooNarrowSettleOnOne` in `internal/check/sim`. Of 300 scenarios near each, 83 and 172 failed, and none does.
