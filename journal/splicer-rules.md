@@ -23,11 +23,21 @@ Rules that no test missed were then switched off together, under those suites an
 
 So a green suite does not show that a rule is needless. Its scenario may only have drifted past the case.
 
-SWEEPS
+With those four gone, and with [one penalty](one-penalty.md) and [one count of false alarms](one-grace.md), fresh seeds gave:
+
+| Before, and after | Seeds | Failures | Froze | Changes of source |
+|---|---|---|---|---|
+| `-crowded` | 1,500 | 0, 0 | 0, 0 | 2,925, 2,912 |
+| `-takes -lineup` | 1,500 | 0, 0 | 3, 3 | 3,348, 3,352 |
+| `-sources mixed` | 700 | 0, 0 | 0, 0 | 784, 784 |
+| `-lossy` | 700 | 1, 1 | 1, 1 | 746, 745 |
+| `-budget 2800ms` | 700 | 11, 11 | 0, 0 | 723, 722 |
+
+The same seeds failed in both builds, and nobody skipped.
 
 ## What was moved
 
-Endings, events and the lead that events and state follow are now packages: `splice/ending`, `splice/events` and `splice/lead`. They see the feeds and a few questions (`view.go`), and no route. Sweeps of 1,200 seeds gave the same totals before and after. The boundary costs about 160 lines.
+Endings, events and the lead that events and state follow are now packages: `splice/ending`, `splice/events` and `splice/lead`. They see the feeds and a few questions (`view.go`), and no route. Sweeps of 1,200 seeds gave the same totals before and after. The boundary costs about 170 lines.
 The choice of a state track's group was already in `core/state`. What is left in `state.go` drives the sink.
 
 ## What stands in the way
