@@ -116,7 +116,17 @@ func (l *timeline) continues(past client.Timeline) bool {
 	if ahead < -estimateError || ahead < -leastLoss && past.Last != 0 { // an ingress that says where it stopped knows its clock well
 		return skipped.Abs() <= pauseStep && ahead > -sameFeed && !l.beginsAnew(past, same)
 	}
-	return ahead <= estimateError && (ahead >= -pauseStep || skipped >= -pauseStep)
+	if ahead > estimateError {
+		return ahead < sameFeed && l.belies(past, same)
+	}
+	return ahead >= -pauseStep || skipped >= -pauseStep
+}
+
+// belies reports whether the input, which seems to have leapt ahead of a source's clock, shows that word of that has come late.
+// It then keeps to that source's keyframes, and to its dates. Wall clocks may be wrong, and either alone may be chance.
+func (l *timeline) belies(past client.Timeline, same offset) bool {
+	dated := past.Origin.Add(l.steps.reached() + same.total())
+	return time.Since(dated).Abs() <= estimateError && past.At != 0 && l.key != nil && !l.offBeat(past, same)
 }
 
 // beginsAnew reports whether the input's first keyframe shows an encoder that has restarted, though its times are near

@@ -24,6 +24,17 @@ func TestAGroupAfterAShortStepBackIsNoRepeat(t *testing.T) {
 	}
 }
 
+func TestBytesTellARepeatFromAStepOfAWholeGroup(t *testing.T) {
+	const s = time.Second
+	group := func(run, sum uint32, shift time.Duration) Stretch {
+		frame := WithSeam(WithRun(nil, Run{ID: run, Period: 2 * s, Shift: shift}), Seam{Sum: sum})
+		return StretchOf(frame, 100*s+shift, 1960*time.Millisecond, time.Unix(0, int64(shift)))
+	}
+	if last := group(1, 7, -2*s); !group(2, 7, 0).Repeats(last) || group(2, 8, 0).Repeats(last) {
+		t.Error("only the group with the same first sample repeats the last")
+	}
+}
+
 func TestTimesAreNotComparedAcrossALossOfTime(t *testing.T) {
 	const s = time.Second
 	before, after := FeedTime{100 * s, 0, time.UnixMilli(0)}, FeedTime{104 * s, 3 * s / 2, time.UnixMilli(5400)}
