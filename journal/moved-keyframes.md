@@ -37,7 +37,7 @@ The last had been [tried and undone](bugs/keyframe-forced-late-costs-a-group-of-
 | A receiver that joined a loop of 3 s was dark for 15 s | Its short groups contradicted the declared period, and it had numbered the groups that it held by a grid from after a move. |
 | A loop of 2.4 s ended the publisher after 2 minutes | The check for input that comes too fast counted groups. |
 | Cutting at once lost sound in feeds with a keyframe a second | It took their regular keyframes for restarts. |
-| Believing any long group's timestamps served a backlog 2.6 s late | Its count of frames must bear them out. |
+| Believing any long group's timestamps served a backlog 2.6 s late | A publisher now believes them only if it has finished that group. |
 
 ## MP4 with a fragment for each GOP
 

@@ -42,6 +42,8 @@ type encoder struct {
 	off            bool
 	skips          func(time.Duration) bool // optional: the pictures that it has no time to encode
 	skipped        [2]uint32                // before the next picture, and before the last
+	lookahead      int                      // pictures that it holds
+	ahead          []fmp4.Sample
 	frameNum       int
 	keyBy          keyRule
 }
@@ -88,6 +90,12 @@ func (e *encoder) send(next *fmp4.Sample) {
 		sample.Data = append(sample.Data, e.slice(sample.Key)...)
 	}
 	next.DTS, next.Lost = next.DTS+int64(next.Duration), false
+	if e.lookahead > 0 && sample.Track.Codec.IsVideo() {
+		if e.ahead = append(e.ahead, sample); len(e.ahead) <= e.lookahead {
+			return
+		}
+		sample, e.ahead = e.ahead[0], e.ahead[1:]
+	}
 	for _, r := range []*receiver{e.st.main, e.st.backup} {
 		if sample := sample; r.encoder == e && !e.off && !r.deaf && (r.loses == nil || !r.loses(&sample)) {
 			r.coming = append(r.coming, arrival{sample, e.st.now() + r.skew})

@@ -100,7 +100,9 @@ func TestPicturesThatAnEncoderSkipsCostNoOthers(t *testing.T) {
 				t.Parallel()
 				fromTheStart(t, pal, usualStart, func(st *station) {
 					st.backup.kill()
-					st.encoder.reorders = reorders
+					if st.encoder.reorders = reorders; reorders {
+						st.encoder.lookahead = 8
+					}
 					st.play(8 * s)
 					st.skipFor(18*s, c.rule, func(n int) bool { return (n-c.from)%c.every < c.length })
 				})

@@ -98,7 +98,7 @@ func (c *Cutter) within(t *track, key fmp4.Sample) (held bool) {
 // draws out its interval before a splice, or counts only the pictures that it has not dropped.
 func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
 	mayHideKey := s.Length() > t.rate.usual*7/4 && !t.references.Counts()
-	if t.inner.seen || t.spoilt || !t.predicts || mayHideKey || !s.More && (!t.rate.pause || t.rate.varies) {
+	if t.inner.seen || t.spoilt || !t.predicts || mayHideKey || !s.More && (!t.rate.pause || t.rate.varies || c.gops >= gopProof) {
 		return false
 	}
 	t.inner = c.putOff(t)
