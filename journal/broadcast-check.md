@@ -14,7 +14,7 @@ The machine's 32 cores were shared, at load averages of 60 to 300, so **no run w
 | A forced keyframe makes a healthy source `silent`, since the cutter holds the pictures after it. A taken source was left for up to 28 s of 62. | 9c397f44 | Mostly mended in cd06f682 where the interval restarts. Where the old keyframes stay it was [mended later](bugs/held-pictures-pass-for-a-silent-source.md). |
 | Breaks put a programme's numbers ahead of colour bars on another clock, which then pass for late. Viewers were dark for 6 to 21 s when the programme died. c47ae07b went to the bars at the first breaks, and stayed. | 687e3a2f | Mended in 58505e70. The bars come in 1.8 s at two phases, and in 3.5 s at a third, which breaks P2. |
 | After an outage of both sources, viewers got two groups of the source that was not taken, often with the other's sound. | c0e515e8 | Mended in 42443346, but not for a viewer who had moved in the outage to an edge that had not played the channel: 3 runs of 7. That is [mended since](bugs/taken-source-waits-minutes-to-return.md). |
-| Viewers had not left the bars 25 s after a programme with breaks was back, against 17 s with no breaks. The first find may be the cause. | 687e3a2f | Open on fadb147e |
+| Viewers had not left the bars 25 s after a programme with breaks was back, against 17 s with no breaks. The first find may be the cause. | 687e3a2f | Open on fadb147e. Later, three runs with breaks every 5 s were back in 8 s. |
 | Where keyframes move, groups are handed over up to 0.5 s before the fixed age, though they say that they have it. | 5e78d54b | Open on 42443346 |
 | An old and a new publisher number moved keyframes differently. A library viewer lost 12 s of sound after the second was upgraded. | 9c397f44 | The changelog has the step. |
 | A publisher that restarts just before a step sent a cue again, 20 s off. It needed a wrap and a main source 250 ms late. | c0e515e8 | Not in 6 runs on abc38196, or 3 on c47ae07b |

@@ -34,4 +34,4 @@ Groups that stay long belie their period. If a source died meanwhile, edges went
 **Tests.** `TestPicturesThatAnEncoderSkipsCostNoOthers`, `TestAFailoverWhileAnEncoderSkipsPicturesCostsNoOthers` and `TestRandomSkippedPictures` in `test/feeds`. Their encoders put keyframes on the clock, count time from the last, or count pictures.
 
 **What is left.** A publisher that starts during such a spell still exits, and blames the keyframe interval. A group that lasts over 3.5 s is lost, since no default budget has room for it. H.265 has no such count, so if its encoder counts pictures, a gap on a boundary still costs those up to the next keyframe.
-So can one in MP4, which does not show whether the next picture is a keyframe. With a fragment for each GOP and B-frames, a group that lacks its end is lost, since only the next fragment shows that it has ended. Its sound was tried as a witness, but ffmpeg cuts that short too.
+So can one in MP4, which does not show whether the next picture is a keyframe. With a fragment for each GOP and B-frames, a group that lacks its end is lost, since only the next fragment shows that it has ended. Its sound was tried as a witness, but ffmpeg cuts that short too. In such fragments a keyframe that is put off by just one picture also cost two groups.
