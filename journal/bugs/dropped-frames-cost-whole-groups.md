@@ -25,13 +25,14 @@ A hole at a group's very end may leave no frame to mark, so the ingress also fla
 - With B-frames and uneven pictures, no group could run on at all.
 - An encoder holds some pictures, so a gap shows in the decode times well after the wait for it, and the publisher's timetable took it for a leap. Each long group then made the source later for good, until it was `unavailable`.
 
-**Fix.** A late keyframe that is the first picture after its boundary opens the group. A group runs on over a gap if H.264's `frame_num` shows that nothing was lost there, and over any boundary that has no gap. A publisher believes the timestamps of any long group that it has finished. A track that has once had the right interval finds its grid again from any two keyframes under 1.75 groups apart.
+**Fix.** A late keyframe that is the first picture after its boundary opens the group. A group runs on over a gap if H.264's `frame_num` shows that nothing was lost there, and over any boundary that has no gap. A publisher believes the timestamps of any long group that it has finished.
 
 Weighing a step against the last four waits was tried first. It passed 97 of 100 random feeds, but real x264 looks further ahead, and two inputs of MP4 were dark for 20 s.
+Finding the grid again from any two keyframes under 1.75 groups apart cut one loss on MP4 from 7.7 s to 3.5 s. But it took a quick restart for such a pair, and lost 1.6 s of sound there, so it was undone.
 
 Groups that stay long belie their period. If a source died meanwhile, edges went on counting by its last length, and its partner lost 6 s once the groups were short again. They now go by the feed's times.
 
 **Tests.** `TestPicturesThatAnEncoderSkipsCostNoOthers`, `TestAFailoverWhileAnEncoderSkipsPicturesCostsNoOthers` and `TestRandomSkippedPictures` in `test/feeds`. Their encoders put keyframes on the clock, count time from the last, or count pictures.
 
-**What is left.** A publisher that starts during such a spell still exits, and blames the keyframe interval. A group that lasts over 3.5 s is lost, since no default budget has room for it. H.265 has no such count, so if its encoder counts pictures, a gap on a boundary still costs those up to the next keyframe.
+**What is left.** A publisher that starts during such a spell still exits, and blames the keyframe interval. A group that lasts over 3.5 s is lost, since no default budget has room for it. H.265 has no such count, so if its encoder counts pictures, a gap on a boundary still costs all until two keyframes are a group apart again, which was up to 7.7 s.
 So can one in MP4, which does not show whether the next picture is a keyframe. With a fragment for each GOP and B-frames, a group that lacks its end is lost, since only the next fragment shows that it has ended. Its sound was tried as a witness, but ffmpeg cuts that short too. In such fragments a keyframe that is put off by just one picture also cost two groups.
