@@ -20,3 +20,4 @@ The first sign alone left steps of under 12 s wrong.
 The recorded check found this under random faults. A standby restarted 1.2 s before a step of 5 s, and heard a cue before its first keyframe. Viewers got that cue from the main source, and again 5 s later.
 Pictures before the first keyframe are left out, so the step among them was never seen, and the cue kept its old times. Such cues now wait in `transmux`, and follow the steps of those pictures.
 The test is `TestACueFromBeforeTheFirstKeyframeFollowsAStepThere`. A loss among pictures that come in a burst would pass for a step.
+A cue just ahead of the step's first picture keeps the new times if those can be its own. At first it kept the old, and the recorded check then had such a cue twice, 5 s apart.

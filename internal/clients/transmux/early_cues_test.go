@@ -19,10 +19,13 @@ func TestACueFromBeforeTheFirstKeyframeFollowsAStepThere(t *testing.T) {
 			})
 		}
 	}
-	t.Run("with the new times", func(t *testing.T) {
-		r := receive(t, pack(list, pictures[5:15], cueAt(165*second), shifted(pictures[15:], 60*second)))
-		if !slices.Equal(r.cues, []int64{165 * second}) {
-			t.Errorf("the cues are for %v", r.cues)
-		}
-	})
+	for _, step := range []int64{5 * second, -5 * second, 60 * second} {
+		t.Run(fmt.Sprint(step, " with the new times"), func(t *testing.T) {
+			at := 105*second + step
+			r := receive(t, pack(list, pictures[5:25], cueAt(uint32(at)), shifted(pictures[25:], step)))
+			if !slices.Equal(r.cues, []int64{at}) {
+				t.Errorf("the cues are for %v, not %d", r.cues, at)
+			}
+		})
+	}
 }

@@ -62,7 +62,8 @@ func (e *earlyCues) follow(next elementary.Stamp, shown int64, now time.Time) {
 	default:
 		step := next.DTS - e.dts - e.length
 		for i, c := range e.cues {
-			if atStep := c.picture == shown && c.Timed; !atStep || grouping.UsualNotice(c.at-shown) || !grouping.UsualNotice(c.at-next.PTS) {
+			// One that comes between the two sides opens the step, unless the new times can't be its own.
+			if opens := c.picture == shown && c.Timed && grouping.UsualNotice(c.at-next.PTS); !opens {
 				e.cues[i].at += step
 			}
 			e.cues[i].picture += step
