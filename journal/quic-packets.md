@@ -30,6 +30,6 @@ Counts are from `packets_linux_test.go`, at a round trip of 2 ms, unless they sa
 
 | Idea | Why not |
 |---|---|
-| Datagrams over 1,452 bytes | The test machines' MTU is 60,000, so a thin group is one packet on TCP and four on QUIC. This would halve the region's packets. But quic-go takes none larger, and no viewer on the internet would gain. |
+| Datagrams over 1,452 bytes | The test machines' MTU is 60,000, so a thin group is one packet on TCP and four on QUIC. This would halve the region's packets. But quic-go takes none larger, and no viewer on the internet would gain. [Built later](quic-order.md#changes). |
 | Fewer acknowledgements of thin groups | The region's counts show about one a group already. |
 | A bare ping for a spare | It saves one packet of three in 25 s, and the spare needs the relay's clock. |
