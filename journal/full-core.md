@@ -46,6 +46,8 @@ A burst is no cheaper than the usual sending, since that is batched already. So 
 **Twice c47ae07b's 835-1,051 viewers is missed.** The channels and the refusals take 29% of the core whatever the audience, which leaves 31% for viewers at 0.04% each.
 For 1,900 viewers, the cipher and the kernel alone would take 59% of the core, at 0.62 ms a group. Even with nothing else to do, that is all that P2 allows.
 
+A newcomer at a crowded, full relay is now refused without a trial of its seat. That halves the cost in `BenchmarkRefuseAmongManyChannels`, from 12 µs to 6, in one run each.
+
 A relay that takes its links' copies can still [think itself slow](half-alive.md), since its turns wait meanwhile. No harm from that was seen.
 
 ## Packets and handshakes

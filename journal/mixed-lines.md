@@ -15,7 +15,7 @@ These are groups skipped, with the frozen viewers in brackets, in three seeds wi
 | Batches | 13 (1) | 9 | 2 |
 | And repairs count once, or four times | 1 or 2 (0 or 1) | 2 (1) | 1 or 2 (0 or 1) |
 
-With three times, five of eight fresh seeds harmed nobody. Each of the others cost one viewer on QUIC a group, one of them a freeze and two P2.
+With three times, ten of fourteen fresh seeds harmed nobody. Each of the others cost one viewer a group, one of them a freeze, and three P2. The three that were read were on QUIC.
 
 **What is left.** A connection holds up to 250 KB that has had its time and not yet gone, and the port's queue is 500 KB. A rate that was found is also up to twice too high, since a light load never tests it.
 Stock viewers' whole groups are still one write.
@@ -26,6 +26,8 @@ With a lead of 200 to 340 ms, 6 of 60 such runs at a full edge skipped 2 or 3 se
 But the promise rests on the next group only if the fault came after the standby's end, so it runs from that. None of 66 stalls then harmed anybody.
 The skip also began at 2.9 s, where admission allows 3 s, and now begins at 2.95 s. Of 50 runs that were aimed at the worst moment, two still cost one viewer a group.
 Both were a pause of the ingress, beside a lead of 290 ms. The splicer waits for the active source's usual end and 0.2 s more, however early the standby's copy is whole.
+
+Without `egress`, 43 of 44 full edges whose viewers came over 13 s were unharmed, and the last is mended by that. Of four whose viewers came in 2 s, two skipped 1 and 36 groups.
 
 ## Few viewers' probes
 

@@ -96,4 +96,7 @@ These were switched off in one build, to see whether they could be deleted. None
 | Seven brakes on a storm: lag, struggling, stalls, overflow, deafness, padding and lone packets | When half a site paused, 292 and 287 breaches of P2, in place of 209 twice. |
 | Inviting only the kept seats when a site is full | Far fewer movers skipped: 730-930 of 3,750, in place of 1,150-1,270. But the survivors' own skipped up to 123 groups, where it was up to 23. They come first. |
 
+When half a site pauses, the survivors are short of packets. In five fresh seeds their own viewers skipped 12 to 23 groups, and 157 to 283 movers resumed late.
+Inviting two or three times the kept seats made that up to 50 and 104 groups. Seating 4% fewer movers, or giving their first groups less of a lead, cured neither.
+
 The rest of `room` and `admit` serves seats, storms and ports that must be found, which the demand test does not touch.
