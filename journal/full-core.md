@@ -37,6 +37,7 @@ The scenario was cut to its last two faults, with 2,000 offered. The builds alte
 
 In those four bad runs the core was 83% full before the fault, and there was no neighbour to take viewers. They breached P2. That is the [slowed relay](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md), and it is open.
 The world's `testdata/full-core.yaml` skipped 38 groups before the last two changes, and none after. It has no page faults.
+One of four fresh seeds still skipped 3 second copies for the next group's sake, by 10 ms. The final build has not been run beside c47ae07b, whose figure below is from [another machine](link-reads.md#a-full-core).
 
 ## Why a core is filled to 60%
 

@@ -116,6 +116,7 @@
 | A relay that is dropping packets can put a group [up to 1.3 s over its budget](bugs/slow-host-gives-stock-viewers-stale-groups.md) on a library's TCP connection. The library drops it, but a drill's judge counts a breach of P3. | | `TestARelayThatDropsPacketsPutsNoStaleGroupOnALibrarysWire` |
 | Without `egress`, a crowd that comes within 2 s can [overfill a network of 100 Mbit/s or less](bugs/small-port-is-overfilled.md). So can a slower crowd, on 20 to 30 Mbit/s behind a token bucket. Most viewers then lose groups for 10 to 30 s, until the relay [has dismissed the excess](bugs/overfilled-port-never-recovers.md), and a few for longer. | Set `egress`. | `TestASuddenCrowdDoesNotOverfillASmallPort`, `TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` |
 | A bitrate that rises above any of the last 15 minutes can [use up the room that a site keeps for a dead relay's viewers](bugs/a-waiting-crowd-takes-the-whole-reserve.md). After such a rise of 70% in a full pair, a third of the viewers stay dark when one edge dies (P2). | Size for the peak bitrate. | `TestARisenBitrateLeavesRoomForANeighboursViewers` |
+| A full edge can [skip one to three second copies](mixed-lines.md#a-stall-at-a-leading-standbys-end) if its sources stall just as their standbys end a group. | | `TestAFullCoreOutlastsTheStallOfEverySource`, with `-seed 901` |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
 | [Full size](measurements.md#full-size) is not met. At 25,000 viewers per relay, faults [freeze tens to hundreds](bugs/dense-site-freezes-when-a-relay-fails.md), and one relay can freeze over 1,000. Some skip, or resume late (P2), as 123 did when a transit relay crashed. 876 froze when 400 sources died. This was last measured before the present limits on admission. | Size below the [table](../docs/performance.md#sizing). | Not reproduced: it needs many machines |
