@@ -40,11 +40,14 @@ On an idle AMD EPYC, in three runs each, in turn, with every segment checked and
 
 | Players a core | bf16f736 | Now | The packaged nginx |
 |---|---|---|---|
-| 1,200 with whole segments; 700 at nginx | 1,835-1,898 | 2,236-2,367 | 891-1,279 |
+| 1,200 with whole segments, in two such sets; 700 at nginx | 1,712-1,942 | 2,236-2,429, with a median of 2,283 | 891-1,279 |
+| 600 with parts; 350 at nginx | 832-959 | 967-989 | 624-678 |
 | 800 with parts; 500 at nginx | It refused connections | 1,121 and 1,124. In the third run the host stalled, and a request timed out. | 616. In five runs of six it reset a connection. |
 | 700 with whole segments, on HTTP/2 | 1,049-1,145 | 1,186-1,384 | |
 
-These extend the cost at 51 to 71% of a core to all of it, with admission bypassed.
+These extend the cost at half to three quarters of a core to all of it, with admission bypassed. There a segment of 705 KB took 607 µs on HTTP/1.1 and 945 on HTTP/2 before, and takes 541 and 821 now, as medians of nine. So the ratio went from 1.56 to 1.52. nginx, with static files, took about 1,130 and 1,530.
+
+Left to itself, one core of the Xeon let in 940 of 1,300 players of whole segments, in one run. They took 48% of it, and none froze.
 
 **The price.** A segment no longer shares its bytes with the feed's cache, so a channel with HLS players holds up to 4 MB more at 3 Mbit/s.
 
@@ -64,7 +67,7 @@ Large frames [were built](hls-large-frames.patch), on c80d72f0, and lost. Beside
 
 ## What stands in the way
 
-- **Parts** need a sixth less. `net/http` takes 19% of their profile, and our handler 22%, in pieces of which the largest is 1.3%.
+- **Parts** need a sixth to a quarter less. `net/http` takes 19% of their profile, and our handler 22%, in pieces of which the largest is 1.3%.
 - **HTTP/2** needs its frames written by the request's own goroutine, and so flow control of our own.
 
 Both mean a server of our own, and only QUIC has one. Records of our own would save the copies, which are 3 to 10%.
