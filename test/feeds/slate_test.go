@@ -21,12 +21,15 @@ import (
 const jingle = "jingle"
 
 // startSlate runs one at a relay until the function that it returns is called. Its file has 3 s of picture at 30 frames a second, and a jingle.
-func (st *station) startSlate(at *site) (stop func()) {
+func (st *station) startSlate(at *site) (stop func()) { return st.startSlateWith(at, 0) }
+
+// startSlateWith is for a file whose pictures are shown so many turns after they are decoded.
+func (st *station) startSlateWith(at *site, offsets ...int32) (stop func()) {
 	var samples []fmp4.Sample
 	for i := range 90 {
 		const idr, other = 0x65, 0x41
 		s := fmp4.Sample{Track: st.encoder.picture.Track, DTS: int64(i) * 3000, Duration: 3000, Key: i == 0, Data: []byte{0, 0, 0, 2, other, 1}}
-		if s.Key {
+		if s.Offset = offsets[i%len(offsets)] * 3000; s.Key {
 			s.Data[4] = idr
 		}
 		samples = append(samples, s)

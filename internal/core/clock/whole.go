@@ -72,7 +72,7 @@ func (t *Track) End(now time.Time, g, next *Group, gap time.Duration, alone bool
 // endsEarly reports whether a group of even pictures, which its publisher calls whole, ends before its period does.
 // Its encoder has dropped the last of them, unless the next group follows straight on, at a keyframe that has moved.
 func (t *Track) endsEarly(g *Group) bool {
-	return t.word.Video && g.Step < g.frame()*3/2 && t.period()-g.length() > g.frame()*3/2
+	return t.word.Video && !t.word.Slate && g.Step < g.frame()*3/2 && t.period()-g.length() > g.frame()*3/2
 }
 
 // mayBeCut reports whether g has fewer frames than its track's groups are known to have, and nothing stated explains that.

@@ -264,7 +264,8 @@ func (f *Filler) hasTurn(in *input, g arrival) bool {
 	}
 	// It has the air. Its groups still wait, so that the first whole one of a source that returns is not
 	// passed over. A source whose last came too late is given a period for the next, if it is sending that.
-	return f.now.Sub(g.at) >= wait && (overdue || in == &f.slate && !f.facts.Frames)
+	// The wait counts from the group's end, since one that came late, as in a failover between slates, has had it.
+	return max(f.now.Sub(g.at), f.now.Sub(g.Born)-f.period()) >= wait && (overdue || in == &f.slate && !f.facts.Frames)
 }
 
 // show makes a group the sink's open one.
