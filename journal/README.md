@@ -467,6 +467,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A second group of two batched frames is dated too young](bugs/second-group-of-two-batched-frames-is-dated-late.md)
 - [A second path through an older relay hides a source's cover](bugs/second-path-through-an-older-relay-hides-the-cover.md)
 - [A second relay with a name in use raises no alert](bugs/name-conflict-raises-no-alert.md)
+- [A second slate's pictures were late, or lost](bugs/second-slate-is-late-or-lost.md)
 - [A second track got no room at a failover on a narrow link](bugs/second-track-gets-no-room-at-a-failover.md)
 - [A second upgrade undoes a later take](bugs/second-upgrade-undoes-a-later-take.md)
 - [A second upgrade undoes a manual failover](bugs/saved-take-undoes-a-manual-failover.md)
