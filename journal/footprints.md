@@ -53,7 +53,7 @@ Each pair ran side by side. Gains are the profile's, since whole runs differ by 
 | A subscription lists the objects that its turn touches, and loads them all first (`core/footprint`) | 3-4 µs, after its own 2 | Yes |
 | So does a feed, for a batch of frames | 2.7 µs; 3 points with 200 channels | Yes |
 | So does a splicer, for a step | None for a thin track; about 1 point with 600 tracks | Yes. A step waits mostly for its code. |
-| Memory in use is moved to huge pages | 7-9 µs, in three pairs | Yes |
+| Memory in use is moved to huge pages | 7-9 µs, in three pairs. None on an EPYC, in two pairs on a busy host. | Yes. Making them took 6% of an edge with 200 channels just after its viewers had joined, 2% soon after, and 0.3% in a longer run. |
 | Thin frames are joined once for a track's viewers | 2 µs, for 170 bytes more garbage a group | Yes |
 | Alarms are in slots of 1 ms, and writes reach the Room through a journal, so a turn takes each shared lock once | 1 µs on two cores | Yes |
 | The viewers that a track wakes are sorted outside the lock, and are one entry of the queue | 1.3 µs, with the end of QUIC's own queue | Yes |
@@ -64,6 +64,27 @@ Each pair ran side by side. Gains are the profile's, since whole runs differ by 
 | Splicers take their routine looks together, every 125 ms | 1 µs | No: it would move every seeded test's timing |
 | Links are read every 20 ms, and not 5 | 9%, in one pair | No: failovers and early frames would wait |
 | One thread | 22% and 12%, in two pairs | No. Only a relay that is nearly idle could. |
+
+## Whole runs
+
+The targets of twice the viewers, half a thin group and a join of 0.5 ms are missed. These took turns on an idle AMD EPYC machine, with the four rows side by side. 68832e9a still sealed its own records, which matters to the first two rows.
+
+| | c47ae07b | 68832e9a |
+|---|---|---|
+| Viewers a busy core, 200 channels | 983 and 1,036; four runs lacked groups | 1,071-1,195, in six |
+| One channel, over the bare loop | 0.78, 0.82, 0.78 | 0.75, 0.86, 0.87 |
+| A thin group, µs | 128, 122, 129 | 107, 103, 110 |
+| A join on TLS, µs | 1,405, 972, 920 | 845, 767, 837 |
+| On WebSocket | 1,021, 999, 1,031 | 810, 810, 967 |
+
+Against af014e68 such a machine's host withheld its cores in five runs of six, and no gain showed: 107-126 µs against 108-128. One of the new build's runs there breached promises, with 812 s of its cores withheld.
+
+**Without its own records, the build gains nothing on af014e68 in `bench/fanout`,** whose 12 s of warm-up end while huge pages are being made. These ran side by side on the Xeon.
+
+| Viewers a busy core | c47ae07b | af014e68 | Now | With its own records |
+|---|---|---|---|---|
+| After 12 s | 1,079, 1,056, 1,032 | 1,242, 1,226, 1,224 | 1,239, 1,224, 1,204 | |
+| After 28 s, once | | 1,201 | 1,275 | 1,420 |
 
 ## What stands in the way
 
