@@ -53,7 +53,7 @@ Each pair ran side by side. Gains are the profile's, since whole runs differ by 
 | A subscription lists the objects that its turn touches, and loads them all first (`core/footprint`) | 3-4 µs, after its own 2 | Yes |
 | So does a feed, for a batch of frames | 2.7 µs; 3 points with 200 channels | Yes |
 | So does a splicer, for a step | None for a thin track; about 1 point with 600 tracks | Yes. A step waits mostly for its code. |
-| Memory in use is moved to huge pages | 7-9 µs, in three pairs. None on an EPYC, in two pairs on a busy host. | Yes. Making them took 6% of an edge with 200 channels just after its viewers had joined, 2% soon after, and 0.3% in a longer run. |
+| Memory in use is moved to huge pages | 7-9 µs, in three pairs. None on an EPYC, in two pairs on a busy host. | No, since the manual's setting gives huge pages anyway. [The patch](huge-pages.patch) has it, and the figures here include it. Making them took 6% of an edge with 200 channels just after its viewers had joined, 2% soon after, and 0.3% in a longer run. |
 | Thin frames are joined once for a track's viewers | 2 µs, for 170 bytes more garbage a group | Yes |
 | Alarms are in slots of 1 ms, and writes reach the Room through a journal, so a turn takes each shared lock once | 1 µs on two cores | Yes |
 | The viewers that a track wakes are sorted outside the lock, and are one entry of the queue | 1.3 µs, with the end of QUIC's own queue | Yes |

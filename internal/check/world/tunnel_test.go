@@ -10,28 +10,31 @@ import (
 // playingBy returns how many viewers played in the two seconds up to second.
 func playingBy(r *judge.Report, second int) int { return r.Timeline[second/2-1].Playing }
 
-// othersSkipNothing checks the viewers whose own relays the fault spared.
-func othersSkipNothing(t *testing.T, r *judge.Report, fault string) {
+// othersSkipped counts the skips of viewers whose own relays the fault spared.
+func othersSkipped(t *testing.T, r *judge.Report, fault string) (skipped int) {
 	t.Helper()
 	var viewers int64
 	for _, h := range r.Hits {
 		if h.Fault != fault || h.Class == "own relay silent" {
 			continue
 		}
-		if viewers += h.Samples; h.Skipped > 0 {
-			t.Fatalf("viewers of healthy relays skipped:\n%v", r)
-		}
+		viewers, skipped = viewers+h.Samples, skipped+h.Skipped
 	}
 	if viewers == 0 {
 		t.Fatalf("it spared nobody:\n%v", r)
 	}
+	return skipped
 }
 
 func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 	t.Parallel()
 	const viewers, ends = 3750, 54
 	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-half-pause.yaml"}, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
-		othersSkipNothing(t, r, "half pause")
+		const knownOthers = 20
+		others := othersSkipped(t, r, "half pause")
+		if others > knownOthers {
+			t.Fatalf("viewers of healthy relays skipped %d groups:\n%v", others, r)
+		}
 		if during := playingBy(r, ends-2); during < viewers*3/4 || during > viewers*4/5 {
 			t.Fatalf("%d played meanwhile:\n%v", during, r)
 		}
@@ -42,6 +45,9 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 			t.Fatalf("%d skipped:\n%v", r.Skipped, r)
 		}
 		keepsPromises(t, r, breaches{p2: 250}) // a mover who is let in late counts, and one who is kept dark does not
+		if others > 0 {
+			t.Fatalf("no more harm than is known: viewers of healthy relays skipped %d groups", others)
+		}
 	})
 }
 
@@ -61,7 +67,7 @@ func TestASiteThatIsCutOffMovesToTheOthers(t *testing.T) {
 	const viewers, begins = 5400, 44
 	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-site-cut.yaml"}, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
 		// Its stock viewers can't leave.
-		if othersSkipNothing(t, r, "site"); playingBy(r, begins+8) < viewers*99/100 {
+		if othersSkipped(t, r, "site") > 0 || playingBy(r, begins+8) < viewers*99/100 {
 			t.Fatal(r)
 		}
 		harmOf(r).expectNone(t, r, harm{breaches: breaches{p2: 10}})

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package machine
-
-// HugePages does nothing here.
-func HugePages() {}
