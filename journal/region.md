@@ -62,6 +62,12 @@
 | AJ | With a trial of one release time; the same machines | 475 froze, and 371 groups were skipped. P2 to P4 were breached. |
 | AK | c964820f, with [one fixed age](fixed-age.md); 47 load machines of 6 or 8 cores, after 8 of 71 had failed `drill machine` | Valid, with 1.7% set aside, which hid 1 freeze. **358 froze, and 56 groups were skipped. P2 was breached 231 times, and P4 twice.** No load process had over 11 of those harms; [the causes](settling.md#run-ak). |
 | AL | With one queue, one test of admission and a site that settles; 33 load machines of 6 cores, which is 1,500 viewers a core | Valid, with 1.0% set aside. **88 froze, 176 groups were skipped, and P2 was breached 172 times.** With nothing set aside there were 769 freezes and 1,863 skips, of which one load machine had 700 and 1,835. [The rest](settling.md#run-al). |
+| AM | c80d72f0, with [latches](latch.md) and [a new order](burst-order.md). 37 load machines of 8 cores, which is 1,000 viewers a core. | Valid. **1,011 groups were skipped, with 351 freezes, and P2 to P4 were breached.** With nothing set aside, 2,188 and 477. Most were at one edge, whose host took half its cores and whose transmit queue overflowed. From 138 s on, one viewer froze. |
+| AN | The same. From here on the relays had the machines that had lost least in the run before. | Valid. **39 groups were skipped, with 68 freezes, and P2 was breached 46 times.** With nothing set aside, 527 and 274. The skips were 13 stock viewers who [missed a crash](bugs/stock-viewer-learns-of-a-crash-late.md), and 61 freezes were at an edge whose host took 52%. |
+| AO | The same | Void by a mistake: the device refused a transmit queue of 32,768, so no relay started. The script now ends such a run at once. |
+| AP | 68832e9a, on the machines chosen for AO | **Every promise held, every target was met, and nobody froze or skipped.** Nothing was set aside. The worst host withheld 36% for a second. |
+| AQ | The same build and machines, next | **Every promise held, and nobody froze or skipped.** Two targets were missed: a hit of 425 ms beside the edge's pause, and 769 needless switches. |
+| AR | The same, next | Valid. **10 stock viewers froze, and 2 skipped three groups each, which breaches P2.** Those two missed a crash, behind a queue of 5,000. Nine froze at an edge during the joins; three hosts withheld 47 to 61% in that minute. |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores. From AC on, transmit queues held 5,000 packets in place of 2,000.
 
@@ -75,12 +81,11 @@ Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0
 
 ## What is left
 
-- **A few viewers still freeze.** In most stories read, a standby that led by 200 ms had set their players' pace. In AC some movers also waited 0.55 s at their successor, which was not traced.
-- **A site whose hosts are slow has no room for a failed relay's viewers.** In AF one relay was being emptied just as another paused. Some movers were refused, and asked again only 5 to 7 s later.
-- **AD's one skip** was a stock viewer on TLS that learnt of its relay's crash after 17 s. The second run [at full size](full-size.md) had one with a like gap.
-- **AE's skips at the sources' death** were not traced.
-- **The last build did worse than AC**, on worse hosts. It adds the [call of a slowed relay's viewers](half-alive.md) among other changes, and the two builds never ran on the same machines.
+- **Three clean runs in a row.** AP to AR had two. The script now sets the transmit queue that the manual advises, which those runs lacked.
+- **A host that withholds half a relay's cores** freezes some of its stock viewers before the rest have been handed over.
 - **Recovery from a flood was last shown on six relays**, once.
 - **With `egress` at the scenario's 750 Mbit/s**, whole groups would not fit in a burst. That has not been run since C.
+
+In AP, away from faults, a relay's longest wait was 805 ms at the half and 835 ms at the last. It used 57% of its port and 22% of its cores, which is 135 µs a group.
 
 [region-breaches.md](region-breaches.md) traces the breaches of G, H and J.
