@@ -5,7 +5,7 @@
 ## Order
 
 A write sends one burst, and the pace releases the rest. Those bursts are now in a queue of their own, and a write first sends all that are due. So what began earlier, by the turns' deadlines, ends first.
-A write with one burst left no longer parks its goroutine. QUIC's own queue of turns, its brake (`Pack`) and its surcharge of 35% are gone.
+A write with one burst left no longer parks its goroutine. QUIC's own queue of turns and its brake (`Pack`) are gone. Its surcharge of 35% was removed for the figures below, and [then restored](#runs).
 
 **The guess was mostly wrong.** In the simulator, one full core had 30 channels, 30 viewers at 12 Mbit/s, 80 ms and 1% loss, and the rest at 100 Mbit/s. Every source was killed at a group's end. Nobody froze or skipped in any of these single runs.
 
@@ -67,13 +67,15 @@ Each is in turn on a 32-core virtual machine, by `bench/capacity 1 TRANSPORT 150
 | With these changes | 12, 2, 1 | 888, 1,078, 963 | | None; hit p99 1,075-1,325 ms |
 | c47ae07b | 87, 257, 587 | 415, 383, 268 | 411, 382, 269 | 2 froze in the last |
 | With these changes | 147, 192, 1,230 | 706, 730, void | 693, 659, void | **16 groups skipped in the first. In the second, P2 was breached 190 and 13 times, and 35 and 36 froze. The third collapsed.** |
+| c47ae07b | 314, 181, 1 | 385, 420, 553 | 387, 433, 574 | None |
+| With [the cure of that harm on TLS](full-core.md) too | 495, 77, 18 | 604, 767, 848 | 604, 781, 844 | **Three of six breached P2, 18 to 87 times, and 32 to 54 froze. Two of those were on the quietest host.** |
 
-Those were all before [the cure of that harm on TLS](full-core.md).
+**So 60% does not hold, and the surcharge is back.** The harm was at a source's crash, and was not traced. Capacity was not measured again with the surcharge.
 
 Beside the first two, a busy core served 1,111-1,245 viewers of 20 channels at 100 Mbit/s, against 1,045-1,230. On WebTransport at 25 Mbit/s it served 966-1,264, against 1,032 and two runs that lacked groups.
 
 ## Joins: missed
 
-Beside the last two rows, a join took 1,050 and 1,123 µs on QUIC, against c47ae07b's 1,275 and 1,324. On WebTransport it took 1,175 and 1,230, against 1,430 and 1,491. In the void run it took 1,423 and 2,042, against 1,417 and 1,795. The aim was 500.
+Beside the third and fourth rows, a join took 1,050 and 1,123 µs on QUIC, against c47ae07b's 1,275 and 1,324. On WebTransport it took 1,175 and 1,230, against 1,430 and 1,491. In the void run it took 1,423 and 2,042, against 1,417 and 1,795. The aim was 500.
 
 On WebTransport the curves take about a fifth: a key, an agreement, a signature and the token's check. The rest of `crypto/tls` has an eighth, the socket's loop 17%, and allocation 8%. Nothing else has over 7%, so no single change halves it.

@@ -74,6 +74,7 @@ const (
 
 // load is what a relay's viewers ask of it. The zero value is none.
 type load struct {
+	onQUIC  float64 // that part of the mean's work
 	mean    demand  // a second
 	packets float64 // the further bit/s that short packets count for
 	// These are what can't be sent before a group is whole; that again, after a fault at its start; and whole second copies.
@@ -88,6 +89,9 @@ type load struct {
 func (l *load) seat(p Price, n float64) {
 	group, end := p.of(p.Size).times(n), p.of(p.AtEnd).times(n)
 	l.mean.add(group.per(p.Period), 1)
+	if p.QUIC {
+		l.onQUIC += group.per(p.Period).work
+	}
 	l.packets += p.shortPackets() * n / p.Period.Seconds()
 	l.ends.add(p, 0, p.patience(), end)
 	if p.Left == 0 || p.Size == 0 || p.Period > cycle*21/20 { // nothing could keep the promises for such groups

@@ -308,13 +308,15 @@ func TestOneBurstShowsHowManyViewersOfWholeGroupsTheCoresTake(t *testing.T) {
 	}
 }
 
-func TestNewcomersFillThreeFifthsOfTheCores(t *testing.T) {
-	w := newWorld(machine{port: 1e12, queue: 20 * ms, cores: 5e9}, 1)
-	w.run(period)
-	w.offer(w.carries(), viewer{}, 10*time.Second)
-	w.run(14 * time.Second)
-	if share := float64(len(w.viewers)) / float64(w.carries()); share < 0.56 || share > 0.62 {
-		t.Errorf("%.2f of the cores are filled", share)
+func TestViewersOnQUICFillLessOfTheCores(t *testing.T) {
+	for quic, want := range map[bool]float64{false: 0.6, true: 0.45} {
+		w := newWorld(machine{port: 1e12, queue: 20 * ms, cores: 5e9}, 1)
+		w.run(period)
+		w.offer(w.carries(), viewer{quic: quic}, 10*time.Second)
+		w.run(14 * time.Second)
+		if share := float64(len(w.viewers)) / float64(w.carries()); share < want-0.04 || share > want+0.02 {
+			t.Errorf("QUIC %v: %.2f of the cores are filled, want %.2f", quic, share, want)
+		}
 	}
 }
 

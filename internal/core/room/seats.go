@@ -9,6 +9,8 @@ import (
 const (
 	// Cores that are shared can fall to slowedCores of their speed, and must then still carry a dead neighbour's viewers too.
 	slowedCores = 2.0 / 3
+	// Work on QUIC counts for quicExtra more. Without that, its second copies were too late in half of the runs. See journal/quic-order.md.
+	quicExtra = 0.35
 	// newcomersCapacity is their share of Config.Capacity.
 	newcomersCapacity = 0.8
 	// Movers may take untestedGain times a rate that was found under a light load.
@@ -57,6 +59,7 @@ func (r *Room) coresUsed(t trial) float64 {
 	if t == asIs {
 		return used
 	}
+	used = max(used, c.use(r.mean.work+quicExtra*r.onQUIC+forwardWork*c.forwarded))
 	bursts, links := r.needs(t).work, c.refetching(r.mean.work)
 	if t&sourcesFail != 0 {
 		bursts = max(bursts, (1+links)*r.copies.rate().work)

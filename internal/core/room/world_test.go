@@ -57,6 +57,7 @@ type world struct {
 }
 
 type viewer struct {
+	quic               bool
 	channel            int
 	whole, mover, poor bool
 	seat               room.Seat
@@ -98,7 +99,7 @@ func (w *world) ask(v *viewer) {
 		w.after(time.Duration(w.random.Int64N(int64(100*ms))), func() { w.ask(v) })
 		return
 	}
-	price, class := room.Price{Period: period, Size: group, AtEnd: group / batches, Left: left, Weight: 1}, &w.classes[v.channel][0]
+	price, class := room.Price{Period: period, Size: group, AtEnd: group / batches, Left: left, Weight: 1, QUIC: v.quic}, &w.classes[v.channel][0]
 	if v.whole {
 		price.AtEnd, class = group, &w.classes[v.channel][1]
 	}

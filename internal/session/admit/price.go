@@ -48,6 +48,7 @@ func (g *Gate) NewPrices(t *fanout.Track) *Prices {
 func (t *Prices) price(by tariff, v *fanout.View) room.Price {
 	size := v.Rate * v.Period.Seconds()
 	p := room.Price{Period: v.Period, Whole: v.UsuallyWhole.Sub(t.gate.started), Size: size, AtEnd: size, Weight: weight(by.kind), Holds: by.holds}
+	p.QUIC = by.kind.OverQUIC()
 	p.Passing = max(v.Rate-v.Sustained, 0) * v.Period.Seconds()
 	p.Lulled = max(t.peak-v.Rate, 0) * v.Period.Seconds()
 	if g := v.Latest(); g != nil {
