@@ -25,7 +25,8 @@ A hole at a group's very end may leave no frame to mark, so the ingress also fla
 - With B-frames and uneven pictures, no group could run on at all.
 - An encoder holds some pictures, so a gap shows in the decode times well after the wait for it, and the publisher's timetable took it for a leap. Each long group then made the source later for good, until it was `unavailable`.
 
-**Fix.** A late keyframe that is the first picture after its boundary opens the group. A group runs on over a gap if H.264's `frame_num` shows that nothing was lost there, and over any boundary that has no gap. A publisher believes the timestamps of any long group that it has finished.
+**Fix.** A late keyframe that is the first picture after its boundary opens the group. A group runs on over a gap if H.264's `frame_num` shows that nothing was lost there, and over any boundary that has no gap. A publisher believes the timestamps of a long group that it has finished, if that took as long to come, or leaves its source under 1 s late.
+At first it believed them all. A source that was 2.6 s late, and whose timestamps leapt by 0.8 to 1.5 s, then passed for live, as `TestABacklogIsOldThoughItsTimestampsLeap` showed. Eight inputs from x264 lost the same with the condition as without.
 
 Weighing a step against the last four waits was tried first. It passed 97 of 100 random feeds, but real x264 looks further ahead, and two inputs of MP4 were dark for 20 s.
 Finding the grid again from any two keyframes under 1.75 groups apart cut one loss on MP4 from 7.7 s to 3.5 s. But it took a quick restart for such a pair, and lost 1.6 s of sound there, so it was undone.
