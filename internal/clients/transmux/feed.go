@@ -50,10 +50,11 @@ type Feed struct {
 
 	tracks  []*track // by ID; one that has left the feed keeps its place, for its return
 	ready   []fmp4.Sample
-	size    int       // of ready, until it is open
-	open    bool      // the output has had samples
-	began   time.Time // when input first came
-	problem error     // the latest that a stream has had
+	size    int           // of ready, until it is open
+	open    bool          // the output has had samples
+	began   time.Time     // when input first came
+	sound   time.Duration // the time of its latest block
+	problem error         // the latest that a stream has had
 
 	changes, soundChanges *rate.Limiter
 
@@ -99,6 +100,7 @@ func (f *Feed) take(size int, parse func() error) error {
 		f.began = time.Now()
 	}
 	if f.err = parse(); f.err == nil {
+		f.flushOverdue()
 		f.err = f.publish()
 	}
 	return f.err
@@ -237,6 +239,9 @@ func (f *Feed) stream(t *track, codec elementary.Codec) elementary.Stream {
 	emit := func(s fmp4.Sample) {
 		if t.video {
 			f.cfg.Counts.Pictures.Add(1)
+			t.gop.take(s)
+		} else {
+			f.hear(s)
 		}
 		f.ready, f.size = append(f.ready, s), f.size+len(s.Data)
 	}

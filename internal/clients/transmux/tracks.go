@@ -34,6 +34,7 @@ type track struct {
 	listed    bool // a stream supplies it
 	flows     bool // and has brought something
 	pictures  *elementary.Video
+	gop       gop
 	described *fmp4.Track
 	warned    time.Time
 }

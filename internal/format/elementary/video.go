@@ -130,6 +130,10 @@ func (v *Video) Gap(whole bool) {
 		v.closePicture(len(v.data))
 	}
 	v.timer.gap(whole)
+	v.clear()
+}
+
+func (v *Video) clear() {
 	v.data, v.picture, v.opened, v.unit, v.kind, v.zeros, v.packet = v.data[:0], picture{}, false, -1, unread, 0, place{}
 }
 
@@ -137,6 +141,19 @@ func (v *Video) Gap(whole bool) {
 func (v *Video) Lose() {
 	v.Gap(true)
 	v.End()
+}
+
+// Flush emits the picture that is coming, as long as the one before, with no wait for the next. The caller knows that
+// the bytes so far end one of the transport's packets or access units. It does nothing if those have not been whole frames.
+func (v *Video) Flush() {
+	if v.split || v.packet.due || v.timer.held != nil || v.timer.duration == 0 {
+		return
+	}
+	v.endUnit()
+	v.closePicture(len(v.data))
+	if v.clear(); v.timer.held != nil && !v.timer.held.field {
+		v.timer.emit(v.timer.duration)
+	}
 }
 
 // End follows a Gap, and emits the last picture without waiting to see how long it lasts.
