@@ -15,7 +15,7 @@
 | A lone stock source's truncated group passes for whole if it declares no `period`, and then crashes or is held up. Without `frames`, so does a group that lacks one frame. | Declare `period` and `frames`. | `TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes`, `TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`, `TestALoneSourcesGroupThatLacksOneFrameIsSkipped` |
 | [AAC with a layout of its own](bugs/aac-with-a-layout-of-its-own-is-dropped.md), such as ffmpeg's `5.1(side)`, is left out with a warning if it has seven channels, or is in ADTS and the receiver missed the feed's start. Where it is carried, only Chromium's and ffmpeg's decoders are known to play it. | Give ffmpeg `-af aformat=channel_layouts=5.1`. | `TestAACWithSevenChannelsIsCarried`, `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` |
 | [Keyframes that move](moved-keyframes.md) can still cost a group: from MP4, at the first move or if one is put off; in a feed with scene cuts, at its first restart of the interval with no cue; or if a source dies within seconds of its partner's start. A failover to another feed just after a move can take 5 s. | Use MPEG-TS or RTMP, and keep the regular keyframes on the clock. | `TestTheFirstOddKeyframeInFragmentsOfAGOPCostsNothing` |
-| On H.265 or MP4, an encoder that counts pictures between keyframes, and [skips some at a boundary](bugs/dropped-frames-cost-whole-groups.md#skipped-pictures-that-move-a-keyframe), is dark until two of those are a group apart again. With a fragment a GOP and B-frames, a group that lacks its end is lost. Any encoder that leaves out a whole group loses the one before too, since its last picture waits for the next. | Use MPEG-TS or RTMP, and force keyframes on the clock. | None: they were seen with ffmpeg |
+| On H.265 or MP4, an encoder that counts pictures between keyframes, and [skips some at a boundary](bugs/dropped-frames-cost-whole-groups.md#skipped-pictures-that-move-a-keyframe), is dark until two of those are a group apart again. With a fragment a GOP and B-frames, a group that lacks its end is lost. An encoder that [leaves out a whole group](bugs/dropped-frames-cost-whole-groups.md#a-whole-gop-that-is-left-out) loses the one before too, unless its sound goes on meanwhile, which ffmpeg's did not. | Use MPEG-TS or RTMP, and force keyframes on the clock. | None: they were seen with ffmpeg |
 | If a lone source whose keyframes have moved restarts with all the relays, its numbers can go back. Library viewers then wait for up to 30 s. | | None |
 | Just after keyframes move, a library can hand groups over [up to 0.5 s early](broadcast-check.md#what-it-found), which a player's margin then pays for. | | None: it was seen on real processes |
 | An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |

@@ -37,3 +37,17 @@ Groups that stay long belie their period. If a source died meanwhile, edges went
 
 **What is left.** A publisher that starts during such a spell still exits, and blames the keyframe interval. A group that lasts over 3.5 s is lost, since no default budget has room for it. H.265 has no such count, so if its encoder counts pictures, a gap on a boundary still costs all until two keyframes are a group apart again, which was up to 7.7 s.
 So can one in MP4, which does not show whether the next picture is a keyframe. With a fragment for each GOP and B-frames, a group that lacks its end is lost, since only the next fragment shows that it has ended. Its sound was tried as a witness, but ffmpeg cuts that short too. In such fragments a keyframe that is put off by just one picture also cost two groups.
+
+## A whole GOP that is left out
+
+**How it showed.** A lone RTMP sender left out every third GOP, and its sound went on. Viewers lost two groups each time.
+
+**Cause.** A picture waits for the next, which shows its end and its length. So the group before the gap was finished at an age of 4 s.
+
+**Fix.** A picture that fills its group, by both time and count, is published once sound has gone on for 0.4 s without another. In MPEG-TS its packet must show that it is whole, by its length or its stuffing. That sender's viewers now lose only what it left out.
+
+Any picture could have been published so. But one in the middle of a group would leave a hole, where it is now stretched over the gap. And if the group has had a gap already, the next picture may be no keyframe.
+
+**Tests.** `TestAGroupDoesNotWaitForTheNextThatItsEncoderLeavesOut` and `TestALastPictureThatIsCutOffWaitsThoughSoundGoesOn` in `internal/clients/transmux`.
+
+**What is left.** With no sound the group is still lost. That includes ffmpeg behind a filter that leaves out a GOP: three such inputs by SRT and RTMP lost two groups of pictures and one of sound, before and after. A timer would be needed, and a `transmux.Feed` has none, since it belongs to its reader's goroutine.
