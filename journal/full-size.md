@@ -115,3 +115,7 @@ The seven faults of relays cost their own viewers no skip in the 6 s that follow
 The question: since the second run, viewers have one fixed age and one queue, admission is one test, and a site settles. Where does the time go at full size, and what still breaks only there?
 
 It left a question for a site of six: why did edges on quiet hosts send a seventh of their usual groups, on half their cores, while they refused a crowd? Virtual time has no locks to wait for, and one machine can't hold that crowd.
+
+## The fourth run
+
+The question: the region has now passed twice. With the senders' locks mended, and a new order of sends, what is left at full size? [The tables](time-at-full-size.md) have both runs.
