@@ -114,7 +114,7 @@ The seven faults of relays cost their own viewers no skip in the 6 s that follow
 
 The question: since the second run, viewers have one fixed age and one queue, admission is one test, and a site settles. Where does the time go at full size, and what still breaks only there?
 
-It left a question for a site of six: why did edges on quiet hosts send a seventh of their usual groups, on half their cores, while they refused a crowd? Virtual time has no locks to wait for, and one machine can't hold that crowd.
+[The tables](time-at-full-size.md) have its results. It left a question for a site of eight: why did edges on quiet hosts send a seventh of their usual groups, on half their cores, while they refused a crowd? Virtual time has no locks to wait for, and one machine can't hold that crowd.
 
 ## The fourth run
 

@@ -7,6 +7,7 @@
 
 | What happens | What to do | Test |
 |---|---|---|
+| If a receiver restarts just before a step in the timestamps, it can measure that step one sample shorter than its partner does. A frame of sound on a boundary then comes twice at a change of source (P1). | | None: seen once, on real processes |
 | A lone source's group that has lost a frame can be delivered as whole: if raw UDP loses a multiple of 16 packets, or the loss is upstream of RTMP, or of an ffmpeg that re-encodes or lacks `hitless mend`. In a pair that happens only if the loss leaves no trace, strikes four groups in a row, or the two have different timestamps. It also does under a take or manual failback. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup`, `TestTheRecipesPublishNoGroupThatLostSixteenPackets` |
 | Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. | Set `encoders: separate`. | `TestEncodersThatRestartTogetherRepeatNoPicture`, though locked encoders, or a late receiver, give the same input |
 | Between encoders with keyframes of their own, an HLS player that changes relay can get up to 1 s twice. If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | None |
@@ -41,7 +42,7 @@
 | A stock publisher whose relay is cut off serves only that side. | Use a hitless publisher with several relays, or a standby. | `TestAStockSourceLeavesAnIngressThatIsCutOff` |
 | Without a mesh file, a lone source serves only its own side if every relay there started during the partition. | Use a mesh file. | `TestRelaysThatAllStartDuringACutWithNoMeshFileKnowOfIt` |
 | In a handover to an unlisted standby that started beyond a partition, groups of one frame [come up to 1.7 s late](bugs/handover-beyond-a-cut-skips-a-group.md). A group can be skipped if the standby has no catalog or declarations, and its relay has not served the channel for an hour. | List it in the line-up. | `TestSequences/hands-over-to-a-standby-beyond-a-cut` |
-| At full size, 713 viewers once changed source four times with no fault (P5). The likeliest cause is fixed, but that run has not been repeated. | Give ingresses spare CPU. | Not reproduced |
+| At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced |
 | On links that lose 0.5% of packets or more, the source can change in mid-group, with no fault or at a failback (P5). Only viewers of early frames see it. | | `TestLostPacketsCutNoGroup` |
 | Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | Not reproduced |
 | With groups of over 7 s, a failover can bring a passing `unavailable`. From 10 s, so can any group. | Use shorter groups. | `TestALongGroupThatAFailoverDelaysBringsNoSignal` |
@@ -50,6 +51,7 @@
 
 | What happens | What to do | Test |
 |---|---|---|
+| When a viewer with a long budget joins, an edge can issue a cue of 8 s ago again under a new number. A stock viewer with the usual budget then gets a false `unavailable` for that track (P4). | Subscribe again. | None: seen once, on real processes |
 | A cue that comes just before the first picture after a step of under 12 s [can be out by that step](bugs/cue-at-a-step-lands-on-another-picture.md), if the step is a whole number of pictures, and the cue is no repeat and has a notice that the feed has not lately given. | | `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` |
 | If a source's media has no clock and it returns late, its captions pass for fresh. | Declare a period. | `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` |
 | If a standby words its captions differently, with other timestamps, and sends them seconds late, [a few can come twice](events-by-content.md#what-it-costs). | Give both copies one timestamp. | None: it is like a standby that counts lower |
@@ -81,6 +83,7 @@
 
 | What happens | What to do | Test |
 |---|---|---|
+| After an outage of 2.3 s in which one of two slates died, three viewers of four lacked a group of sound. | | None: seen once, on real processes |
 | A first standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
 | If a lone publisher dies just after a picture's group, that can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md), with AC-3 or MP2, or within 10 s of a hiccup. | Use a silent slate. | None |
@@ -118,7 +121,7 @@
 | A full edge can [skip one to three second copies](mixed-lines.md#a-stall-at-a-leading-standbys-end) if its sources stall just as their standbys end a group. | | `TestAFullCoreOutlastsTheStallOfEverySource`, with `-seed 901` |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
-| [Full size](measurements.md#full-size) is not met. At 25,000 viewers per relay, faults [freeze tens to hundreds](bugs/dense-site-freezes-when-a-relay-fails.md), and one relay can freeze over 1,000. Some skip, or resume late (P2), as 123 did when a transit relay crashed. 876 froze when 400 sources died. This was last measured before the present limits on admission. | Size below the [table](../docs/performance.md#sizing). | Not reproduced: it needs many machines |
+| [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, thousands freeze or skip (P2). Emptying such a relay may itself freeze its stock viewers. At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |
 | When a whole dense site is lost and the others take a third more viewers, one or two in a thousand can [resume just after 3 s](bugs/a-lost-sites-crowd-resumes-late.md) (P2). | List several relays of other sites. | `TestASiteThatIsCutOffMovesToTheOthers` |
 | In a full site, over 1,000 newcomers a second per relay can [make viewers skip](bugs/a-flood-of-newcomers-harms-a-weak-relay.md) on a slow machine, and can stop it altogether. | Limit the rate of new connections in front of the site. | `TestTwiceWhatFitsDoesNotDarkenASite` |
 | Refusing a browser or a stock client [costs a whole handshake](bugs/refused-newcomers-make-admitted-viewers-skip.md). On QUIC, 2,000 of them per core make some current viewers freeze or skip, and 6,000 do that to most. | Steer them away from full relays. | `TestAFullRelayPacesItsRefusalsOfOtherClients` |
@@ -202,6 +205,7 @@ Speeds are in multiples of the channel's bitrate.
 
 | What happens | What to do | Test |
 |---|---|---|
+| A player's further connection can be refused at its hello while the queue of handshakes is long. Unsteered hls.js then stops. | Use steering, or a cache. | None: seen in `bench/hls` |
 | With their default timeouts, players [freeze for up to 10 s](hls-viewers.md#what-it-found) when their relay goes silent (P2, P4), and Shaka can stop. | [Use the presets](../docs/hls.md#when-the-players-relay-goes), or put a cache in front. | `TestDrillsWithHLSViewers/edge-silence-defaults` |
 | A player of parts that changes relay within a group can [join two sources' copies](bugs/parts-of-two-copies.md) (P1). | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
 | Players of parts who join a busy edge all at once [can freeze for a moment](hls-parts.md#the-hold-back). | Use the presets, or a cache. | `TestNoPlayerOfPartsFreezesInARush` |
@@ -245,7 +249,7 @@ Only `timing: guess` or `--dev` lets these in. [Timing](../docs/timing.md) expla
 | `test/promises` skips a run whose breaches lie near three hiccups of its own timers. `hls-steering.test.ts` skips an interruption on a starved host. | Run them on an idle machine. | None |
 | Tests in real time can fail on a shared host. `TestFloodOfRequestsFromACacheIsServed` once missed its 30 s, and a stall in the relay is not ruled out. | Give them idle cores. | Not reproduced |
 | Five drills keep the promises but miss a target: `last-resort`, `narrow-link`, `tight-links`, `viewers` and `successors/pair`. `starved-edge`, `starved-failover` and `real-bitrate` may. | | `TestDrills` |
-| The published runs of the region and of full size gave relays 1 Gbit/s, while the judge allowed for 750 Mbit/s, and have not been repeated. Full size used the fastest 60 of 86 machines. | | None |
+| The published runs of the region and of full size gave relays 1 Gbit/s, not the scenarios' 750 Mbit/s, and the machines whose hosts had withheld least. | | None |
 | CI runs only some of the faults on real processes. A plain `go test` also skips the floods, the Rust client without `moq`, and cases that need idle cores. | See test/promises/README.md. | None |
 | The drill's judge lets a third change of source by, owes nothing to a line that is slower than the bitrate, and forgives a stock viewer a whole burst when its relay dies. The simulator's demands no taken source during a slow link, a starved relay or a drain. | | None |
 | The simulator makes takes that the command refuses, of a source over 1 s behind. Viewers then wait over 3 s, so about one seed in 2,500 of `-takes` fails. | | None |

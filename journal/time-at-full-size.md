@@ -39,3 +39,26 @@ Each relay has one longest wait in a phase. The shares are means over the relays
 - **A relay spends 150 µs on a group,** seven times the bare loop. Of that, sending is 38%, the Go scheduler 14%, the channels 14%, and QUIC's receiving 10%.
 - **The load is dearer still,** at 480 µs a group, with its tunnel. One of its machines lost two thirds of its cores from 140 s on, and had two fifths of all the harm.
 - The four breaches of P1 were on that machine. In the story read, the stalled process took two old groups in one millisecond, the newer first, from a connection that the viewer had left. Neither was delivered.
+
+## The fourth run, of 99686116
+
+It had the [latches](latch.md), a [new order of sends](burst-order.md), and transmit queues of 25,000. The load had 140 machines, and the relays were the steadiest 12 of each site's 42.
+**It failed, and was void:** 8,306 viewers froze, 32,427 skipped, and P1 to P5 were breached. With nothing set aside, 1.10 million groups were skipped, and there were 99,568 freezes.
+
+| Phase | Limit | Half; 90%; the last, in ms | Port in use | Cores: the relay; tunnel and kernel; withheld; idle | Why the last six were last |
+|---|---|---|---|---|---|
+| Joins | 465 | 688; 770; 1,099 | 30% | 25; 12; 11; 52% | Slow hosts |
+| No fault | 465 | 672; 781; 1,456 | 59% | 26; 15; 13; 46% | Five slow hosts, and a fuller relay |
+| The hottest source dies | 465 | 678; 795; 1,515 | 61% | 27; 15; 13; 44% | Likewise |
+| 400 sources die, stall and flap | 465 | 807; 936; 1,776 | 60% | 24; 16; 10; 50% | Likewise |
+| An ingress and a transit relay crash | 510 | 686; 769; 924 | 58% | 23; 15; 9; 52% | Four slow hosts, and two relays of 35,000 |
+| An edge crashes, and two relays pause | 510 | 784; 937; 2,495 | 60% | 24; 15; 12; 49% | Four slow hosts, a relay of 37,700, and the paused ingress |
+| An edge pauses | 510 | 716; 894; 1,344 | 58% | 24; 14; 17; 45% | More work: its neighbours had 35,000 each. The last is the paused one. |
+| An edge drains | 510 | 721; 928; 1,074 | 56% | 24; 15; 17; 45% | Likewise |
+
+A group's raw lateness was 247 ms typically, and 795 ms for the slowest 1%. A join took 13 and 445 ms.
+
+Nine relays in ten now stay at about twice the limit or less, in every phase. The limit is for 26,000 viewers, and the median relay had about 30,000, since slow hosts had shed theirs.
+
+**What stands in the way is the hosts.** 21 of the 60 relays lost 40% of their cores or more for at least 10 s. Four machines of the load lost up to 56 to 71%, fell behind, and had 96% of all skips and freezes.
+The 47,000 on other machines would still fail the run. The breaches of P1 that were read are on the worst of the four, and on the wire only. A load that needs 480 µs a group can't ride that out, and its profile is flat.

@@ -53,8 +53,8 @@ if [ -n "${PLAYERS:-}" ]; then
   servers+=("nginx $! $port")
   sleep 1
   for _ in $(seq "${RUNS:-3}"); do
-    for each in $(for kind in ${KINDS:-index low}; do for http in ${HTTP:-1}; do echo "$kind/$http"; done; done); do
-      kind=${each%/*} http=${each#*/}
+    for pair in $(for kind in ${KINDS:-index low}; do for http in ${HTTP:-1}; do echo "$kind/$http"; done; done); do
+      kind=${pair%/*} http=${pair#*/}
       for server in "${servers[@]}"; do
         read -r name pid at <<<"$server"
         [[ ${name##*/} =~ ${ONLY:-.} ]] || continue
