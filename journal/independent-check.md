@@ -643,6 +643,30 @@ The mesh file, credentials and tokens of 05732aa served viewers unchanged. Of bo
 | `hls-model.test.ts` | Takes the real player's later start off the difference, and skips in fewer cases. |
 | `TestARealFailureIsStillMetAfterAFalseAlarm`, with that splicer | **Looser:** it now runs for 4 minutes, as the failback after two stalls takes about two. |
 
+### The repeat, with one penalty
+
+The same check ran again from cea3affa to c6e5f395. Of 42 fresh seeds from 97000 up, 36 were clean, and 23 of the last 24. No breach below came with a late recorder, leaving aside the panics.
+Three of four runs of the wider mode were clean, and so were two upgrades from c47ae07b and back, the later on 46641783. A slate's silent death no longer delays the second slate in the small case.
+
+| Seeds | What happened |
+|---|---|
+| 97006 to 97008 | Every ingress of dbc79fcf panicked. e1f7adc8 mends that. |
+| 97009 | **P4.** When a viewer with a budget of 8 s joined, the edge issued an old cue again. A stock viewer then got a false `unavailable`, and lost no cue. Small cases and a second run did not repeat it. |
+| 97013 | **P1.** One frame of sound came twice at a failback. The two receivers had measured a step one sample apart. |
+| 97021 | **P2 and P4.** A lone source's relay was cut off while its other relay drained, and the publisher was not let in there. Three relays show it, with c47ae07b too. |
+| 97100, of the wider mode | After an outage of 2.3 s in which a slate died, three viewers lacked a group of sound. |
+
+| Changed check | Verdict |
+|---|---|
+| `TestHalfASitesPauseLeavesTheOtherHalfPlaying` | **Eased.** Viewers of healthy relays may skip 20 groups, where any skip failed. That admits a regression, and other seeds reach 27. While P2 is breached, its report names only that. |
+| `TestARealFailureIsStillMetAfterAFalseAlarm` | As strict about the failover. **Looser** about the failback, which comes 134 s after the failover, and came after 28 s. |
+| `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` | Stricter than its mark. It fails without the fix, and its allowance just covers the three pictures that come twice. |
+| `cursor/urgency_test.go` | Exact deadlines replace pairs, so it is stricter, but it now pins the design and not a need. |
+| `hls-model.test.ts` | Skips less. A later start of any length is taken off, so a case that was skipped for that can now pass. |
+| `TestAPortOfFifteenMegabitsIsBelieved` | Stricter than the pair that it replaces, and 5% looser than its marked limit. |
+| `TestAFullSiteTakesItsStockViewersBack` | **Eased** at 78 viewers, from 100 breaches to 140. |
+| `TestStolenTimeCostsSeatsBeforeABurstIsLate` | New. On a slow host it would pass with no seats at all. |
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,
