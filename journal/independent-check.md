@@ -645,7 +645,7 @@ The mesh file, credentials and tokens of 05732aa served viewers unchanged. Of bo
 
 ### The repeat, with one penalty
 
-The same check ran again from cea3affa to c6e5f395. Of 42 fresh seeds from 97000 up, 36 were clean, and 23 of the last 24. No breach below came with a late recorder, leaving aside the panics.
+The same check ran again from cea3affa to c6e5f395. Of 48 fresh seeds from 97000 up, 42 were clean, and 29 of the last 30. No breach below came with a late recorder, leaving aside the panics.
 Three of four runs of the wider mode were clean, and so were two upgrades from c47ae07b and back, the later on 46641783. A slate's silent death no longer delays the second slate in the small case.
 
 | Seeds | What happened |
