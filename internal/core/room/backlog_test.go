@@ -48,7 +48,7 @@ func TestStolenTimeCostsSeatsBeforeABurstIsLate(t *testing.T) {
 		withheld, speed float64
 		drops           int
 		least, most     int // seats
-	}{{0, 0.8, 0, 200, 270}, {0, 1, 3, 200, 270}, {0.6, 0.8, 0, 0, 140}, {0.6, 1, 3, 0, 140}} {
+	}{{0, 0.8, 0, 200, 270}, {0, 1, 3, 200, 270}, {0.6, 0.8, 0, 70, 140}, {0.6, 1, 3, 70, 140}} {
 		e := newEdge(250)
 		e.strainAfter(4*time.Second, c.withheld)
 		e.burst(c.speed, 600*time.Millisecond)
