@@ -3,10 +3,12 @@ package main
 
 import (
 	"os"
+	"runtime"
 
 	"github.com/hitless/hitless/internal/cli"
 )
 
 func main() {
+	runtime.MemProfileRate = 4 << 20 // at the usual rate, recording frames for the heap's profile took 0.6% of an edge
 	os.Exit(cli.Main())
 }

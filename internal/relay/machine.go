@@ -38,7 +38,6 @@ type Machine struct {
 // ThisMachine returns the machine that the process runs on, and suits its garbage collector to a relay.
 func ThisMachine() *Machine {
 	machine.SteadyHeap()
-	runtime.MemProfileRate = 4 << 20 // at the usual rate, recording frames for the heap's profile took 0.6% of an edge
 	collector := new(machine.Collector)
 	return &Machine{
 		Cores: runtime.GOMAXPROCS(0), Memory: machine.Memory(), Files: socket.FileLimit,
