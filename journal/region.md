@@ -25,6 +25,9 @@
 17. With [one fixed age](fixed-age.md) and a core for each 1,000 viewers, who still freezes? One machine holds a twelfth of that load. How many of a crashed relay's closes are resets, and how many are dropped?
 18. With one queue, one test of admission and [a site that settles](settling.md), does the load stay even on real hosts? The world's hosts can't withhold time that costs nothing.
 19. With [latches](latch.md), [bursts in the order of their ends](burst-order.md), and an inrush that costs no seats, does it pass three times in a row?
+20. With a transmit queue that holds every close, and a cheaper load, does it pass three times in a row, and with a third of its viewers on HLS?
+21. With one queue and one test of admission, do `full-ports.yaml` and `tenth-size-site.yaml` pass? One machine can run neither: see questions 10 and 15.
+22. Is full size valid with that load, and who is still harmed?
 
 ## Runs
 
