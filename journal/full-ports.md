@@ -3,9 +3,21 @@
 The full-size drill has small groups. The question for separate machines: does a site of three keep its promises with 3 Mbit/s channels, when a relay's death leaves the other ports 70% full and lines have up to 80 ms and 1% loss?
 The scenario is `scenarios/scale/full-ports.yaml`.
 
-## On 11 real machines
+## On 11 real machines, at a710b8a2
 
-It does not. One run, of a build just before 2c83cf3d, had an MTU of 1,500, ports capped at 500 Mbit/s and 234 viewers.
+Every promise held in both runs, but one of them harmed three viewers. They had an MTU of 1,500, ports capped at 500 Mbit/s, `--egress 500Mbit`, BBR, and 234 viewers behind the scenario's three lines.
+The machines were not chosen, and the relays' hosts withheld up to 60% of their cores.
+
+| Run | Groups skipped | Freezes | Missed targets |
+|---|---|---|---|
+| First | 2, on WebSocket, at a source's stall and at the death of all | 1, on TLS, 20 ms past its margin at a relay's pause | Six hits, and joins |
+| Second | 0 | 0 | The hit at the death of all sources (515 ms at p99), and joins |
+
+All three harmed viewers were on TCP at 80 ms and 1% loss. Joins took 440 ms typically, and 1.7 to 1.8 s for the slowest 1%.
+
+## On 11 real machines, before one queue
+
+One run, of a build just before 2c83cf3d, had an MTU of 1,500, ports capped at 500 Mbit/s and 234 viewers.
 
 | Fault | Groups skipped | Freezes |
 |---|---|---|
