@@ -417,5 +417,7 @@ def report(folder, rules=None, each=4, judge=Check):
             print(f'{label} {rule} on {ch}, {len(some)} times ({c.rules[rule]})')
             for _, at, who, text in list({int(f[1] / 4): f for f in reversed(some)}.values())[::-1][:each if label == 'BREACH' else 1]:
                 print(f'  {at:6.1f} s  {who}: {text}')
-    print(f"{len(c.by['group'])} groups, {len(c.subs)} subscriptions, {len(c.faults)} faults, {len(found)} breaches, {len(c.excused)} excused; the recorder ran late {len(c.by['hiccup'])} times")
+    print(f"{len(c.by['group'])} groups, {len(c.subs)} subscriptions, {len(c.faults)} faults, {len(found)} breaches, {len(c.excused)} excused")
+    answers = sorted(e['at'] + c.epoch - e['began'] for e in c.by['status'] if e['code'] == 200) or [0]
+    print(f"the recorder ran late {len(c.by['hiccup'])} times, and nine in ten polls of a relay took under {answers[len(answers) * 9 // 10]:.0f} ms")
     return 2 if not c.by['group'] else int(bool(found))

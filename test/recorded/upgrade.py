@@ -10,7 +10,7 @@ from world import Release, World, main
 
 class Upgrade(Chaos):
     kinds = dict(Chaos.kinds, heavy=['lib', 'lib'])
-    mode, default_length = 'upgrade', 200
+    mode, default_length = 'upgrade', 380
 
     def world(self):
         self.old, self.new = Release('old'), Release('new')

@@ -47,7 +47,7 @@ class World:
         self.record = open('record.jsonl', 'ab', 0)
         self.procs, self.ids, self.ns, self.cuts, self.jobs, self.crowds = [], {}, {}, {}, [], {}
         self.count, self.lives, self.over = itertools.count(), itertools.count(1), False
-        self.net = self.spawn(None, [self.rig, 'net'], None, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.record)
+        self.net = self.spawn(None, ['nice', '-n', '-10', self.rig, 'net'], None, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=self.record)
         self.machine('operator', 'own')
         for name in [*relays, *pool]:
             self.machine(name)
