@@ -64,7 +64,7 @@ class Wide(Check):
             events += [dict(t='close', at=events[-1]['at'])]
             for e in events:
                 if e['t'] == 'list':
-                    self.judge('session', e['code'] not in (401, 403), e['at'], who, f"{e['code']} {e['text'].strip()}")
+                    self.judge('session', e['code'] not in (401, 403), e['at'], who, f"{e['code']} {e['text'][:60]!r}")
         cues = collections.Counter()
         for e in events:
             if e['t'] == 'part' and self.attached(v, e['at'] - 5000, e['at']):
@@ -137,7 +137,7 @@ class Wide(Check):
             if not finished and self.steady(v, '~slate', t0 - 6000, t1 + 1000) and self.attached(v, t0 - 12000, t1 + 1000):
                 faults = len({round(t / 200) for t in self.within(self.faults, '~slate', t0 - 1000, t1 + 1000)}) or int(bool(self.troubled('~slate', t0 - 1000, t1)))
                 returned = any(e['ch'] == ch and e['what'] in ('start', 'resume', 'unstall') and t0 - 6000 < e['at'] < t1 for e in self.by['source'])
-                lost = b['slot'] - a['slot'] - 1
+                lost = b['slot'] - max(a['slot'], int(began / PERIOD)) - 1  # a joiner is owed the groups that begin after it has asked
                 self.judge('slate-gap', lost <= faults + (returned and not b['slate']), b['at'], who, f"{lost} missing between {a['seq']} and {b['seq']}, with {faults} faults", t0)
 
     def spells(self, ch):
