@@ -132,9 +132,13 @@ class Check:
                 if up.get(p):
                     side[p] = min([side[r] for r in neighbours if r in side and frozenset((p, r)) not in cuts] or [p])
             self.states.append((side, cuts, {k: frozenset(f or ['warming'] * (tick * TICK < warm.get(k, 0))) for k, f in flags.items()}, dict(up)))
+        self.intact = [not cuts and all(r in side for r in self.relays) for side, cuts, _, _ in self.states]
+
+    def ticks(self, a, b):
+        return slice(max(0, int(a / TICK)), max(1, int(b / TICK) + 2))
 
     def span(self, a, b):
-        return self.states[max(0, int(a / TICK)):max(1, int(b / TICK) + 2)]
+        return self.states[self.ticks(a, b)]
 
     def reaches(self, state, ch, name, relays, machine=None):
         """Whether the source sends, and any of its relays has a path to any of these."""
@@ -164,7 +168,7 @@ class Check:
         return [t for t, c in times if c in (None, ch) and a <= t <= b]
 
     def whole_mesh(self, a, b):
-        return all(not cuts and all(r in side for r in self.relays) for side, cuts, _, _ in self.span(a, b))
+        return all(self.intact[self.ticks(a, b)])
 
     def troubled(self, ch, a, b):
         return self.within(self.faults, ch, a, b) or any(cuts or any(flags[ch, n] & {'pause', 'stall'} for n in self.sources[ch]) for _, cuts, flags, _ in self.span(a, b)) or \
@@ -403,7 +407,8 @@ class Check:
                     again = next((g['who'] for g in groups if g['seq'] == e['seq']), None)
                     was = next((g['who'] for g in events if g['t'] == 'early' and g['seq'] == e['seq']), None) or next((g['who'] for g in groups[::-1] if g['at'] < e['at']), again)
                     self.judge('mid-group', again in (None, was) or self.troubled(ch, e['at'] - 5000, e['at']) or self.within(self.changes, ch, e['at'] - 2500, e['at']), e['at'], f'{ch} {w}',
-                               f"group {e['seq']} was cut with no fault", e['at'] - 3000)
+                               f"group {e['seq']} was cut with no fault", e['at'] - 3000,
+                               (was or '').startswith('slate|') and "the manual says that a source's return withdraws the slate's early frames")
 
 
 def report(folder, rules=None, each=4, judge=Check):
