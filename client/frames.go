@@ -49,9 +49,12 @@ type meter struct {
 	stream io.Reader
 	intake *intake
 	epoch  epoch
+	// beforeRead runs whenever all that has come is used up. Anything that took a lock for each frame would wait for its writes to memory.
+	beforeRead func()
 }
 
 func (m *meter) Read(b []byte) (int, error) {
+	m.beforeRead()
 	n, err := m.stream.Read(b)
 	if in := m.intake; n > 0 {
 		now := m.epoch.now()
@@ -67,7 +70,7 @@ func (m *meter) Read(b []byte) (int, error) {
 var readAhead = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
 // readFrames adds the frames of a group to into, and returns an error unless it was finished.
-func readFrames(from io.Reader, into *storage, keepBytes int, progress func([]Frame)) error {
+func readFrames(from io.Reader, into *storage, keepBytes int) error {
 	stream := readAhead.Get().(*bufio.Reader)
 	defer readAhead.Put(stream)
 	defer stream.Reset(nil)
@@ -99,9 +102,6 @@ func readFrames(from io.Reader, into *storage, keepBytes int, progress func([]Fr
 		}
 		timestamp += delta
 		into.frames = append(into.frames, Frame{Timestamp: timestamp, Payload: payload, Size: size})
-		if progress != nil {
-			progress(into.frames)
-		}
 	}
 }
 

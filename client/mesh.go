@@ -6,7 +6,9 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"time"
 
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport"
 	"github.com/hitless/hitless/internal/transport/names"
 )
@@ -35,8 +37,9 @@ type Mesh struct {
 	ListenPacket func() (net.PacketConn, error)
 	// Sockets, if set, carries the QUIC and WebTransport connections, with its own
 	// TLS settings. Otherwise each of them has a UDP socket to itself.
-	// It saves open files, so set it in a process that holds thousands of viewers. It is
-	// off because one viewer gains nothing. No gain was measured, and it has no journal entry.
+	// Viewers on any transport then share timers and goroutines too. That saves open files and a sixth of
+	// their CPU, so set it in a process that holds thousands. It is off because one viewer gains
+	// nothing, and its timers fire up to 5 ms late. See journal/load-cost.md.
 	Sockets *Sockets
 	// BeforeDial, if set, runs before each dial, and may wait until ctx ends. It lets a process with thousands of viewers
 	// recover from a stall, and is off because it can only delay one viewer. See journal/stalled-load.md.
@@ -50,7 +53,18 @@ type Mesh struct {
 	directory *directory
 }
 
-// Sockets is a few UDP sockets for many clients of one process to share.
+// timerGrain is how late the timers of those who share Sockets may fire.
+const timerGrain = 5 * time.Millisecond
+
+// shared returns the timers and the goroutines that a client uses.
+func (m *Mesh) shared() (*machine.Timers, *machine.Workers) {
+	if m.Sockets == nil {
+		return new(machine.Timers), nil
+	}
+	return m.Sockets.dialer.Timers, m.Sockets.dialer.Workers
+}
+
+// Sockets is a few UDP sockets, and timers, for many clients of one process to share.
 type Sockets struct{ dialer transport.Dialer }
 
 // NewSockets returns n sockets, which open on first use. conf verifies the relays.
@@ -58,11 +72,17 @@ func NewSockets(n int, conf *tls.Config) *Sockets { return NewSocketsOn(nil, n, 
 
 // NewSocketsOn is NewSockets on one of the machine's addresses.
 func NewSocketsOn(local net.IP, n int, conf *tls.Config) *Sockets {
-	return &Sockets{transport.Dialer{TLS: conf, SharedSockets: max(n, 1), SharedAddr: local}}
+	return &Sockets{transport.Dialer{
+		TLS: conf, SharedSockets: max(n, 1), SharedAddr: local,
+		Timers: machine.TimersEvery(timerGrain), Workers: new(machine.Workers),
+	}}
 }
 
 // Close closes the sockets, and so the connections on them.
-func (s *Sockets) Close() error { return s.dialer.Close() }
+func (s *Sockets) Close() error {
+	s.dialer.Workers.Close()
+	return s.dialer.Close()
+}
 
 // Errors that end a Publisher, a Watcher or a Subscription. Match them with
 // [errors.Is]; the error returned adds the relay's reason.

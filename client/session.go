@@ -61,6 +61,7 @@ func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params u
 	u.RawQuery = query.Encode()
 
 	dialer := &transport.Dialer{TLS: m.TLS, NetDial: m.dialTCP(how), ListenPacket: m.ListenPacket}
+	dialer.Timers, dialer.Workers = m.shared()
 	if m.Sockets != nil && overUDP(u.Scheme) {
 		dialer = &m.Sockets.dialer
 	}

@@ -25,7 +25,7 @@ func TestAGroupThatIsKeptIsUntouchedByThoseThatAreReleased(t *testing.T) {
 	for i := range 200 {
 		payloads, wire := wireGroup(random, 1<<(1+random.IntN(16)))
 		store := newStorage(like)
-		if err := readFrames(bytes.NewReader(wire), store, 0, nil); err != nil || len(store.frames) != len(payloads) {
+		if err := readFrames(bytes.NewReader(wire), store, 0); err != nil || len(store.frames) != len(payloads) {
 			t.Fatalf("read %d of %d frames: %v", len(store.frames), len(payloads), err)
 		}
 		g := &Group{Frames: store.frames, storage: store}

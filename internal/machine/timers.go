@@ -40,10 +40,13 @@ type Timer struct {
 
 // AfterFunc calls f, which must not block, once wait has passed.
 func (ts *Timers) AfterFunc(wait time.Duration, f func()) *Timer {
-	t := &Timer{of: ts, f: f}
+	t := ts.NewTimer(f)
 	t.Reset(wait)
 	return t
 }
+
+// NewTimer is AfterFunc for a Timer that is not yet set.
+func (ts *Timers) NewTimer(f func()) *Timer { return &Timer{of: ts, f: f} }
 
 // Reset sets the timer anew.
 func (t *Timer) Reset(wait time.Duration) {

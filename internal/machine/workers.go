@@ -12,7 +12,7 @@ type Workers struct {
 	closed  bool
 }
 
-// Go is the go statement, for work that soon ends. With nil Workers it is just that.
+// Go is the go statement, on a stack that has already grown. With nil Workers it is just that.
 func (w *Workers) Go(job func()) {
 	if w == nil {
 		go job()

@@ -13,6 +13,7 @@ import (
 	"github.com/quic-go/quic-go"
 	"github.com/quic-go/webtransport-go"
 
+	"github.com/hitless/hitless/internal/machine"
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 
@@ -23,9 +24,10 @@ const linger = time.Second
 // session is the part that raw QUIC and WebTransport share.
 type session struct {
 	mux.Info
-	conn   *quic.Conn
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	conn    *quic.Conn
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	workers *machine.Workers
 
 	bbrPath atomic.Value // the peer's net.Addr when useBBR last took effect
 
@@ -33,8 +35,8 @@ type session struct {
 	credit    credit
 }
 
-func (s *session) init(conn *quic.Conn, info mux.Info, gather time.Duration) {
-	s.Info, s.conn, s.gathering.lasts = info, conn, gather
+func (s *session) init(conn *quic.Conn, info mux.Info, gather time.Duration, workers *machine.Workers) {
+	s.Info, s.conn, s.gathering.lasts, s.workers = info, conn, gather, workers
 	s.gathering.begin()
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 }
@@ -94,14 +96,14 @@ func openNowOrWait[S any](ctx context.Context, now func() (S, error), wait func(
 	return wait(ctx)
 }
 
-// acceptAll hands each stream that accept yields to a new goroutine.
-func acceptAll[S any](accept func(context.Context) (S, error), handle func(S)) {
+// acceptAll hands each stream that accept yields to a goroutine of its own.
+func acceptAll[S any](workers *machine.Workers, accept func(context.Context) (S, error), handle func(S)) {
 	for {
 		str, err := accept(context.Background())
 		if err != nil {
 			return
 		}
-		go handle(str)
+		workers.Go(func() { handle(str) })
 	}
 }
 
@@ -109,20 +111,20 @@ type raw struct{ session }
 
 // Raw returns the session on a connection that negotiated moq-lite by ALPN. What a client
 // writes within gather from now, or from beginning or ending a request, shares packets.
-func Raw(conn *quic.Conn, info mux.Info, gather time.Duration) mux.Session {
+func Raw(conn *quic.Conn, info mux.Info, gather time.Duration, workers *machine.Workers) mux.Session {
 	s := new(raw)
-	s.init(conn, info, gather)
+	s.init(conn, info, gather, workers)
 	context.AfterFunc(conn.Context(), func() { _ = s.end(context.Cause(conn.Context())) })
 	return s
 }
 
 // Accept needs the connection to have been made with RequireStreamCreditRelease.
 func (s *raw) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
-	go acceptAll(s.conn.AcceptUniStream, func(str *quic.ReceiveStream) {
+	go acceptAll(s.workers, s.conn.AcceptUniStream, func(str *quic.ReceiveStream) {
 		s.credit.owe(str)
 		uni(newReceiver(&s.session, str))
 	})
-	go acceptAll(s.conn.AcceptStream, func(str *quic.Stream) {
+	go acceptAll(s.workers, s.conn.AcceptStream, func(str *quic.Stream) {
 		str.ReleaseStreamCredit()
 		bidi(newStream(&s.session, str))
 	})
@@ -159,9 +161,9 @@ type web struct {
 
 // Web returns the session for wt, which must be the only one on conn. The
 // connection ends with it.
-func Web(conn *quic.Conn, wt *webtransport.Session, info mux.Info, gather time.Duration) mux.Session {
+func Web(conn *quic.Conn, wt *webtransport.Session, info mux.Info, gather time.Duration, workers *machine.Workers) mux.Session {
 	s := &web{wt: wt}
-	s.init(conn, info, gather)
+	s.init(conn, info, gather, workers)
 	context.AfterFunc(wt.Context(), func() {
 		// The library gives the reason only as the error of a later call.
 		_, err := wt.OpenUniStream()
@@ -182,8 +184,8 @@ const H3NoError quic.ApplicationErrorCode = 0x100
 func (s *web) Ping() func() bool { return s.ping(s.wt.SendDatagram) }
 
 func (s *web) Accept(uni func(mux.RecvStream), bidi func(mux.Stream)) {
-	go acceptAll(s.wt.AcceptUniStream, func(str *webtransport.ReceiveStream) { uni(newReceiver(&s.session, str)) })
-	go acceptAll(s.wt.AcceptStream, func(str *webtransport.Stream) { bidi(newStream(&s.session, str)) })
+	go acceptAll(s.workers, s.wt.AcceptUniStream, func(str *webtransport.ReceiveStream) { uni(newReceiver(&s.session, str)) })
+	go acceptAll(s.workers, s.wt.AcceptStream, func(str *webtransport.Stream) { bidi(newStream(&s.session, str)) })
 }
 
 func (s *web) OpenUni(ctx context.Context) (mux.SendStream, error) {

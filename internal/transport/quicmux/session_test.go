@@ -28,7 +28,7 @@ func TestStreamCreditReturnsInBatches(t *testing.T) {
 	check(err)
 	conn, err := l.Accept(t.Context())
 	check(err)
-	s, read := Raw(conn, mux.Info{Over: mux.QUIC}, 0), make(chan error)
+	s, read := Raw(conn, mux.Info{Over: mux.QUIC}, 0, nil), make(chan error)
 	defer s.Close(0, "")
 	s.Accept(func(r mux.RecvStream) {
 		_, err := io.ReadAll(r)

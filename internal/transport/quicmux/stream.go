@@ -261,12 +261,12 @@ func (r *receiver[C]) ReadByte() (byte, error) {
 }
 
 func (r *receiver[C]) WhenReadable(f func()) {
-	go func() {
+	r.session.workers.Go(func() {
 		r.reading.Lock()
 		_ = r.fill() // the next Read reports it
 		r.reading.Unlock()
 		f()
-	}()
+	})
 }
 
 // Postpone does nothing: no stream holds up another.

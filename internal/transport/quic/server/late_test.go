@@ -14,7 +14,7 @@ func TestAViewerLearnsOfARoundTripThatHasLeaptPastItsTimeout(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		question, _ := quicmux.Raw(conn, mux.Info{Over: mux.QUIC}, mux.GatherFor).OpenUni(t.Context())
+		question, _ := quicmux.Raw(conn, mux.Info{Over: mux.QUIC}, mux.GatherFor, nil).OpenUni(t.Context())
 		_, _ = question.Write([]byte("?"))
 		time.Sleep(time.Second)
 		r.queue.Store(int64(time.Second))

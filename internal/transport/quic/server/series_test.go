@@ -146,10 +146,10 @@ func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 			must(0, path.Probe(t.Context()))
 			must(0, path.Switch())
 		}
-		l.viewer = quicmux.Raw(conn, mux.Info{Over: mux.QUIC, Request: new(url.URL)}, gather)
+		l.viewer = quicmux.Raw(conn, mux.Info{Over: mux.QUIC, Request: new(url.URL)}, gather, nil)
 		l.accept = func() mux.Session { return <-accepted }
 		l.another = func(onUni func(mux.RecvStream)) mux.Session {
-			quicmux.Raw(must(dialer.Dial(t.Context(), relayAddr, conf, nil)), mux.Info{Over: mux.QUIC}, 0).Accept(onUni, nil)
+			quicmux.Raw(must(dialer.Dial(t.Context(), relayAddr, conf, nil)), mux.Info{Over: mux.QUIC}, 0, nil).Accept(onUni, nil)
 			return l.accept()
 		}
 		f(l)
