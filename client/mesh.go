@@ -74,7 +74,7 @@ func NewSockets(n int, conf *tls.Config) *Sockets { return NewSocketsOn(nil, n, 
 func NewSocketsOn(local net.IP, n int, conf *tls.Config) *Sockets {
 	return &Sockets{transport.Dialer{
 		TLS: conf, SharedSockets: max(n, 1), SharedAddr: local,
-		Timers: machine.TimersEvery(timerGrain), Workers: new(machine.Workers),
+		Timers: machine.YieldingTimers(timerGrain), Workers: new(machine.Workers),
 	}}
 }
 

@@ -72,7 +72,9 @@ func (m *Mesh) connect(ctx context.Context, relay string, how dialling, params u
 	ctx, cancel := context.WithTimeout(transport.WithTicket(ctx, m.ticket), limit)
 	defer cancel()
 	if m.BeforeDial != nil {
-		m.BeforeDial(ctx)
+		if m.BeforeDial(ctx); ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 	}
 	conn, err := m.directory.reach(ctx, relay, how.repeat, func(addrs []netip.Addr) (transport.Session, error) {
 		return dialer.DialPaced(transport.WithAddresses(ctx, addrs), u.String(), how.purpose, how.repeat/4)

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -13,6 +14,7 @@ const timerGrain = 10 * time.Millisecond
 // The zero value is for one connection, and is never late.
 type Timers struct {
 	grain  time.Duration
+	yields bool
 	mu     sync.Mutex
 	origin time.Time
 	slots  map[time.Duration]*slot // by when they are due, since origin
@@ -23,6 +25,10 @@ func SharedTimers() *Timers { return TimersEvery(timerGrain) }
 
 // TimersEvery returns Timers that may fire so much late.
 func TimersEvery(grain time.Duration) *Timers { return &Timers{grain: grain} }
+
+// YieldingTimers is TimersEvery for timers that must not overtake what the network has brought. A busy runtime runs the work of
+// its own timers first, and 60 times as often. Timers that notice silence would so cause it, and then take all of the CPU.
+func YieldingTimers(grain time.Duration) *Timers { return &Timers{grain: grain, yields: true} }
 
 type slot struct {
 	at     time.Duration
@@ -89,6 +95,9 @@ func (t *Timer) unset() {
 }
 
 func (ts *Timers) fire(s *slot) {
+	if ts.yields {
+		runtime.Gosched() // to the end of the queue in which readers wait
+	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	for len(s.timers) > 0 {
