@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,10 +30,18 @@ func (t *trial) checkOrder() {
 		}
 		key := stream{e.Kind, e.Wire}
 		if before, seen := last[key]; seen && e.Seq <= before.Seq {
-			t.breach(1, e.At, t.orderUnknown(i, before), "group %d was %v after group %d", e.Seq, e.Kind, before.Seq)
+			t.breach(1, e.At, t.orderUnknown(i, before), "group %d was %v after group %d%s", e.Seq, e.Kind, before.Seq, places(e, before))
 		}
 		last[key] = e
 	}
+}
+
+// places gives the recorder's evidence for the order of two groups, if it has any.
+func places(e, before record.Event) string {
+	if e.Place == 0 && before.Place == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (their ends came in places %d and %d)", e.Place, before.Place)
 }
 
 // orderUnknown reports whether the recorder itself may have put the i-th event
