@@ -148,6 +148,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | Entry | The decision |
 |---|---|
 | [region](region.md) | Every run of one region on real machines, and [its breaches](region-breaches.md) |
+| [load-cost](load-cost.md) | What a viewer costs the load, and why its timers must wait for the network |
 | [stalled-load](stalled-load.md) | A stalled load dials only as it has time, and withheld cores count as lateness |
 | [test-time](test-time.md) | Tests that compute run first, and timed ones in lanes |
 | [drill](drill.md) | Each viewer is judged where it ran, from the schedule alone |

@@ -25,7 +25,7 @@ const (
 // reserveHeap touches the memory that the viewers will need, and keeps it. On a
 // fresh virtual machine the first touch of a gigabyte can take seconds, which
 // must not fall within the drill. $GOMEMLIMIT, if set, is the amount instead.
-func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
+func reserveHeap(ctx context.Context, viewers []*plan.Viewer, hardPressed func() bool) {
 	size := debug.SetMemoryLimit(-1)
 	if size == math.MaxInt64 {
 		size = baseMemory
@@ -51,19 +51,21 @@ func reserveHeap(ctx context.Context, viewers []*plan.Viewer) {
 	runtime.GC()
 	touch(size - usedMemory())
 	runtime.GC()
-	go collectWithin(ctx, size)
+	go collectWithin(ctx, size, hardPressed)
 }
 
 // collectWithin collects garbage whenever the heap nears size. Left to itself, the runtime
 // parks whoever allocates, so as to finish by its goal, which stalls every viewer.
-// With no goal it parks nobody for long, and gives no pages back.
-func collectWithin(ctx context.Context, size int64) {
+// With no goal it parks nobody for long, and gives no pages back. A collection would tip a process that is hard pressed
+// into a stall, so it then waits until the heap is full.
+func collectWithin(ctx context.Context, size int64, hardPressed func() bool) {
 	// The rest is for what is allocated meanwhile. The draw keeps a machine's processes from collecting together.
 	percent := 60 + rand.Int64N(25)
 	for plan.SleepUntil(ctx, time.Now().Add(200*time.Millisecond)) {
 		// If the estimate was too low, growing beats collecting all the time.
 		size = max(size, usedMemory()*2+baseMemory)
-		if readMemory("/memory/classes/heap/objects:bytes")+readMemory(stackMemory) > size*percent/100 {
+		taken := readMemory("/memory/classes/heap/objects:bytes") + readMemory(stackMemory)
+		if taken > size || taken > size*percent/100 && !hardPressed() {
 			runtime.GC()
 		}
 	}

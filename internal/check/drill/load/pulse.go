@@ -16,6 +16,7 @@ const lagStep = 10 * time.Millisecond
 type pulse struct {
 	probed   atomic.Int64                  // the time for which takePulse last woke
 	caughtUp atomic.Int64                  // when its stalls so far are no longer felt
+	heldUp   atomic.Int64                  // when it was last held up, or 0
 	lastLate atomic.Pointer[record.Period] // the latest time that it ran too late
 }
 
@@ -55,6 +56,7 @@ func (m *Mesh) probe(ctx context.Context, wait func(context.Context, time.Durati
 		}
 		if now-t >= record.HeldUp {
 			heldUp = heldUp.With(record.Period{From: t, To: now})
+			m.heldUp.Store(int64(now))
 		}
 		if during, share := host.withheld(now); during != (record.Period{}) {
 			own := float64(heldUp.Within(during.From, during.To)) / float64(during.To-during.From)
@@ -78,6 +80,13 @@ func afterPauses(pauses []*plan.Fault, t, now time.Duration) time.Duration {
 		}
 	}
 	return t
+}
+
+// hardPressed reports whether the process has lately been held up.
+func (m *Mesh) hardPressed() bool {
+	const lately = 5 * time.Second
+	at := time.Duration(m.heldUp.Load())
+	return at > 0 && m.Clock.Now() < at+lately
 }
 
 // latest returns the last time that the process ran too late, or the zero Period.

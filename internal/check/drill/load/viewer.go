@@ -60,7 +60,7 @@ func (m *Mesh) Viewers(ctx context.Context, shard plan.Shard, progress func(stri
 	if m.Network == nil {
 		m.sockets = client.NewSockets(udpSockets, m.TLS)
 		defer m.sockets.Close()
-		reserveHeap(ctx, all)
+		reserveHeap(ctx, all, m.hardPressed)
 	}
 	progress(fmt.Sprintf("viewers %v: %d are ready", shard, len(all)))
 	for _, planned := range all {

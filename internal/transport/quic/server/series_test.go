@@ -137,7 +137,7 @@ func dialled(t *testing.T, seed uint64, gather time.Duration, f func(*line)) {
 		defer relay.Close()
 		dialer := &quic.Transport{Conn: far}
 		defer dialer.Close()
-		conn := must(dialer.Dial(t.Context(), relayAddr, conf, &quic.Config{MaxIncomingUniStreams: 1000}))
+		conn := must(dialer.Dial(t.Context(), relayAddr, conf, &quic.Config{MaxIncomingUniStreams: 1000, Tracer: quicmux.RankFinishes}))
 		other := &quic.Transport{Conn: simnet.NewSimConn(&net.UDPAddr{IP: viewerAddr.IP, Port: 3}, l)}
 		defer other.Conn.Close()
 		defer other.Close()
