@@ -8,7 +8,7 @@
 | Every active source is killed | 5, 4 | 2, 7 |
 | A relay pauses | 19, 12 | 27, 30 |
 
-[Real machines](../full-ports.md#on-11-real-machines) showed much the same.
+[Real machines](../full-ports.md#on-11-real-machines-before-one-queue) showed much the same.
 
 **Cause.** Only partly traced. The pause came 52 s after another relay's restart, and the paused relay still had 42% to 47% of the viewers. The fuller survivor made all the refusals, 78 and 93, while the restarted relay had room.
 With real processes, all who were harmed by the sources' faults were on TCP.
