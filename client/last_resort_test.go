@@ -95,3 +95,62 @@ func TestASourceStaysAtItsDrainingRelayWhileItsOtherDrainsToo(t *testing.T) {
 		})
 	}
 }
+
+// The first relay is cut off from the rest of the mesh, where the source's only other relay drains.
+func TestADrainingRelayServesItsSideOfACut(t *testing.T) {
+	for name, c := range map[string]struct {
+		drains         int
+		drainAt, cutAt time.Duration
+		knows          bool // the draining relay counts as cut off too
+	}{
+		"the other drains first":               {1, 3 * time.Second, 5 * time.Second, true},
+		"the other drains first, and is whole": {1, 3 * time.Second, 5 * time.Second, false},
+		"the other drains during the cut":      {1, 9 * time.Second, 5 * time.Second, true},
+		"its own drains during the cut":        {0, 9 * time.Second, 5 * time.Second, true},
+		"its own drains just before the cut":   {0, 3 * time.Second, 5 * time.Second, true},
+		"its own has been left before the cut": {0, time.Second, 9 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 2, func(w *world) {
+				_, track := w.publisher()
+				go w.encode(track, 30)
+				draining, other := w.relays[c.drains], w.relays[1-c.drains]
+				time.AfterFunc(c.drainAt, func() { draining.server.Drain(w.ctx) })
+				w.until(c.cutAt)
+				other.hub.SetSide("1-west", true)
+				draining.hub.SetSide("3-east", c.knows)
+				w.expectWhole(c.drains, int(c.cutAt/groupLength), 14, c.cutAt+time.Second)
+				w.expectWhole(1-c.drains, int(c.cutAt/groupLength), 14, c.cutAt+time.Second)
+				if lives := len(draining.lives); lives > 2 {
+					t.Errorf("it connected to the draining relay %d times", lives)
+				}
+
+				w.all(func(r *relay) { r.hub.SetSide("4-all", false) })
+				if draining.server.Await(w.ctx); time.Since(w.start) > 38*time.Second {
+					t.Errorf("it held the drain until %v, though the cut had healed at 30 s", time.Since(w.start))
+				}
+				w.expectWhole(1-c.drains, 15, 21, 0)
+			})
+		})
+	}
+}
+
+func TestASourceLeavesADrainingRelayForAnotherOnItsSideOfACut(t *testing.T) {
+	inWorld(t, 3, func(w *world) {
+		w.relays[2].crash()
+		w.relays[1].server.Drain(w.ctx)
+		_, track := w.publisher()
+		go w.encode(track, 20)
+		w.until(5 * time.Second)
+		w.relays[0].hub.SetSide("1-west", true)
+		w.relays[1].hub.SetSide("3-east", true)
+		w.expectWhole(1, 2, 6, 6*time.Second)
+		w.relays[2].restart()
+		w.relays[2].hub.SetSide("3-east", true)
+		if w.relays[1].server.Await(w.ctx); time.Since(w.start) > 24*time.Second {
+			t.Errorf("it held the drain until %v", time.Since(w.start))
+		}
+		w.expectWhole(2, 8, 14, 0)
+		w.expectWhole(0, 0, 14, 0)
+	})
+}

@@ -27,7 +27,7 @@ func (srv *Server) enter(s *session, req request) bool {
 		return false
 	}
 	// One that is here already has been sent back by a balancer, and would only replace itself.
-	// One that is leaving another draining relay would go back and forth.
+	// One that says that it is leaving has somewhere, and would go back and forth.
 	if open, refused := srv.callers[who]; s.late && (!refused || open > 0 || req.leaving) {
 		if len(srv.callers) < MaxSessions {
 			srv.callers[who] = open

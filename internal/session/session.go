@@ -122,7 +122,7 @@ func (s *session) authorize(target string) bool {
 		s.fail(err)
 		return false
 	}
-	if s.late && (req.source == "" || req.yields) {
+	if s.late && req.source == "" {
 		s.closeAsDraining()
 		return false
 	}

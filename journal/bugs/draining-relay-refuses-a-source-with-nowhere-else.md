@@ -19,3 +19,15 @@ The second version sent a source whose two relays both drained back and forth ev
 **Tests.** `client/last_resort_test.go`, `TestADrainingRelayLetsInOnlyANamedSourceThatAsksAgain` in `internal/session`, and `TestADrainWaitsForASourceThatCameDuringIt` in `internal/relay`.
 
 **Cost.** One more dial, after 25 to 300 ms. A source with no name is still refused, since it can't be told from a viewer.
+
+## Beyond a cut
+
+**How it showed.** In seed 97021 a lone source's relay was cut off while its other relay drained. The rest of the mesh was dark (P2, P4).
+
+**Cause.** "Nowhere else" was judged for the source, and not for each side of a cut. A relay refused every further copy (`yield=1`) while it drained. And a publisher left a draining relay after 6 s, even if that was its only way to one side.
+
+**Fix.** A further copy is let in on the same terms as any other. The publisher keeps a draining relay while all its others are beyond a cut from it, and goes on looking for another on that side. A spare copy past a slow link says `leaving=1`, and is still refused.
+
+**Tests.** `TestADrainingRelayServesItsSideOfACut` and `TestASourceLeavesADrainingRelayForAnotherOnItsSideOfACut` in `client`.
+
+**Cost and limits.** Such a relay drains until the cut heals, or until `drain-timeout`. A publisher of c47ae07b is let in, but leaves and returns every 7 s. If both relays began to drain before the cut, the far side stays dark until one has exited.

@@ -36,7 +36,7 @@ const (
 type Conn struct {
 	Relay string
 	First bool // no other has been announced, or may yet be before it
-	// Leaving: the publisher is still on the air at a relay that drains, so another that does is no use.
+	// Leaving: a relay that drains is no use. The publisher is still on the air at another that does, or only offers a spare copy.
 	Leaving bool
 
 	p       *Policy
@@ -55,6 +55,7 @@ type Conn struct {
 	announced time.Time
 	confirmed time.Time // when the relay was first known to have the announcement
 	resumed   time.Time // when its latest silence ended
+	drains    bool      // its relay does. It counts as cutOff all the same while it is the last on its side
 	drained   bool
 	withdrawn bool
 
@@ -150,7 +151,8 @@ func (c *Conn) ChangedSide(now time.Time, side string, isCutOff bool) {
 // Draining says that the relay is shutting down.
 func (c *Conn) Draining(now time.Time) {
 	if !c.over {
-		c.p.changed(c, draining, "", now)
+		c.drains = true
+		c.p.settleDrain(c, now)
 	}
 }
 

@@ -214,9 +214,12 @@ func (p *Policy) turnTo(c *Conn, now time.Time) {
 
 // changed acts on a connection's new state or side.
 func (p *Policy) changed(c *Conn, next state, side string, now time.Time) {
-	if c.state == draining {
-		return
+	if !c.drains {
+		p.enter(c, next, side, now)
 	}
+}
+
+func (p *Policy) enter(c *Conn, next state, side string, now time.Time) {
 	// A relay that has lost sight of just one other names its new side first, and says only later that it is cut off.
 	if foretold := next == cutOff && c.state == up && side == c.side; c == p.current && !foretold {
 		p.troubled = now
@@ -376,7 +379,7 @@ func (p *Policy) dial(now time.Time) (again time.Time) {
 		return p.zero.Add(time.Duration(retry) * time.Millisecond)
 	}
 	c := &Conn{p: p, Relay: relay, First: !p.announced && len(p.conns) == 0, dialled: now, moved: p.connected, served: sides, bypasses: bypasses}
-	c.Leaving = slices.ContainsFunc(p.conns, func(other *Conn) bool { return other.state == draining && !other.overdue })
+	c.Leaving = bypasses || slices.ContainsFunc(p.conns, func(other *Conn) bool { return other.drains && !other.overdue })
 	c.troubled, c.delivered = p.troubled, p.delivered(now, len(sides) > 0 || now.Sub(p.cutAt) < Budget)
 	if bypasses {
 		c.troubled = now

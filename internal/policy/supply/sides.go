@@ -58,9 +58,12 @@ func (c *Conn) reach() int {
 // sides returns the sides of a partition that are being served or are about to be, or for which the line has no room.
 func (p *Policy) sides() (sides []string) {
 	for _, c := range p.conns {
-		if c.hasSide() {
+		switch {
+		case c.hasSide() && c.drains: // its side needs another relay
+			sides = append(sides, c.forgone...)
+		case c.hasSide():
 			sides = append(append(sides, c.side), c.forgone...)
-		} else if c.state == dialling && c.found != "" {
+		case c.state == dialling && c.found != "":
 			sides = append(sides, c.found)
 		}
 	}
@@ -78,8 +81,26 @@ func (p *Policy) leaveNeedless(c *Conn, side string, now time.Time) {
 	p.leave(c, now)
 }
 
+// settleDrain keeps a draining relay while the publisher's others are all beyond a cut from it. To leave would darken its side.
+func (p *Policy) settleDrain(c *Conn, now time.Time) {
+	beyond := func(other *Conn) bool { return other.state == cutOff && other.side != c.answer.Side }
+	replaces := func(other *Conn) bool { return other != c && other.works() && !other.drains && !beyond(other) }
+	next, side := draining, ""
+	if c.confirming && !c.overdue && !c.starting() && slices.ContainsFunc(p.conns, func(other *Conn) bool { return other != c && beyond(other) }) && !slices.ContainsFunc(p.conns, replaces) {
+		next, side = cutOff, c.answer.Side
+	}
+	if next != c.state || side != c.side {
+		p.enter(c, next, side, now)
+	}
+}
+
 // settleSides turns to a relay that is cut off if there is no better, and keeps only one on each side.
 func (p *Policy) settleSides(now time.Time) {
+	for _, c := range slices.Clone(p.conns) {
+		if c.drains {
+			p.settleDrain(c, now)
+		}
+	}
 	if c := find(p.conns, func(c *Conn) bool { return c.hasSide() && c.works() }); c != nil && (p.current == nil || !p.current.works()) {
 		c.seeks = c.resting // the side that was served may have another relay
 		p.turnTo(c, now)
