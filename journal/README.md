@@ -232,6 +232,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A crowd that fits is refused while spares are being made](bugs/a-crowd-that-fits-is-refused-while-spares-are-made.md)
 - [A crowd that waits for a programme takes all the room that is kept for a neighbour](bugs/a-waiting-crowd-takes-the-whole-reserve.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
+- [An old cue that is fetched for one viewer makes another `unavailable`](bugs/old-cue-brings-a-false-unavailable.md)
 - [A cue comes twice while a pair has two shifts](bugs/cue-comes-twice-while-shifts-differ.md)
 - [A cue is misplaced by a step while the picture is out](bugs/cue-misses-a-step-while-the-picture-is-out.md)
 - [A cue loses its pre-roll (open)](bugs/cue-loses-its-pre-roll.md)

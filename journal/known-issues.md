@@ -51,7 +51,6 @@
 
 | What happens | What to do | Test |
 |---|---|---|
-| When a viewer with a long budget joins, an edge can issue a cue of 8 s ago again under a new number. A stock viewer with the usual budget then gets a false `unavailable` for that track (P4). | Subscribe again. | None: seen once, on real processes |
 | A cue that comes just before the first picture after a step of under 12 s [can be out by that step](bugs/cue-at-a-step-lands-on-another-picture.md), if the step is a whole number of pictures, and the cue is no repeat and has a notice that the feed has not lately given. | | `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` |
 | If a source's media has no clock and it returns late, its captions pass for fresh. | Declare a period. | `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` |
 | If a standby words its captions differently, with other timestamps, and sends them seconds late, [a few can come twice](events-by-content.md#what-it-costs). | Give both copies one timestamp. | None: it is like a standby that counts lower |
@@ -86,7 +85,6 @@
 | After an outage of 2.3 s in which one of two slates died, three viewers of four lacked a group of sound. | | None: seen once, on real processes |
 | A first standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
-| If a lone source's relay is cut off from the mesh while its only other relay drains, [the publisher is not let in there](independent-check.md#the-repeat-with-one-penalty), and the channel is dark (P2). | List three relays. | None: repeated on real processes |
 | If a lone publisher dies just after a picture's group, that can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md), with AC-3 or MP2, or within 10 s of a hiccup. | Use a silent slate. | None |
 | Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
 | While its partner is missing, a source's groups are [dropped once they are 1.5 s late](bugs/survivor-loses-groups-within-the-budget.md), unless they have periods and the channel has been watched since both ran. | Raise the budget | `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` |

@@ -73,7 +73,7 @@ func (t *Turn) pick() *media.Group {
 		t.next, t.failedAt = g.Seq+1, v.FailedAt
 		// A group from before the subscription says nothing: the track may be resting.
 		if t.left(g.Born) < 0 && (t.joined || !v.WholeAt.Before(t.since)) {
-			t.noteUnfit()
+			t.noteUnfit(g.Born)
 		}
 		if t.joined {
 			t.Result.Skipped++

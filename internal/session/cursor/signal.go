@@ -58,7 +58,13 @@ func (t *Turn) judge() {
 	}
 }
 
-func (t *Turn) noteUnfit() { t.unfit = cmp.Or(t.unfit, t.now) }
+// noteUnfit takes a group that is too old to send. An event from before the viewer's last, or from before it subscribed,
+// says nothing of those to come: it was fetched for a longer budget, and the track may now rest.
+func (t *Turn) noteUnfit(born time.Time) {
+	if !t.View.Events || born.After(t.served) {
+		t.unfit = cmp.Or(t.unfit, t.now)
+	}
+}
 
 // judgeLateness ends a subscription whose budget no group has met for a while. The
 // core cannot, since the groups may still meet the budget of another viewer. A
@@ -75,7 +81,7 @@ func (t *Turn) judgeLateness() {
 		return
 	}
 	if v.Open.Attempt != 0 && v.Open.Seq >= t.next && t.left(v.Open.Born) < 0 {
-		t.noteUnfit()
+		t.noteUnfit(v.Open.Born)
 	}
 	switch {
 	case t.unfit.IsZero() && v.Open.Attempt == 0:
