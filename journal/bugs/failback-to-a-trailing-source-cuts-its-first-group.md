@@ -6,6 +6,16 @@
 
 **Cause.** Near the end of the budget a route counts as late, unless its group is not yet due and will still be fresh. That excuse came after the rule that a route which has supplied nothing gets no grace.
 
-**Fix.** The excuse comes first (`keepsGroup` in `splice/verdict.go`). All nine seeds pass. Two others of that sweep still fail, and were not traced: 9400000002 keeps too many feeds open, and 9400000582 goes on carrying a second copy.
+**Fix.** The excuse comes first (`keepsGroup` in `splice/verdict.go`). All nine seeds pass.
 
 **Test.** The saved scenario `trailing-source-keeps-its-first-group`.
+
+## Viewers never leave such a source
+
+**How it showed.** In seeds 9400000002 and 9400000582 of that sweep, viewers stayed on a standby that trailed by 0.4 s, long after the cheaper source was back. The edge carried both for good, and in one seed held 49 feeds where it needed 18.
+
+**Cause.** The same lateness, at the end of every group, called off the other source's trial and began a search for detours.
+
+**Fix.** It does neither (`hedge` in `splice/hedge.go`). The standby is still asked, since a stall there would leave no time. Of 700 fresh seeds with `-budget 2800ms`, none fails where one did. They have 789 changes of source in place of 778, and the p99 of a gray fault's hit rose from 280 to 295 ms.
+
+**Tests.** The saved scenarios `short-budget-fails-back-from-a-trailing-standby` and `short-budget-fails-back-after-a-slow-spell`.

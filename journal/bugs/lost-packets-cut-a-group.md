@@ -4,7 +4,7 @@
 
 **How it shows.** On links that lose 1 to 5% of frames, the source changes in the middle of a group, with no fault. The judge calls that a breach of P5. Only viewers of early frames see the cut.
 
-**Cause.** A packet that is lost twice waits 200 ms for a timeout. At a group's end that is longer than a silent source's grace of 190 ms, and an edge can't tell the two apart. Three seeds were traced, and all were so.
+**Cause.** A packet that is lost twice waits 200 ms for a timeout. At a group's end that is longer than a silent source's grace of 190 ms, and an edge can't tell the two apart. Four seeds were traced, and all were so. In 9400000040 the link to the edge lost 5%, and brought nothing for 200 ms, on either track.
 
 **Test.** `TestLostPacketsCutNoGroup` in `internal/check/sim`, marked as expected to fail.
 
