@@ -232,7 +232,6 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A crowd that fits is refused while spares are being made](bugs/a-crowd-that-fits-is-refused-while-spares-are-made.md)
 - [A crowd that waits for a programme takes all the room that is kept for a neighbour](bugs/a-waiting-crowd-takes-the-whole-reserve.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
-- [An old cue that is fetched for one viewer makes another `unavailable`](bugs/old-cue-brings-a-false-unavailable.md)
 - [A cue comes twice while a pair has two shifts](bugs/cue-comes-twice-while-shifts-differ.md)
 - [A cue is misplaced by a step while the picture is out](bugs/cue-misses-a-step-while-the-picture-is-out.md)
 - [A cue loses its pre-roll (open)](bugs/cue-loses-its-pre-roll.md)
@@ -682,6 +681,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [An idle session that was once told `unavailable` never gives way](bugs/session-that-was-told-unavailable-never-gives-way.md)
 - [An ingress that pauses while it drains costs a group](bugs/relay-that-pauses-in-a-drain-costs-a-group.md)
 - [An ingress that wakes from a long pause serves its backlog as live](bugs/paused-ingress-forgives-its-own-pause.md)
+- [An old cue that is fetched for one viewer makes another `unavailable`](bugs/old-cue-brings-a-false-unavailable.md)
 - [An older catalog stays in force, or an aborted one destroys the last](bugs/older-catalog-stays-in-force.md)
 - [An older relay ends the playlist of a player that joined near a gap](bugs/older-relay-ends-a-playlist-joined-near-a-gap.md)
 - [An older take or release beats a later one when a cut heals](bugs/older-take-wins-at-a-heal.md)

@@ -38,8 +38,23 @@ Hits were the same, but for crashes: the p99 rose from 132 to 136 ms in the crow
 ## Costs
 
 - Viewers stay longer on the standby when stalls are minutes apart: 64% of the time where it was 45%, with pauses 1-3 min apart.
-- An outage that follows a false alarm now counts as a second stall, so the failback takes about two minutes, where it took 20 s. `TestARealFailureIsStillMetAfterAFalseAlarm` runs for four minutes to see it.
 - A source that keeps stalling is tried again in the end. In the first row that was two more changes, and a worst hit of 465 ms where it was 287.
+
+## An outage after a false alarm
+
+At first that counted as a second stall. In `TestARealFailureIsStillMetAfterAFalseAlarm` the failback then came 134 s after the failover, where it had come after 28 s, and the test was lengthened to see it.
+An edge learns what a stall was only when the source is back, so it now weighs it again then (`weigh`). The test has its old length.
+
+These are changes of source in recur.go, with 12 fresh seeds from 8,000 and two more kinds. No run had a breach, a freeze or a skip.
+
+| What weighs 2.5 in place of 24 | All ten kinds | Pauses, 20-60 s apart | Hiccups and outages | Stalls of any length |
+|---|---|---|---|---|
+| Nothing | 1,116 | 74 | 81 | 92 |
+| Any stall after a false alarm | 1,366 | 160 | 85 | 120 |
+| Any outage of over 2 s | 1,222 | 74 | 149 | 106 |
+| **Such an outage after a false alarm** | 1,126 | 74 | 85 | 98 |
+
+The two simpler rules oscillate more. Two brief stalls, or two outages, still cost about two minutes, as they did at c47ae07b. With 600 seeds of `-crowded` and 500 of `-narrow`, every figure stayed the same.
 
 ## Edges still differ
 

@@ -42,6 +42,8 @@ var kinds = [][]string{
 	{"both ingresses pause", "pause, relays: [a, b], separately: true, for: 200ms..900ms, every: 5s..30s"},
 	{"crashes, 20-60 s apart", "kill, " + main1 + "for: 3s, every: 20s..60s"},
 	{"crashes and outages", "kill, " + main1 + "for: 3s, every: 100s..300s", "stall, " + main1 + "for: 5s, every: 100s..300s"},
+	{"hiccups and outages", "stall, " + main1 + "for: 300ms..700ms, every: 20s..60s", "stall, " + main1 + "for: 5s, every: 40s..120s"},
+	{"stalls of any length", "stall, " + main1 + "for: 200ms..4s, every: 20s..60s"},
 	{"one edge's link, crashes", "cut, links: [[a, f]], for: 3s, every: 30s..90s", "kill, " + main1 + "for: 3s, every: 100s..300s"},
 }
 

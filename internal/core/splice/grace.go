@@ -48,6 +48,7 @@ func (k *alarms) hear(now time.Time, c *candidate) {
 		return
 	}
 	late := c.lateBy + c.splicer.edge.Span(k.group, c.Done)
+	c.splicer.failback.weigh(c.Source, late)
 	if k.source, k.harmless = (dating.SourceID{}), late <= longGrace; late < longestWait {
 		k.count, k.at = k.left(now)+1, now
 	}

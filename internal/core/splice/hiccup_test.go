@@ -92,7 +92,7 @@ func TestAFalseAlarmIsSeenByAnotherPath(t *testing.T) {
 }
 
 func TestARealFailureIsStillMetAfterAFalseAlarm(t *testing.T) {
-	r := run(t, "duration: 4m"+diamond("main spare main spare main", hiccups(1), fault(lastFrame(30)-20*ms, stallMain, "5s")))
+	r := run(t, diamond("main spare main spare main", hiccups(1), fault(lastFrame(30)-20*ms, stallMain, "5s")))
 	if r.Lateness() > 600*ms {
 		t.Errorf("a group was %v late", r.Lateness())
 	}

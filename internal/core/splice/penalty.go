@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"strings"
@@ -18,6 +19,8 @@ const (
 	forgotten = time.Second
 	// A stall that follows another weighs more. It costs viewers more than a crash, and routing damps only sources that disconnect.
 	failureWeight, relapseWeight = 2.5, 24
+	// outageAfter: a source that was this late has had an outage, and no brief stall.
+	outageAfter = 2 * workingSlack
 )
 
 // penalty is what is remembered of failures.
@@ -25,11 +28,18 @@ type penalty struct {
 	length  time.Duration
 	at      time.Time // of the latest
 	stalled bool
-	queued  string // the key of the route that failed then, if its frames were waiting at a link
+	// needless: the stall turned out to be a false alarm. asOutage is the length if this one turns out to be an outage, after such a stall.
+	needless bool
+	asOutage time.Duration
+	queued   string // the key of the route that failed then, if its frames were waiting at a link
 }
 
 func (p penalty) left(now time.Time) time.Duration {
 	return time.Duration(float64(p.length) * decay(now.Sub(p.at)))
+}
+
+func (p penalty) times(weight float64, now time.Time) time.Duration {
+	return min(max(time.Duration(weight*float64(p.left(now))), leastPenalty), mostPenalty)
 }
 
 // decay returns the share of a memory that is left after some time.
@@ -62,13 +72,27 @@ func (f *failback) blame(now time.Time, c, instead *candidate, stalled bool) {
 		f.penalties = map[culprit]penalty{}
 	}
 	maps.DeleteFunc(f.penalties, func(_ culprit, old penalty) bool { return old.left(now) < forgotten })
-	past, weight := f.penalties[c.beside(instead)], failureWeight
+	past := f.penalties[c.beside(instead)]
+	p := penalty{length: past.times(failureWeight, now), at: now, stalled: stalled}
 	if stalled && past.stalled {
-		weight = relapseWeight
+		if past.needless {
+			p.asOutage = p.length
+		}
+		p.length = past.times(relapseWeight, now)
 	}
-	p := penalty{length: min(max(time.Duration(weight*float64(past.left(now))), leastPenalty), mostPenalty), at: now, stalled: stalled}
 	if c.queues() {
 		p.queued = c.key()
 	}
 	f.penalties[c.beside(instead)], c.healthySince = p, time.Time{}
+}
+
+// weigh takes how late a source that was left for a stall has turned out to be. An outage is no relapse of a false alarm.
+func (f *failback) weigh(source dating.SourceID, late time.Duration) {
+	who := culprit{source: source}
+	if p, ok := f.penalties[who]; ok {
+		if p.needless = late < longestWait; late > outageAfter {
+			p.length = cmp.Or(p.asOutage, p.length)
+		}
+		f.penalties[who] = p
+	}
 }
