@@ -43,7 +43,7 @@ Hits were the same, but for crashes: the p99 rose from 132 to 136 ms in the crow
 ## An outage after a false alarm
 
 At first that counted as a second stall. In `TestARealFailureIsStillMetAfterAFalseAlarm` the failback then came 134 s after the failover, where it had come after 28 s, and the test was lengthened to see it.
-An edge learns what a stall was only when the source is back, so it now weighs it again then (`weigh`). The test has its old length.
+An edge learns what a stall was only when the source is back, so it now weighs it again then (`weigh`). The failback comes after 30 s, and the test has its old length.
 
 These are changes of source in recur.go, with 12 fresh seeds from 8,000 and two more kinds. No run had a breach, a freeze or a skip.
 
