@@ -154,3 +154,24 @@ func TestASourceLeavesADrainingRelayForAnotherOnItsSideOfACut(t *testing.T) {
 		w.expectWhole(0, 0, 14, 0)
 	})
 }
+
+// A relay also counts as cut off while any other is dead.
+func TestTwoDrainingRelaysAreBothUsedOnlyAcrossACut(t *testing.T) {
+	inWorld(t, 2, func(w *world) {
+		w.all(func(r *relay) { r.hub.SetSide("4-most", true) })
+		_, track := w.publisher()
+		go w.encode(track, 30)
+		w.until(3 * time.Second)
+		w.relays[1].server.Drain(w.ctx)
+		go w.relays[0].server.Drain(w.ctx)
+		w.until(17 * time.Second)
+		w.expectReceived(1, "")
+		w.relays[0].hub.SetSide("1-west", true)
+		w.relays[1].hub.SetSide("3-east", true)
+		w.expectWhole(1, 8, 20, 18500*time.Millisecond)
+		w.expectWhole(0, 0, 20, 0)
+		if first, other := len(w.relays[0].lives), len(w.relays[1].lives); first != 1 || other != 1 {
+			t.Errorf("it connected to its relays %d and %d times", first, other)
+		}
+	})
+}

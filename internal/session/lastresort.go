@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/lite"
@@ -27,8 +29,8 @@ func (srv *Server) enter(s *session, req request) bool {
 		return false
 	}
 	// One that is here already has been sent back by a balancer, and would only replace itself.
-	// One that says that it is leaving has somewhere, and would go back and forth.
-	if open, refused := srv.callers[who]; s.late && (!refused || open > 0 || req.leaving) {
+	// One that is leaving another draining relay would go back and forth, unless that is beyond a cut.
+	if open, refused := srv.callers[who]; s.late && (!refused || open > 0 || req.leaving == "1" || slices.Contains(strings.Split(req.leaving, ","), srv.hub.Side())) {
 		if len(srv.callers) < MaxSessions {
 			srv.callers[who] = open
 		}

@@ -26,8 +26,9 @@ The second version sent a source whose two relays both drained back and forth ev
 
 **Cause.** "Nowhere else" was judged for the source, and not for each side of a cut. A relay refused every further copy (`yield=1`) while it drained. And a publisher left a draining relay after 6 s, even if that was its only way to one side.
 
-**Fix.** A further copy is let in on the same terms as any other. The publisher keeps a draining relay while all its others are beyond a cut from it, and goes on looking for another on that side. A spare copy past a slow link says `leaving=1`, and is still refused.
+**Fix.** A further copy is let in on the same terms as any other. The publisher keeps a draining relay while all its others are beyond a cut from it, and goes on looking for another on that side.
+During a cut, `leaving` names the sides that its draining relays serve, and only those refuse it. A spare copy past a slow link says `leaving=1`, and is still refused. On real processes, that seed went from 63 breaches to none.
 
-**Tests.** `TestADrainingRelayServesItsSideOfACut` and `TestASourceLeavesADrainingRelayForAnotherOnItsSideOfACut` in `client`.
+**Tests.** `TestADrainingRelayServesItsSideOfACut`, `TestTwoDrainingRelaysAreBothUsedOnlyAcrossACut` and `TestASourceLeavesADrainingRelayForAnotherOnItsSideOfACut` in `client`.
 
-**Cost and limits.** Such a relay drains until the cut heals, or until `drain-timeout`. A publisher of c47ae07b is let in, but leaves and returns every 7 s. If both relays began to drain before the cut, the far side stays dark until one has exited.
+**Cost and limits.** Such a relay drains until the cut heals, or until `drain-timeout`. A publisher of c47ae07b is let in, but leaves and returns every 7 s.

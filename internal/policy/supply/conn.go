@@ -36,8 +36,8 @@ const (
 type Conn struct {
 	Relay string
 	First bool // no other has been announced, or may yet be before it
-	// Leaving: a relay that drains is no use. The publisher is still on the air at another that does, or only offers a spare copy.
-	Leaving bool
+	// Leaving says where a relay that drains is no use: on some sides of a cut, with commas between them, or "1" for anywhere.
+	Leaving string
 
 	p       *Policy
 	dialled time.Time

@@ -379,7 +379,7 @@ func (p *Policy) dial(now time.Time) (again time.Time) {
 		return p.zero.Add(time.Duration(retry) * time.Millisecond)
 	}
 	c := &Conn{p: p, Relay: relay, First: !p.announced && len(p.conns) == 0, dialled: now, moved: p.connected, served: sides, bypasses: bypasses}
-	c.Leaving = bypasses || slices.ContainsFunc(p.conns, func(other *Conn) bool { return other.drains && !other.overdue })
+	c.Leaving = p.leaving(bypasses)
 	c.troubled, c.delivered = p.troubled, p.delivered(now, len(sides) > 0 || now.Sub(p.cutAt) < Budget)
 	if bypasses {
 		c.troubled = now

@@ -81,6 +81,20 @@ func (p *Policy) leaveNeedless(c *Conn, side string, now time.Time) {
 	p.leave(c, now)
 }
 
+// leaving returns Conn.Leaving. The publisher would go back and forth between two draining relays of one side, and a spare copy can wait.
+func (p *Policy) leaving(spare bool) string {
+	var sides []string
+	for _, c := range p.conns {
+		if c.drains && !c.overdue {
+			sides, spare = append(sides, c.answer.Side), spare || !c.answer.CutOff && c.state == draining
+		}
+	}
+	if spare {
+		return "1"
+	}
+	return strings.Join(sides, ",")
+}
+
 // settleDrain keeps a draining relay while the publisher's others are all beyond a cut from it. To leave would darken its side.
 func (p *Policy) settleDrain(c *Conn, now time.Time) {
 	beyond := func(other *Conn) bool { return other.state == cutOff && other.side != c.answer.Side }

@@ -56,6 +56,9 @@ func NewSides() *Sides {
 // CutOff reports whether the relay has lost sight of part of the mesh.
 func (x *Sides) CutOff() bool { return x.ownSide().cutOff }
 
+// Side returns the name of the relay's side.
+func (x *Sides) Side() string { return x.ownSide().name }
+
 // ownSide returns the relay's side, which counts no relay while it has only just started.
 func (x *Sides) ownSide() *side { return x.side.Load() }
 
