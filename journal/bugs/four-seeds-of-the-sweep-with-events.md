@@ -9,7 +9,9 @@
 | 8301966 | Within 0.4 s the edge starves, its link slows, its source lags and the standby truncates a group. Viewers resume late (P2). | `TestFourFaultsAtOnceOnSourcesWithNoClockAreMendedInTime` |
 | 8500330 | A link carries 90% of the video's bitrate, and events too. 7 of 15 groups come, where the judge demands 10 (P2). | `TestALinkThatIsJustTooSlowCarriesMostGroupsBesideEvents` |
 
-Only the last needs events. The three tests are marked as expected to fail. 8100040 is not traced, and no fix was tried.
+Only the last needs events. The three tests are marked as expected to fail.
+
+**8100040.** The edge does as it is told, at the next boundary. The gap is the group's 2 s, the source's lag of 0.95 s and its jitter, and the taken source has no earlier group to give. Only refusing such a take would avoid it, and that was not tried.
 
 **8301966.** The edge runs at 13%, so it acts about once in 0.87 s. At its first turn with the group overdue it asks the standby, which has cut that group and says nothing until its next. At the second it asks the third source.
 The round trip takes 0.79 s, and the edge reads the answer at its third turn, just at the limit. Asking every standby at the first sign of trouble was tried, and left 4 failures of 200 nearby in place of 113.
