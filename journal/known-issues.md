@@ -7,7 +7,6 @@
 
 | What happens | What to do | Test |
 |---|---|---|
-| If a receiver restarts just before a step in the timestamps, it can measure that step one sample shorter than its partner does. A frame of sound on a boundary then comes twice at a change of source (P1). | | None: seen once, on real processes |
 | A lone source's group that has lost a frame can be delivered as whole: if raw UDP loses a multiple of 16 packets, or the loss is upstream of RTMP, or of an ffmpeg that re-encodes or lacks `hitless mend`. In a pair that happens only if the loss leaves no trace, strikes four groups in a row, or the two have different timestamps. It also does under a take or manual failback. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup`, `TestTheRecipesPublishNoGroupThatLostSixteenPackets` |
 | Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. | Set `encoders: separate`. | `TestEncodersThatRestartTogetherRepeatNoPicture`, though locked encoders, or a late receiver, give the same input |
 | Between encoders with keyframes of their own, an HLS player that changes relay can get up to 1 s twice. If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | None |

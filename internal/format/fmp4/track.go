@@ -68,6 +68,14 @@ func (t *Track) Ticks(d time.Duration) int64 {
 	return int64(d/time.Second)*scale + int64(time.Duration(int64(d%time.Second)*scale).Round(time.Second)/time.Second)
 }
 
+// FromTS converts a timestamp of MPEG-TS, which may have counted on across wraps either way, to the nearest of the track's.
+// Each wrap adds the same, so receivers that have counted different wraps round alike.
+func (t *Track) FromTS(ticks int64) int64 {
+	const bits, rate = 33, 90_000
+	scale := int64(t.Timescale)
+	return ticks>>bits*rescale(1<<bits, rate, scale) + (rescale(2*(ticks&(1<<bits-1)), rate, scale)+1)/2
+}
+
 // PTS returns the sample's presentation time.
 func (s Sample) PTS() time.Duration { return s.Track.Time(s.DTS + int64(s.Offset)) }
 
