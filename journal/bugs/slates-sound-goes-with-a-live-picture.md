@@ -9,6 +9,9 @@ If the publisher has died, nobody has that sound whole. The slate then gives sil
 
 To hold each picture until its sound is whole was reasoned through and dropped. It delays every group, and throws away a live one.
 
-**Test.** `TestTheSlatesSoundNeverGoesWithALivePicture` in `test/feeds`.
+AC-3, E-AC-3, MP2 and MP3 had no silent frame, so they still got the slate's sound. The slate now makes one from the header of each block that it replaces.
 
-**What is left.** A dead publisher's last picture still gets the slate's sound if the codec has no silent frame, as AC-3 has none, or if the slate was running already, as it is for some 10 s after a hiccup.
+**Tests.** `TestTheSlatesSoundNeverGoesWithALivePicture` in `test/feeds`, and `TestAGroupThatViewersMayHaveHadLiveIsSilentInEveryCodec` in `internal/clients/slate`, in which ffmpeg decodes 14 formats and checks their checksums.
+
+**What is left.** A dead publisher's last picture still gets the slate's sound if the slate was running already, as it is for some 10 s after a hiccup. That sound has been sent before the death.
+The edge could refuse it, but players stop at a hole in their sound, and an edge builds no media. `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture` is marked.

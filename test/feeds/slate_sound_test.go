@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // Sound trails its picture, so an outage can begin between the ends of their groups.
@@ -41,4 +43,23 @@ func TestTheSlatesSoundNeverGoesWithALivePicture(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "has the slate's sound")
+	withSlate(t, pal, func(st *station, sc *screen, _ func()) {
+		st.backup.kill()
+		st.encoder.soundLag = 600 * ms // that pause starts the slate
+		st.play(4*s + 340*ms)
+		st.main.kill()
+		st.play(10 * s)
+		sc.mu.Lock()
+		defer sc.mu.Unlock()
+		for _, picture := range sc.got["video"] {
+			if picture.source == "main" && slices.ContainsFunc(sc.got["audio"], func(g showing) bool { return g.seq == picture.seq && g.jingles }) {
+				t.Errorf("the picture %+v has the slate's sound", picture)
+			}
+		}
+	})
 }

@@ -27,9 +27,8 @@ type material struct {
 	mp4    *fmp4.Track
 	header []byte
 	// fill appends the samples of a group.
-	fill func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample
-	// silence is a block of that, if the track is sound and its codec has one.
-	silence []byte
+	fill  func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample
+	sound bool
 }
 
 // pictureFor returns the file's picture for a rendition. Keyframes carry their own size and profile, so only the codec must be the same.
@@ -83,7 +82,7 @@ func (f *File) soundFor(r catalog.Rendition, period time.Duration) (m material, 
 			length = int64(len(l.groups)) * groupTicks
 		}
 	}
-	return material{mp4: mp4, header: r.Container.Init, silence: silence, fill: func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
+	return material{mp4: mp4, header: r.Container.Init, sound: true, fill: func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
 		from, to := mp4.Ticks(g.start(seq)+g.reorder), mp4.Ticks(g.start(seq+1)+g.reorder)
 		place := int64(seq%uint64(length))*groupTicks%length - from
 		for at := (from + step - 1) / step * step; at < to; at += step {
@@ -118,9 +117,12 @@ type track struct {
 
 // hush silences a group of sound that was all but over when it was asked for. Sound trails its picture, so viewers may have had that live.
 func (t *track) hush(g grid) {
-	if t.silence != nil && g.start(t.seq+1) <= t.asked+media.MaxSkew {
-		for i := range t.samples {
-			t.samples[i].Data = t.silence
+	if !t.sound || g.start(t.seq+1) > t.asked+media.MaxSkew {
+		return
+	}
+	for i, s := range t.samples {
+		if silence := s.Silenced(); silence != nil {
+			t.samples[i].Data = silence
 		}
 	}
 }

@@ -16,12 +16,14 @@ type input struct {
 	heard     time.Time // its latest group, or since when one has been awaited
 	stirred   time.Time // its latest frame
 	any       bool      // it has given one
+	gradual   time.Time // the latest that came frame by frame
 	waiting   []arrival
 
 	source string // of the open group
 	isOpen bool
 	seq    media.Seq
 	born   time.Time
+	opened time.Time
 	keeps  bool // its frames, since the other's group may be shown meanwhile
 	frames []media.Frame
 }
@@ -39,6 +41,12 @@ func (in *input) name() string {
 	return in.source
 }
 
+// leavesOut reports whether the input has passed a group over, or has fallen silent. One that sends whole groups shows neither.
+func (in *input) leavesOut(seq media.Seq) bool {
+	const lately = 4 // periods; a backlog or a failover brings a group or two at once
+	return in.now.Sub(in.gradual) < lately*in.period() && (in.isOpen && in.seq > seq || in.now.Sub(in.stirred) >= longestGrace)
+}
+
 func (in *input) Append(frame media.Frame) {
 	if in.stirred = in.now; in.keeps {
 		in.frames = append(in.frames, frame)
@@ -54,6 +62,9 @@ func (in *input) Cut() {
 }
 
 func (in *input) Deliver(g *media.Group) {
+	if in.isOpen && in.now.Sub(in.opened) >= in.period()/2 {
+		in.gradual = in.now
+	}
 	in.isOpen, in.frames, in.any = false, nil, true
 	in.take(in, g)
 }
@@ -89,6 +100,7 @@ func (in realInput) From(source string) { in.source = source }
 
 func (in realInput) Open(seq media.Seq, born time.Time) {
 	in.isOpen, in.keeps, in.seq, in.born = true, in.supplier == &in.slate, seq, born
+	in.opened = in.now
 	// A source that returns between two of the slate's groups leaves it the one before.
 	if in.leads(in.input) && in.follows(in.input, seq, born) && (in.shown != &in.slate || in.shownSeq >= seq) {
 		in.show(in.input, seq, born, nil)

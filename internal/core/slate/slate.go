@@ -259,13 +259,15 @@ func (f *Filler) hasTurn(in *input, g arrival) bool {
 		}
 	}
 	overdue := f.now.Sub(first.heard) >= f.period()+wait
-	if f.supplier != in {
+	// A source whose last group was late has as long for the next, by when the slate's may be stale. So it must be sending that.
+	leftOut := in == &f.slate && first.leavesOut(g.Seq)
+	if f.supplier != in && (overdue || !leftOut) {
 		return overdue
 	}
 	// It has the air. Its groups still wait, so that the first whole one of a source that returns is not
 	// passed over. A source whose last came too late is given a period for the next, if it is sending that.
 	// The wait counts from the group's end, since one that came late, as in a failover between slates, has had it.
-	return max(f.now.Sub(g.at), f.now.Sub(g.Born)-f.period()) >= wait && (overdue || in == &f.slate && !f.facts.Frames)
+	return max(f.now.Sub(g.at), f.now.Sub(g.Born)-f.period()) >= wait && (overdue || leftOut || in == &f.slate && !f.facts.Frames)
 }
 
 // show makes a group the sink's open one.
