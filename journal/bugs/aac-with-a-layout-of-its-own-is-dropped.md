@@ -22,5 +22,7 @@ Three forms were played in Chromium, with a tone in each channel:
 
 **Cost.** Nine bytes a block. A decoder that goes by the header alone fails on such sound, and may stop the picture with it. Only Chromium's and ffmpeg's were tried.
 
-**Left out still**, with the warning: seven channels, which no standard header has, and a feed that a receiver joins after its only statement of the layout, as ffmpeg's on UDP.
-`TestAACWithSevenChannelsIsCarried` and `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` are marked as expected to fail. The later blocks list their channels but not where those stand, so a receiver that missed the layout could only guess it.
+**Seven channels** have no standard header that Chromium takes, so they get that of 7.1. With a tone in each, Chromium played 6.1 with its rear centre in both rear channels, and 7.0 with every tone too. `TestAACWithSevenChannelsIsCarried` has them.
+
+**Left out still**, with the warning: a feed that a receiver joins after its only statement of the layout, as ffmpeg's on UDP.
+`TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` is marked as expected to fail. The later blocks list their channels but not where those stand, so a receiver that missed the layout could only guess it.

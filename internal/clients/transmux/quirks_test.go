@@ -124,9 +124,10 @@ func TestAACWithALayoutOfItsOwnIsCarriedFromLATM(t *testing.T) {
 }
 
 func TestAACWithSevenChannelsIsCarried(t *testing.T) {
-	knownbug.Always(t, `the feed gave only`)
-	feed := encode(t, ownLayout+"6.1"+asTS)
-	wantSound(t, feed, feed)
+	for _, layout := range []string{"6.1", "7.0", "6.1 -mpegts_flags latm"} {
+		feed := encode(t, ownLayout+layout+asTS)
+		wantSound(t, feed, feed)
+	}
 }
 
 func TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 )
 
 // standardise takes a frame of AAC that may have a layout of its own, which Chromium refuses in a header and follows in a block.
-// So the header gets the standard layout with as many channels, and each block states the true one.
+// So the header gets the standard layout with as many channels, or 7.1 for seven, and each block states the true one.
 func (a *Audio) standardise(codec codecs.Codec, blocks [][]byte) codecs.Codec {
 	aac, ok := codec.(*codecs.MPEG4Audio)
 	if !ok || aac.Config.ChannelConfig != 0 {
@@ -24,8 +24,8 @@ func (a *Audio) standardise(codec codecs.Codec, blocks [][]byte) codecs.Codec {
 		}
 	}
 	standard := *aac
-	if a.layout != nil {
-		standard.Config.ChannelConfig = uint8(1 + slices.Index([]int{1, 2, 3, 4, 5, 6, 8}, a.layout.Channels))
+	if a.layout != nil && a.layout.Channels <= 8 {
+		standard.Config.ChannelConfig = uint8(min(a.layout.Channels, 7))
 	}
 	return &standard
 }
