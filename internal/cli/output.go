@@ -34,7 +34,7 @@ func outputFlags(cmd *cobra.Command, player *play.Player) func() (func(context.C
 		if *rate != "" {
 			bits, err := config.ParseRate(*rate)
 			if err != nil || bits < tsout.MinRate || bits > tsout.MaxRate {
-				return nil, usagef("--rate must be between %dkbit/s and %dMbit/s, such as 8Mbit/s", tsout.MinRate/1000, tsout.MaxRate/1_000_000)
+				return nil, usagef("--rate must be between %gMbit/s and %dMbit/s, such as 8Mbit/s", tsout.MinRate/1e6, tsout.MaxRate/1_000_000)
 			}
 			cfg.Rate = int64(bits)
 		}
