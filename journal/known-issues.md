@@ -13,9 +13,9 @@
 | If one receiver's loss [hides a step](bugs/loss-at-a-splice-within-a-group-misplaces-a-cue.md) of under a second in the timestamps, sound can be 0.5 s out of step, come twice, or lack a group. | | `TestALossThatHidesASpliceKeepsTheSoundInStep` |
 | An encoder that restarts [within four pictures after the timestamp at which it stopped](bugs/restart-at-the-timestamp-where-it-stopped-is-dark.md), or within 0.5 s and on its old keyframes, passes for late. The channel is then dark for 20 s. | | None: `TestAnEncoderThatResumesWhereItStoppedIsLate` demands that of the same input |
 | A lone stock source's truncated group passes for whole if it declares no `period`, and then crashes or is held up. Without `frames`, so does a group that lacks one frame. | Declare `period` and `frames`. | `TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes`, `TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`, `TestALoneSourcesGroupThatLacksOneFrameIsSkipped` |
-| [AAC with a layout of its own](bugs/aac-with-a-layout-of-its-own-is-dropped.md), such as ffmpeg's `5.1(side)`, is left out with a warning if it has seven channels, or is in ADTS and the receiver missed the feed's start. Where it is carried, only Chromium's and ffmpeg's decoders are known to play it. | Give ffmpeg `-af aformat=channel_layouts=5.1`. | `TestAACWithSevenChannelsIsCarried`, `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` |
-| [Keyframes that move](moved-keyframes.md) can still cost a group: from MP4, at the first move or if one is put off; in a feed with scene cuts, at its first restart of the interval with no cue; or if a source dies within seconds of its partner's start. A failover to another feed just after a move can take 5 s. | Use MPEG-TS or RTMP, and keep the regular keyframes on the clock. | `TestTheFirstOddKeyframeInFragmentsOfAGOPCostsNothing` |
-| On H.265 or MP4, an encoder that counts pictures between keyframes, and [skips some at a boundary](bugs/dropped-frames-cost-whole-groups.md#skipped-pictures-that-move-a-keyframe), is dark until two of those are a group apart again. With a fragment a GOP and B-frames, a group that lacks its end is lost. An encoder that [leaves out a whole group](bugs/dropped-frames-cost-whole-groups.md#a-whole-gop-that-is-left-out) loses the one before too, unless its sound goes on meanwhile, which ffmpeg's did not. | Use MPEG-TS or RTMP, and force keyframes on the clock. | None: they were seen with ffmpeg |
+| [AAC with a layout of its own](bugs/aac-with-a-layout-of-its-own-is-dropped.md), such as ffmpeg's `5.1(side)`, is left out with a warning if it is in ADTS and the receiver missed the feed's start. Where it is carried, only Chromium's and ffmpeg's decoders are known to play it. | Give ffmpeg `-af aformat=channel_layouts=5.1`. | `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` |
+| [Keyframes that move](moved-keyframes.md) can still cost a group: from MP4 with a fragment a picture, at the first that is put off; in a feed with scene cuts, at its first restart of the interval with no cue; or if a source dies within seconds of its partner's start. A failover to another feed just after a move can take 5 s. | Use MPEG-TS or RTMP, and keep the regular keyframes on the clock. | `TestOnlyTheFirstKeyframeThatIsPutOffCostsPicturesInFragmentsOfAPicture` allows that first one |
+| An encoder that [leaves out a whole group](bugs/dropped-frames-cost-whole-groups.md#a-whole-gop-that-is-left-out) loses the one before too if it holds that one's last picture meanwhile, as ffmpeg does. On AV1, one that counts pictures between keyframes and [skips some at a boundary](bugs/dropped-frames-cost-whole-groups.md#skipped-pictures-that-move-a-keyframe) can be dark until two of those are a group apart again. With a fragment a GOP, groups of nearly 3 s can lose their sound. | Force keyframes on the clock, and give MP4 a fragment a picture. | None: the first and the last were seen with ffmpeg |
 | If a lone source whose keyframes have moved restarts with all the relays, its numbers can go back. Library viewers then wait for up to 30 s. | | None |
 | Just after keyframes move, a library can hand groups over [up to 0.5 s early](broadcast-check.md#what-it-found), which a player's margin then pays for. | | None: it was seen on real processes |
 | An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |
@@ -81,10 +81,10 @@
 
 | What happens | What to do | Test |
 |---|---|---|
-| After an outage of 2.3 s in which one of two slates died, three viewers of four lacked a group of sound. | | None: seen once, on real processes |
+| A viewer with a long budget who joins during an outage, at an edge that had none, can get the last live group and then lack the slate's up to the present. | | None: seen once, on real processes |
 | A first standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
-| If a lone publisher dies just after a picture's group, that can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md), with AC-3 or MP2, or within 10 s of a hiccup. | Use a silent slate. | None |
+| If a lone publisher dies just after a picture's group, and within 10 s of a hiccup, that group can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md). | Use a silent slate. | `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture` |
 | Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
 | While its partner is missing, a source's groups are [dropped once they are 1.5 s late](bugs/survivor-loses-groups-within-the-budget.md), unless they have periods and the channel has been watched since both ran. | Raise the budget | `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` |
 | An HLS feed that ffmpeg reads without `-re` [is `unavailable` for 20 s](bugs/hls-feed-without-re-misses-the-budget.md) after its start or a stall. If a segment holds several groups, most are lost for as long as it runs. | Add `-re` | `TestAFeedOfSegmentsMeetsTheDefaultBudget` |

@@ -25,7 +25,7 @@ The last had been [tried and undone](bugs/keyframe-forced-late-costs-a-group-of-
 - Only the boundary shows whether a keyframe restarted the interval, so the pictures from it are held until then. The result depends on the feed alone, and a pair agrees.
 - A hold delays early frames, so the cutter learns. After a restart and no scene cut it cuts at once. After two scene cuts and no restart it holds only in a group's last 0.2 s, or at a cue. A feed that has had both is always held.
 - Sound keeps the old boundary, and takes up the next. It may be ahead of its picture or behind, so any other rule would part two encoders.
-- A keyframe that is put off is awaited for up to 0.75 of a group. That needs the next picture's kind, which the readers of MPEG-TS and RTMP know when they emit a picture. Waiting for it always would delay every group by a frame.
+- A keyframe that is put off is awaited for up to 0.75 of a group. That needs the next picture's kind, which the readers of MPEG-TS and RTMP know when they emit a picture. Waiting for it always would delay every group by a frame. MP4 with a fragment a picture does so once a keyframe has been put off, so only the first costs pictures.
 
 ## What failed on the way
 
@@ -41,7 +41,7 @@ The last had been [tried and undone](bugs/keyframe-forced-late-costs-a-group-of-
 
 ## MP4 with a fragment for each GOP
 
-A first restart in a group's last 0.1 s loses that group: only the next fragment, 2 s later, shows that it has ended.
+A first restart in a group's last 0.1 s lost that group: only the next fragment, 2 s later, showed that it had ended. [A timer](bugs/dropped-frames-cost-whole-groups.md#h265-and-a-fragment-for-each-gop) has since cured that.
 
 | Tried | Result |
 |---|---|

@@ -158,6 +158,7 @@ type receiver struct {
 	early   earlySound
 	afresh  bool                    // its times count from its connection
 	byGOP   bool                    // it has a fragment for each, as MP4 can
+	byFrame bool                    // it has one for each picture, which doesn't show what follows
 	loses   func(*fmp4.Sample) bool // optional; it may also change a sample
 	coming  []arrival
 	kept    []fmp4.Sample
@@ -222,7 +223,7 @@ func (r *receiver) take(sample fmp4.Sample) {
 		if sample = *held; next.DTS > held.DTS && next.DTS-held.DTS < 1<<31 {
 			sample.Duration = uint32(next.DTS - held.DTS)
 		}
-		sample.More = !next.Key && !next.Lost
+		sample.More = !next.Key && !next.Lost && !r.byFrame
 	}
 	if r.byGOP && r.held != nil {
 		if r.kept = append(r.kept, sample); sample.Track.Codec.IsVideo() && r.held.Key {

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestTheFirstOddKeyframeInFragmentsOfAGOPCostsNothing(t *testing.T) {
@@ -14,9 +12,6 @@ func TestTheFirstOddKeyframeInFragmentsOfAGOPCostsNothing(t *testing.T) {
 		for _, at := range []time.Duration{1520 * ms, 1960 * ms} {
 			t.Run(fmt.Sprint(sceneCut, at), func(t *testing.T) {
 				t.Parallel()
-				if !sceneCut && at == 1960*ms { // only the next fragment shows that the group has ended
-					knownbug.Always(t, `video lacks 13.96s to 15.96s`)
-				}
 				fromTheStart(t, pal, usualStart, func(st *station) {
 					st.main.byGOP, st.backup.byGOP = true, true
 					st.play(14*s + at)
@@ -34,4 +29,43 @@ func TestTheFirstOddKeyframeInFragmentsOfAGOPCostsNothing(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestPicturesThatAnEncoderSkipsCostNoOthersInFragmentsOfAGOP(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		rule                keyRule
+		from, length, every int
+	}{
+		{byClock, 35, 15, 100}, {byClock, 45, 12, 100}, {byTime, 45, 12, 100}, {byCount, 35, 15, 100}, {byCount, 45, 13, 100}, {byCount, 48, 4, 50}, {byCount, 3, 1, 10},
+	} {
+		for _, reorders := range []bool{false, true} {
+			t.Run(fmt.Sprint(c, reorders), func(t *testing.T) {
+				t.Parallel()
+				fromTheStart(t, pal, usualStart, func(st *station) {
+					st.backup.kill()
+					st.main.byGOP, st.encoder.reorders = true, reorders
+					st.play(10 * s)
+					st.skipFor(18*s, c.rule, func(n int) bool { return (n-c.from)%c.every < c.length })
+				})
+			})
+		}
+	}
+}
+
+// The first group has been finished by the time that its next picture turns out to be no keyframe.
+func TestOnlyTheFirstKeyframeThatIsPutOffCostsPicturesInFragmentsOfAPicture(t *testing.T) {
+	each(t, []time.Duration{80 * ms, 600 * ms, 1200 * ms}, func(st *station, by time.Duration) {
+		st.main.byFrame, st.backup.byFrame = true, true
+		st.viewer.excuse(12*s, 12*s+by)
+		for range 3 {
+			st.play(s)
+			st.encoder.sinceKey = (st.encoder.sinceKey-1)%st.encoder.interval + 1
+			st.encoder.interval += int(by / (40 * ms))
+			st.play(2*s + by)
+			st.encoder.interval, st.encoder.sinceKey = pal.interval, st.encoder.sinceKey-st.encoder.interval
+			st.play(7 * s)
+		}
+		st.failOver()
+	})
 }

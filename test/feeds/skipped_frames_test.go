@@ -123,3 +123,28 @@ func TestAFailoverWhileAnEncoderSkipsPicturesCostsNoOthers(t *testing.T) {
 		})
 	})
 }
+
+// The receiver here holds a picture until the next, as ffmpeg does, so the group before the gap is too late.
+func TestAnEncoderWithBFramesThatLeavesOutGOPsStaysOnTheAir(t *testing.T) {
+	t.Parallel()
+	for name, f := range map[string]format{"pal": pal, "ntsc": ntsc} {
+		for _, gops := range []int{1, 2} {
+			t.Run(fmt.Sprint(name, " ", gops), func(t *testing.T) {
+				t.Parallel()
+				fromTheStart(t, f, usualStart, func(st *station) {
+					st.backup.kill()
+					e := st.encoder
+					e.reorders, e.keyBy, e.skips = true, byClock, func(at time.Duration) bool {
+						n := int((at + ms) / f.group)
+						if n < 6 || n > 20 || n%5 >= gops {
+							return false
+						}
+						st.viewer.excuseTrack("video", time.Duration(n-1)*f.group, at)
+						return true
+					}
+					st.play(50 * s)
+				})
+			})
+		}
+	}
+}

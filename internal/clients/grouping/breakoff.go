@@ -1,10 +1,15 @@
 package grouping
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
 )
+
+// Overdue is how late input is when a group that only waits to see what follows it goes out. Sound may
+// trail its picture by 0.7 s, and the group must still fit a default budget.
+const Overdue = 400 * time.Millisecond
 
 // BreakOff takes word that the input has stopped, for good or for longer than viewers can wait. It finishes the groups whose pictures
 // have all come. Sound trails its picture in most feeds, so the little that it lacks of such a group is filled with silence.
@@ -55,10 +60,16 @@ func (s *Source) awaitInput(now time.Time) {
 		s.stopped = time.AfterFunc(time.Hour, func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			_ = s.cutter.BreakOff() // the next Write meets any error too
+			_ = cmp.Or(s.cutter.endShortGOP(), s.cutter.BreakOff()) // the next Write meets any error too
 		})
 	}
-	if s.stopped.Stop(); now.Sub(s.times.silence.ended) > leastLoss {
-		s.stopped.Reset(wait)
+	switch c := s.cutter; {
+	case c.hasShortGOP(): // the next fragment is due at the boundary, or else a whole group later
+		due := s.times.steps.lead.pace.zero.Add(c.grid.boundary(c.lead.seq+1) - s.times.total())
+		s.stopped.Reset(time.Until(due) + Overdue)
+	case now.Sub(s.times.silence.ended) > leastLoss:
+		s.stopped.Reset(wait - time.Since(now))
+	default:
+		s.stopped.Stop()
 	}
 }

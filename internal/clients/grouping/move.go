@@ -173,6 +173,7 @@ func (s *Source) restartCutter() {
 		now, was := s.cutter.tracks[t.input.ID], old.tracks[t.input.ID]
 		now.proof, now.rate.varies = was.proof, was.rate.varies
 		now.beat.kept, now.beat.moves, now.beat.several = was.beat.kept, was.beat.moves, was.beat.several
+		now.beat.outran = was.beat.outran
 	}
 }
 

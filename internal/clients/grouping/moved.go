@@ -44,6 +44,8 @@ type beat struct {
 
 	kept  int // groups with a keyframe within them, and one on their boundary
 	moves int // groups that had none there
+	// outran says that a picture has followed a finished group. Where nothing shows what comes next, each group now waits to see.
+	outran bool
 }
 
 func (b *beat) take(key time.Duration) {
@@ -98,7 +100,8 @@ func (c *Cutter) within(t *track, key fmp4.Sample) (held bool) {
 // draws out its interval before a splice, or counts only the pictures that it has not dropped.
 func (c *Cutter) outlasts(t *track, s fmp4.Sample) bool {
 	mayHideKey := s.Length() > t.rate.usual*7/4 && !t.references.Counts()
-	if t.inner.seen || t.spoilt || !t.predicts || mayHideKey || !s.More && (!t.rate.pause || t.rate.varies || c.gops >= gopProof) {
+	doubtful := t.rate.pause && !t.rate.varies || t.beat.outran
+	if t.inner.seen || t.spoilt || !t.predicts || mayHideKey || !s.More && (!doubtful || c.gops >= gopProof) {
 		return false
 	}
 	t.inner = c.putOff(t)
@@ -128,7 +131,11 @@ func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
 			c.gops = 0
 			return false
 		}
-		end = max(end, s.PTS()+s.Length())
+		length := s.Length()
+		if t.reorders { // a picture is then stretched over a gap that was shown before it
+			length = min(length, t.frame)
+		}
+		end = max(end, s.PTS()+length)
 	}
 	if pictures > 1 {
 		c.gops++
@@ -136,17 +143,44 @@ func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
 	if pictures < 2 || c.gops < gopProof {
 		return false
 	}
-	short := !t.inner.seen && t.beat.moves > 0 && t.beat.kept == 0 && !t.beat.several && end-t.start > c.runOn() && c.grid.boundary(t.seq+1)-end > t.frame*3/4
-	switch {
+	switch c.gopEnd = end; {
 	case !c.locked || !t.open || t.spoilt:
-	case t.inner.ran:
+	case t.inner.ran, t.inner.guessed && end-c.grid.boundary(t.seq+1) > tolerance(t.frame, c.length):
 		c.move(t, grid{t.seq + 1, end, c.length})
 		t.inner = inner{}
-	case short:
-		c.move(t, grid{t.seq + 1, end, c.length})
-		c.sound.start = end // its sound has come with it
+	case t.beat.moves > 0 && c.hasShortGOP():
+		c.moveToGOP()
 	}
 	return true
+}
+
+// hasShortGOP reports whether the open group is one fragment that ends before the boundary, in a feed that has had no scene cut.
+func (c *Cutter) hasShortGOP() bool {
+	t := c.lead
+	return c.gops >= gopProof && c.locked && t.open && !t.spoilt && (!t.inner.seen || t.inner.guessed) && t.beat.kept == 0 && !t.beat.several &&
+		c.gopEnd-t.start > c.runOn() && c.grid.boundary(t.seq+1)-c.gopEnd > t.frame*3/4
+}
+
+func (c *Cutter) moveToGOP() {
+	c.move(c.lead, grid{c.lead.seq + 1, c.gopEnd, c.length})
+	c.sound.start, c.lead.inner = c.gopEnd, inner{} // its sound has come with it
+}
+
+// endShortGOP takes word that the boundary has passed with no other fragment. A scene cut would have had one end there.
+func (c *Cutter) endShortGOP() error {
+	if !c.hasShortGOP() {
+		return nil
+	}
+	seq, decoded := c.lead.seq, c.lead.dts
+	c.moveToGOP()
+	for _, t := range c.tracks {
+		if t.open && t.seq == seq && t.dts+t.last >= decoded-maxReorder {
+			if err := t.finish(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // hold takes a picture that follows a keyframe which is held.

@@ -67,7 +67,7 @@ func TestALoneReceiverThatStartsJustBeforeAWrapPublishesAtOnce(t *testing.T) {
 		c.AddTrack(pictureTrack, "video", video)
 		for n := int64(-20 * 25); n < 10*25; n++ {
 			time.Sleep(40 * time.Millisecond)
-			ready, _ := l.add([]fmp4.Sample{{Track: pictureTrack, DTS: n * 3600, Duration: 3600, Key: n%50 == 0}})
+			ready, _ := l.add([]fmp4.Sample{{Track: pictureTrack, DTS: n * 3600, Duration: 3600, Key: n%50 == 0}}, time.Now())
 			if err := c.Write(slices.Concat(ready...)); err != nil {
 				t.Fatal(err)
 			}

@@ -50,7 +50,7 @@ func (f stagger) check(t *testing.T) {
 	latest, shifts := map[uint32]time.Duration{}, map[uint32]time.Duration{}
 	for _, in := range f.samples() {
 		time.Sleep(in.comes - time.Since(start))
-		ready, _ := l.add([]fmp4.Sample{in.Sample})
+		ready, _ := l.add([]fmp4.Sample{in.Sample}, time.Now())
 		for _, s := range slices.Concat(ready...) {
 			if s.PTS() < latest[s.Track.ID]-maxReorder {
 				t.Fatalf("%+v: track %d goes back from %v to %v", f, s.Track.ID, latest[s.Track.ID], s.PTS())

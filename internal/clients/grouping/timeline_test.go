@@ -101,7 +101,7 @@ func TestASourceStartsOnItsChannelsTimes(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l := newTimeline(&word{saying(c.channel), c.partner}, 2*s, quiet)
 			l.afresh = c.afresh
-			if ready, _ := l.add(groupAt(c.own)); len(ready) != 1 || (endOf(ready)-c.want).Abs() > time.Millisecond {
+			if ready, _ := l.add(groupAt(c.own), time.Now()); len(ready) != 1 || (endOf(ready)-c.want).Abs() > time.Millisecond {
 				t.Errorf("%s: got %+v, want a time of %v", name, ready, c.want)
 			}
 		})
@@ -112,19 +112,19 @@ func TestInputWaitsOnlyBrieflyForItsRelayAndFollowsALateWord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		relay := &word{partner: client.Partner{Present: true}}
 		l := newTimeline(relay, 2*time.Second, quiet)
-		if ready, _ := l.add(groupAt(2 * time.Second)); len(ready) > 0 {
+		if ready, _ := l.add(groupAt(2*time.Second), time.Now()); len(ready) > 0 {
 			t.Error("the input did not wait")
 		}
 		time.Sleep(answerWait)
-		if ready, moved := l.add(groupAt(4 * time.Second)); len(ready) != 2 || moved {
+		if ready, moved := l.add(groupAt(4*time.Second), time.Now()); len(ready) != 2 || moved {
 			t.Errorf("after the wait, got %d fragments", len(ready))
 		}
 		// At first its relay is cut off from the partner.
 		relay.channel = saying(client.Timeline{})
-		l.add(groupAt(6 * time.Second))
+		l.add(groupAt(6*time.Second), time.Now())
 		relay.channel = saying(client.Timeline{Reached: 3*wrap + time.Hour + 8*time.Second, Shift: time.Hour, Live: true})
 		for _, wantMoved := range []bool{true, false} {
-			if ready, moved := l.add(groupAt(8 * time.Second)); moved != wantMoved || endOf(ready).Round(time.Second) != (3*wrap+time.Hour+8*time.Second).Round(time.Second) {
+			if ready, moved := l.add(groupAt(8*time.Second), time.Now()); moved != wantMoved || endOf(ready).Round(time.Second) != (3*wrap+time.Hour+8*time.Second).Round(time.Second) {
 				t.Errorf("after a late word, moved is %v and the time %v", moved, endOf(ready))
 			}
 		}
@@ -136,7 +136,7 @@ func TestAFileIsNotHeldWholeWhileTheRelayIsAwaited(t *testing.T) {
 		l := newTimeline(&word{}, 2*time.Second, quiet)
 		fragment := []fmp4.Sample{{Track: pictureTrack, Data: make([]byte, maxHeld/2)}}
 		for i, want := range []int{0, 0, 3, 1} {
-			if ready, _ := l.add(fragment); len(ready) != want {
+			if ready, _ := l.add(fragment, time.Now()); len(ready) != want {
 				t.Errorf("fragment %d let %d through, want %d", i, len(ready), want)
 			}
 		}
@@ -224,7 +224,7 @@ func (f steppingFeed) play(t *testing.T, a, b *tuner) {
 }
 
 func (r *tuner) take(t *testing.T, s fmp4.Sample) {
-	ready, moved := r.times.add([]fmp4.Sample{s})
+	ready, moved := r.times.add([]fmp4.Sample{s}, time.Now())
 	if moved || r.cutter == nil {
 		r.cutter = New(2*time.Second, quiet)
 		r.cutter.AddTrack(pictureTrack, "video", r.video)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime/debug"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -37,7 +39,7 @@ type output interface {
 	Cue(at, picture int64, cue scte35.Cue, section []byte)
 	ListSubtitles(names []string)
 	Subtitle(fmp4.Subtitle)
-	Write([]fmp4.Sample) error
+	WriteAt([]fmp4.Sample, time.Time) error
 	End(finished bool) error
 }
 
@@ -46,15 +48,16 @@ type output interface {
 type Feed struct {
 	cfg Config
 	out output
+	mu  sync.Mutex // against the timers of gop
 	err error
 
 	tracks  []*track // by ID; one that has left the feed keeps its place, for its return
 	ready   []fmp4.Sample
-	size    int           // of ready, until it is open
-	open    bool          // the output has had samples
-	began   time.Time     // when input first came
-	sound   time.Duration // the time of its latest block
-	problem error         // the latest that a stream has had
+	size    int       // of ready, until it is open
+	open    bool      // the output has had samples
+	began   time.Time // when input first came
+	heard   time.Time // and last
+	problem error     // the latest that a stream has had
 
 	changes, soundChanges *rate.Limiter
 
@@ -82,7 +85,11 @@ func (f *Feed) Write(b []byte) (int, error) {
 }
 
 // Lost says that the transport has lost datagrams of MPEG-TS here: that many, or any number if it is 0.
-func (f *Feed) Lost(datagrams int) { f.demuxer().Lost(datagrams) }
+func (f *Feed) Lost(datagrams int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.demuxer().Lost(datagrams)
+}
 
 func (f *Feed) demuxer() *mpegts.Demuxer {
 	if f.ts == nil {
@@ -93,14 +100,16 @@ func (f *Feed) demuxer() *mpegts.Demuxer {
 
 // take runs parse on some bytes of input, and publishes the samples that it finds.
 func (f *Feed) take(size int, parse func() error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if f.err != nil {
 		return f.err
 	}
-	if f.cfg.Counts.Bytes.Add(int64(size)); f.began.IsZero() {
-		f.began = time.Now()
+	f.cfg.Counts.Bytes.Add(int64(size))
+	if f.heard = time.Now(); f.began.IsZero() {
+		f.began = f.heard
 	}
 	if f.err = parse(); f.err == nil {
-		f.flushOverdue()
 		f.err = f.publish()
 	}
 	return f.err
@@ -124,7 +133,7 @@ func (f *Feed) publish() error {
 			return err
 		}
 		f.ready[i].More = f.goesOn(f.ready[i:])
-		if err := f.out.Write(f.ready[i : i+1 : i+1]); err != nil {
+		if err := f.out.WriteAt(f.ready[i:i+1:i+1], f.heard); err != nil {
 			return err
 		}
 	}
@@ -213,6 +222,9 @@ func (f *Feed) hindrance() error {
 
 // end takes the reason why the input has stopped, or nil if the encoder has finished.
 func (f *Feed) end(stop error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer f.stopTimers()
 	if f.err != nil {
 		return f.err
 	}
@@ -234,14 +246,26 @@ func (f *Feed) end(stop error) error {
 	return cmp.Or(f.out.End(stop == nil), stop)
 }
 
+func (f *Feed) stopTimers() {
+	for _, t := range f.tracks {
+		t.gop.stop()
+	}
+}
+
+// survive is deferred, and turns a panic into an error. One process holds many feeds, and a parser's bug must cost only the one that found it.
+func (f *Feed) survive(err *error) {
+	if cause := recover(); cause != nil {
+		f.cfg.Log.Error("the feed has found a bug; please report it", "panic", cause, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("reading the feed: %v", cause)
+	}
+}
+
 // stream returns what a parser of a track's present stream needs.
 func (f *Feed) stream(t *track, codec elementary.Codec) elementary.Stream {
 	emit := func(s fmp4.Sample) {
 		if t.video {
 			f.cfg.Counts.Pictures.Add(1)
-			t.gop.take(s)
-		} else {
-			f.hear(s)
+			f.follow(t, s)
 		}
 		f.ready, f.size = append(f.ready, s), f.size+len(s.Data)
 	}

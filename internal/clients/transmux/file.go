@@ -21,7 +21,7 @@ func ReadFile(data []byte, program int, log *slog.Logger) ([]fmp4.Sample, error)
 // collector is an output that keeps its samples.
 type collector []fmp4.Sample
 
-func (c *collector) Write(samples []fmp4.Sample) error {
+func (c *collector) WriteAt(samples []fmp4.Sample, _ time.Time) error {
 	*c = append(*c, samples...)
 	return nil
 }

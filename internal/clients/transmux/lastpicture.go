@@ -3,50 +3,54 @@ package transmux
 import (
 	"time"
 
+	"github.com/hitless/hitless/internal/clients/grouping"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
-
-// pictureOverdue is how far sound goes on past a group's last picture before that is published with no wait for the next.
-// Sound may trail its picture by 0.7 s, and the group must still fit a default budget.
-const pictureOverdue = 400 * time.Millisecond
 
 // gop follows a track's pictures since its latest keyframe. Each waits for the next, which shows its end and its length.
 // If the encoder leaves out the next GOP, the last would wait until its group was too old.
 type gop struct {
-	start, end time.Duration // decode times
-	step       time.Duration // the length of the latest picture, or 0 once they have been uneven
-	heard      time.Duration // how much sound has come since
+	start   time.Duration // a decode time
+	step    time.Duration // the length of the latest picture, or 0 once they have been uneven
+	overdue *time.Timer   // set while the picture that waits fills a group by both time and count
 }
 
-func (g *gop) take(s fmp4.Sample) {
+// follow takes a picture that a track has emitted.
+func (f *Feed) follow(t *track, s fmp4.Sample) {
+	g := &t.gop
 	dts, step := s.Track.Time(s.DTS), s.Length()
 	if s.Key {
 		g.start = dts
 	} else if s.Lost || (step-g.step).Abs() > g.step/4 {
 		step = 0
 	}
-	g.end, g.step, g.heard = dts+s.Length(), step, 0
-}
-
-// overdue reports whether the picture that waits fills a group by both time and count, and sound has long gone on without another.
-func (g *gop) overdue(group, sound time.Duration) bool {
-	return (g.end+g.step-g.start-group).Abs() < g.step/2 && min(sound-g.end, g.heard) > g.step+pictureOverdue
-}
-
-// hear takes a block of sound.
-func (f *Feed) hear(s fmp4.Sample) {
-	f.sound = s.PTS()
-	for _, t := range f.tracks {
-		t.gop.heard += s.Length()
+	g.stop()
+	if g.step = step; (dts + 2*step - g.start - f.cfg.Group).Abs() < step/2 {
+		var own *time.Timer
+		own = time.AfterFunc(step+grouping.Overdue, func() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if g.overdue == own {
+				f.flush(t)
+			}
+		})
+		g.overdue = own
 	}
 }
 
-// flushOverdue emits the last picture of each group whose next is overdue.
-func (f *Feed) flushOverdue() {
-	for _, t := range f.tracks {
-		if t.video && t.listed && t.gop.overdue(f.cfg.Group, f.sound) && (f.ts == nil || f.ts.ended(t)) {
-			t.pictures.Flush()
-		}
+func (g *gop) stop() {
+	if g.overdue != nil {
+		g.overdue.Stop()
+		g.overdue = nil
+	}
+}
+
+// flush publishes a track's last picture, if all of it has come.
+func (f *Feed) flush(t *track) {
+	defer f.survive(&f.err)
+	if f.err == nil && t.listed && (f.ts == nil || f.ts.ended(t)) {
+		t.pictures.Flush()
+		f.err = f.publish()
 	}
 }
 

@@ -2,18 +2,22 @@ package transmux
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/elementary"
 )
 
-// withoutGOP returns a feed that lacks its fourth GOP, and how many of its units come before the fifth.
-func withoutGOP(t *testing.T, codec string) (units []unit, before int) {
+// withoutGOP returns a feed that lacks its fourth GOP, and how many of its units come before the fifth. If quiet, it lacks that sound too.
+func withoutGOP(t *testing.T, codec string, quiet bool) (units []unit, before int) {
 	all := unpack(t, encode(t, picture+tone+codec+"-c:a aac -pes_payload_size 0"+asTS))
 	video := only(all, videoPID, videoPID)
-	units = interleave(video[:75], video[100:], only(all, audioPID, audioPID))
+	units = interleave(video[:75], video[100:], slices.DeleteFunc(only(all, audioPID, audioPID), func(u unit) bool {
+		return quiet && u.DTS >= video[75].DTS && u.DTS < video[100].DTS
+	}))
 	return units, slices.IndexFunc(units, func(u unit) bool { return u.pid == videoPID && u.DTS == video[100].DTS })
 }
 
@@ -52,30 +56,46 @@ func TestAGroupDoesNotWaitForTheNextThatItsEncoderLeavesOut(t *testing.T) {
 		"H.265":        {x265, asStream(tables(entry(0x24, videoPID, "") + entry(0x0f, audioPID, "")))},
 		"access units": {x264, asUnits},
 	} {
-		t.Run(name, func(t *testing.T) {
-			units, before := withoutGOP(t, c.codec)
-			video := mustRecord(t, func(f *Feed) error {
-				return c.send(f, units, func(i int) {
-					if i == before-1 && len(f.out.(*recording).tracks["video"].groups[104]) != 25 {
-						t.Error("the group before the gap waits for the one after it")
+		for _, quiet := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", quiet), func(t *testing.T) {
+				units, before := withoutGOP(t, c.codec, quiet)
+				synctest.Test(t, func(t *testing.T) {
+					video := mustRecord(t, func(f *Feed) error {
+						return c.send(f, units, func(i int) {
+							if i+1 < len(units) {
+								time.Sleep(since(units[i+1].DTS - units[i].DTS))
+							}
+							f.mu.Lock()
+							defer f.mu.Unlock()
+							if i == before-1 && len(f.out.(*recording).tracks["video"].groups[104]) != 25 {
+								t.Error("the group before the gap waits for the one after it")
+							}
+						})
+					}).tracks["video"]
+					if want := []uint64{102, 103, 104, 106, 107}; !slices.Equal(video.seqs(), want) {
+						t.Errorf("groups %v were published, and not %v", video.seqs(), want)
 					}
 				})
-			}).tracks["video"]
-			if want := []uint64{102, 103, 104, 106, 107}; !slices.Equal(video.seqs(), want) {
-				t.Errorf("groups %v were published, and not %v", video.seqs(), want)
-			}
-		})
+			})
+		}
 	}
 }
 
 func TestALastPictureThatIsCutOffWaitsThoughSoundGoesOn(t *testing.T) {
-	units, before := withoutGOP(t, x264)
+	units, before := withoutGOP(t, x264, false)
 	last := before - 1
 	for units[last].pid != videoPID {
 		last--
 	}
 	feed, end := pack(tables(usualMap), units), len(pack(tables(usualMap), units[:last+1]))
-	if got := receive(t, slices.Delete(feed, end-packetSize, end)).tracks["video"].seqs(); !slices.Equal(got, []uint64{102, 103, 106, 107}) {
-		t.Errorf("groups %v were published", got)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		got := mustRecord(t, func(f *Feed) error {
+			_, err := f.Write(feed[:end-packetSize])
+			time.Sleep(time.Second)
+			return cmp.Or(err, fromBytes(feed[end:])(f))
+		}).tracks["video"].seqs()
+		if !slices.Equal(got, []uint64{102, 103, 106, 107}) {
+			t.Errorf("groups %v were published", got)
+		}
+	})
 }

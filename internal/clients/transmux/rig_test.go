@@ -84,14 +84,14 @@ func (r *recording) Describe(name string, t *fmp4.Track) error {
 	return nil
 }
 
-func (r *recording) Withdraw(id uint32)                      { r.withdrawn = append(r.withdrawn, id) }
-func (r *recording) ListSubtitles(names []string)            { r.pages = names }
-func (r *recording) Subtitle(s fmp4.Subtitle)                { r.subtitles = append(r.subtitles, s) }
-func (r *recording) ExpectCues() error                       { return nil }
-func (r *recording) Cue(at, _ int64, _ scte35.Cue, _ []byte) { r.cues = append(r.cues, at) }
-func (r *recording) Write(samples []fmp4.Sample) error       { return r.cutter.Write(samples) }
-func (r *recording) End(bool) error                          { return nil }
-func (r *recording) names() string                           { return strings.Join(slices.Sorted(maps.Keys(r.tracks)), " ") }
+func (r *recording) Withdraw(id uint32)                               { r.withdrawn = append(r.withdrawn, id) }
+func (r *recording) ListSubtitles(names []string)                     { r.pages = names }
+func (r *recording) Subtitle(s fmp4.Subtitle)                         { r.subtitles = append(r.subtitles, s) }
+func (r *recording) ExpectCues() error                                { return nil }
+func (r *recording) Cue(at, _ int64, _ scte35.Cue, _ []byte)          { r.cues = append(r.cues, at) }
+func (r *recording) WriteAt(samples []fmp4.Sample, _ time.Time) error { return r.cutter.Write(samples) }
+func (r *recording) End(bool) error                                   { return nil }
+func (r *recording) names() string                                    { return strings.Join(slices.Sorted(maps.Keys(r.tracks)), " ") }
 
 // record runs a feed to its end. Its frame rate counts as variable, so that only first-hand signs of loss drop a group.
 func record(programme int, read func(*Feed) error) (*recording, error) {

@@ -1,13 +1,11 @@
 // Package transmux publishes what an encoder sends, as MPEG-TS or as access units, without decoding it.
-// It has no goroutine and no queue: each picture is published within the call that shows its end.
+// It has no queue: each picture is published within the call that shows its end, or once that is overdue.
 package transmux
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"runtime/debug"
 	"sync/atomic"
 	"time"
 
@@ -58,14 +56,13 @@ func Publish(ctx context.Context, cfg Config, read func(*Feed) error) (err error
 		return err
 	}
 	defer source.Close()
-	// One process holds many feeds, and a parser's bug must cost only the one that found it.
-	defer func() {
-		if cause := recover(); cause != nil {
-			cfg.Log.Error("the feed has found a bug; please report it", "panic", cause, "stack", string(debug.Stack()))
-			err = fmt.Errorf("reading the feed: %v", cause)
-		}
-	}()
 	f := newFeed(cfg, source)
+	defer func() { // after a panic too
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.stopTimers()
+	}()
+	defer f.survive(&err)
 	if err = f.end(read(f)); errors.Is(err, grouping.ErrStopped) {
 		return nil
 	}

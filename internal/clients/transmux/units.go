@@ -26,6 +26,8 @@ type Audio struct {
 
 // AddVideo adds a stream of H264 or H265, at any time.
 func (f *Feed) AddVideo(codec elementary.Codec) *Video {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	t := f.add(identity{video: true})
 	t.pictures = elementary.NewVideo(f.stream(t, codec))
 	return &Video{f, t}
@@ -33,6 +35,8 @@ func (f *Feed) AddVideo(codec elementary.Codec) *Video {
 
 // AddAudio adds a stream of sound, at any time. Its language is as in ISO 639-2, or "".
 func (f *Feed) AddAudio(codec elementary.Codec, language string) *Audio {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	return (&Audio{feed: f, track: f.add(identity{language: mpegts.Language(language)})}).In(codec)
 }
 
@@ -86,6 +90,8 @@ func (v *Video) Write(pts, dts time.Duration, units [][]byte) error {
 
 // Lost says that a picture has been skipped here.
 func (v *Video) Lost() {
+	v.feed.mu.Lock()
+	defer v.feed.mu.Unlock()
 	v.feed.cfg.Counts.Losses.Add(1)
 	v.track.pictures.Lose()
 }

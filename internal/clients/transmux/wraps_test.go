@@ -3,6 +3,7 @@ package transmux
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
@@ -43,4 +44,7 @@ type stampsOf struct {
 
 func (o *stampsOf) Describe(_ string, t *fmp4.Track) error { o.track = t; return nil }
 func (*stampsOf) ListSubtitles([]string)                   {}
-func (o *stampsOf) Write(s []fmp4.Sample) error            { o.all = append(o.all, s[0].DTS); return nil }
+func (o *stampsOf) WriteAt(s []fmp4.Sample, _ time.Time) error {
+	o.all = append(o.all, s[0].DTS)
+	return nil
+}

@@ -6,19 +6,31 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 )
 
-// References follows the count that H.264 keeps of the pictures that others are predicted from
-// (frame_num in ITU-T H.264, 7.4.3). An encoder does not count a picture that it never made.
+// References follows what a codec says of the pictures that others are predicted from. H.264 counts them (frame_num
+// in ITU-T H.264, 7.4.3), and H.265 lists them. An encoder neither counts nor lists a picture that it never made.
 type References struct {
 	sps  *h264.SPS // nil if the count says nothing
 	last uint64
+
+	listed listedPictures
 }
 
-// Skips takes a track's samples in order, as a Reader gives them, and reports whether the count
-// skips before s. It starts afresh at each keyframe.
+// Skips takes a track's samples in order, as a Reader gives them, and reports whether
+// such a picture is missing before s. It starts afresh at each keyframe.
 func (r *References) Skips(s Sample) bool {
-	if _, ok := s.Track.Codec.(*codecs.H264); !ok {
-		return false
+	if s.Key {
+		*r = References{}
 	}
+	switch s.Track.Codec.(type) {
+	case *codecs.H264:
+		return r.countSkips(s)
+	case *codecs.H265:
+		return r.listed.lacks(s)
+	}
+	return false
+}
+
+func (r *References) countSkips(s Sample) bool {
 	units := SplitUnits(s.Data)
 	if s.Key {
 		r.sps = countingSet(units)
@@ -42,8 +54,8 @@ func (r *References) Skips(s Sample) bool {
 	return false
 }
 
-// Counts reports whether the pictures since the latest keyframe have such a count.
-func (r *References) Counts() bool { return r.sps != nil }
+// Counts reports whether Skips can tell, for the pictures since the latest keyframe.
+func (r *References) Counts() bool { return r.sps != nil || r.listed.sps != nil }
 
 // countingSet returns a keyframe's sequence parameter set, if it has just one and that allows no skip.
 func countingSet(units [][]byte) (sps *h264.SPS) {
