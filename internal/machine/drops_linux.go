@@ -3,10 +3,10 @@ package machine
 import (
 	"bytes"
 	"io"
-	"math"
-	"os"
 	"strconv"
 	"sync"
+	"syscall"
+	"unsafe"
 )
 
 // devices stays open, since it is read many times a second and opening it costs most.
@@ -15,7 +15,25 @@ var devices struct {
 	text bytes.Buffer
 }
 
-var openDevices = sync.OnceValues(func() (*os.File, error) { return os.Open("/proc/net/dev") })
+var openDevices = sync.OnceValues(func() (int, error) {
+	return syscall.Open("/proc/net/dev", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+})
+
+// promptFile is a file whose reads never wait, so they bypass the scheduler. An ordinary system call
+// in an idle process wakes the runtime's monitor thread, which then polls every 20 µs.
+type promptFile uintptr
+
+func (f promptFile) rewind() {
+	_, _, _ = syscall.RawSyscall(syscall.SYS_LSEEK, uintptr(f), 0, io.SeekStart)
+}
+
+func (f promptFile) Read(p []byte) (int, error) {
+	n, _, errno := syscall.RawSyscall(syscall.SYS_READ, uintptr(f), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p))) //nolint:gosec // p outlives the call
+	if errno != 0 || n == 0 {
+		return 0, io.EOF
+	}
+	return int(n), nil
+}
 
 // Transmitted returns how many bytes the machine's network devices have sent, and how many outgoing
 // packets they have dropped. Both are 0 where that is not known.
@@ -28,7 +46,8 @@ func Transmitted() (sent, dropped uint64) {
 	devices.Lock()
 	defer devices.Unlock()
 	devices.text.Reset()
-	_, _ = devices.text.ReadFrom(io.NewSectionReader(file, 0, math.MaxInt64))
+	promptFile(file).rewind()
+	_, _ = devices.text.ReadFrom(promptFile(file))
 	for line := range bytes.Lines(devices.text.Bytes()) {
 		_, counts, _ := bytes.Cut(line, []byte(":"))
 		if columns := bytes.Fields(counts); len(columns) > droppedColumn {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package machine
+
+// Transmitted is not measured on this system.
+func Transmitted() (sent, dropped uint64) { return 0, 0 }
