@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/footprint"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -72,6 +73,11 @@ func (r *rhythm) observe(g, previous *media.Group, period time.Duration, info me
 func Span(g *media.Group, info media.Info) time.Duration {
 	if len(g.Frames) < 2 || info.Timescale == 0 {
 		return 0
+	}
+	for _, f := range g.Frames { // which have left the cache
+		if len(f) > 0 {
+			footprint.Touch(&f[0])
+		}
 	}
 	var at, last, longest float64
 	for _, f := range g.Frames[1:] {
