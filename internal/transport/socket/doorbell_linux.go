@@ -2,6 +2,7 @@ package socket
 
 import (
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -10,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Waking costs as much as reading ten acknowledgements. So a socket that gets busyFrom datagrams within a nap
-// is read only once in each. Naps end at the same moments for all sockets, so one wake serves them all.
+// Waking costs as much as reading ten acknowledgements. So while the process gets busyFrom datagrams within two naps,
+// a socket is read only once in each. Naps end at the same moments for all sockets, so one wake serves them all.
 const busyFrom, nap = 4, 2 * time.Millisecond
 
 // doorbell is how a socket's reader waits. Go's poller wakes a thread for every datagram that comes or leaves, whether or not
@@ -21,13 +22,34 @@ type doorbell struct {
 	raw      syscall.RawConn
 	deadline atomic.Int64 // a Duration since origin, or 0
 
-	// The rest is the reader's.
-	armed  bool
-	period time.Duration // counts naps since origin
-	came   int           // datagrams in that
+	armed bool // is the reader's
 }
 
 var origin = time.Now()
+
+// traffic counts the datagrams of all sockets together. A relay has one for each core, so with many cores none is busy by itself.
+// See journal/roofline.md.
+type traffic struct {
+	mu           sync.Mutex
+	period       time.Duration // counts naps since origin
+	came, before int           // in that, and in the last
+}
+
+var allSockets traffic
+
+// busy takes some datagrams that have just been read.
+func (t *traffic) busy(datagrams int, now time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch period := now / nap; {
+	case period == t.period+1:
+		t.period, t.came, t.before = period, 0, t.came
+	case period > t.period:
+		t.period, t.came, t.before = period, 0, 0
+	}
+	t.came += datagrams
+	return t.before+t.came >= busyFrom
+}
 
 func newDoorbell(socket int) (*doorbell, error) {
 	fd, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -60,14 +82,11 @@ func (b *doorbell) answer(epoll uintptr) {
 	}
 }
 
-// rest follows a read of some datagrams, and naps if that has emptied a busy socket before the deadline.
+// rest follows a read of some datagrams, and naps if that has emptied the socket before the deadline, in a busy process.
 func (b *doorbell) rest(datagrams int, emptied bool) {
 	now := time.Since(origin)
-	if period := now / nap; period != b.period {
-		b.period, b.came = period, 0
-	}
-	b.came += datagrams
-	if deadline := time.Duration(b.deadline.Load()); emptied && b.came >= busyFrom && (deadline == 0 || now < deadline) {
+	busy := allSockets.busy(datagrams, now)
+	if deadline := time.Duration(b.deadline.Load()); emptied && busy && (deadline == 0 || now < deadline) {
 		time.Sleep(nap - now%nap)
 	}
 }

@@ -109,3 +109,23 @@ func TestNoRingIsLostWhileDeadlinesComeAndGo(t *testing.T) {
 		}
 	}
 }
+
+func TestSocketsThatAreBusyOnlyTogetherNap(t *testing.T) {
+	var all traffic
+	for i, step := range []struct {
+		at        time.Duration
+		datagrams int
+		busy      bool
+	}{
+		{10 * nap, 1, false}, {10 * nap, 1, false}, {10 * nap, 1, false}, {10 * nap, 1, true},
+		{11 * nap, 1, true},  // the first to wake has not yet seen what the others have
+		{10 * nap, 0, true},  // a reader that was held up after it read the clock
+		{12 * nap, 1, false}, // the crowd has gone
+		{12 * nap, 3, true},
+		{14 * nap, 1, false},
+	} {
+		if got := all.busy(step.datagrams, step.at); got != step.busy {
+			t.Errorf("read %d: busy is %v", i, got)
+		}
+	}
+}
