@@ -33,8 +33,8 @@ type sortedBatch struct {
 	adverts []wire.Advert
 }
 
-// handOverFrom is the size of batch that is left for the shards' own goroutines. They then work at once,
-// and the link's reader goes on to the next. Less, such as a frame of video, isn't worth waking a core for.
+// handOverFrom is how many messages for one shard are left for its own goroutine. The shards then work at once,
+// and the link's reader goes on to the next batch. Fewer aren't worth waking a core for.
 const handOverFrom = 16
 
 func (e *engine) Receive(peer string, batch []wire.Message) error {
@@ -54,7 +54,7 @@ func (e *engine) Receive(peer string, batch []wire.Message) error {
 	}
 	for i, part := range sorted.byShard {
 		if len(part) > 0 {
-			e.shards[i].receive(part, len(batch) >= handOverFrom)
+			e.shards[i].receive(part, len(part) >= handOverFrom)
 		}
 	}
 	for _, a := range sorted.adverts {
