@@ -16,6 +16,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [link-governor](link-governor.md) | Only a burst that fills a path may say what its rate is |
 | [link-bytes](link-bytes.md), [link-packets](link-packets.md) | How a link spends its bytes and its packets |
 | [footprints](footprints.md) | Where a viewer's microseconds go, and its memory fetched in one go |
+| [roofline](roofline.md) | The floors of a busy core and of a thin group, what is left above them, and waking fewer cores |
 | [own-records](own-records.md) | Sealing a viewer's TLS records in the relay gained a seventh, and was not kept |
 | [link-reads](link-reads.md) | An edge reads its busy links every 5 ms, and the roofline of a channel |
 | [transport-costs](transport-costs.md) | Frames of HTTP/2 share system calls, and where QUIC and a join spend their CPU |

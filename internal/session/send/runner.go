@@ -4,7 +4,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/egress"
 	"github.com/hitless/hitless/internal/session/cursor"
+	"github.com/hitless/hitless/internal/session/fanout"
 )
 
 // Runners are the goroutines that take the scheduler's turns and ring its alarms. One for each core waits
@@ -12,6 +14,10 @@ import (
 // the successor runs when that is over, or a send blocks, or another core is idle.
 // So the window is as long as the work takes, sends that wait for the network
 // hold no place, and links and sources never queue behind thousands of sends.
+//
+// Waking a core costs more than a thin group's turn, and cores that share such turns spend much of their time on
+// each other's locks. So for as long as the runners keep catching up, one that takes such a turn starts no
+// successor. A timer does that, in case it blocks or is too slow. See journal/roofline.md.
 
 const (
 	// A stint lasts stintShare times as long as the runner waited for its core, so sends
@@ -19,12 +25,20 @@ const (
 	stintShare = 3
 	// shortestStint makes a hand-over a small part of it. After longestStint the runtime would take the core anyway.
 	shortestStint, longestStint = 250 * time.Microsecond, 10 * time.Millisecond
+	// Runners work alone for up to aloneFor after they last caught up, and another joins each helpEvery. The port makes up for that long a wait.
+	aloneFor, helpEvery = 4 * helpEvery, egress.TimerGrain
 )
 
 // A job is a subscription's turn, a ticket, an alarm that is due, or a sign of life.
 type job interface{ run(scratch *cursor.Turn) }
 
 func (a *alarm) run(*cursor.Turn) { a.ring() }
+
+// isBrief reports whether a job is a small write that waits for no answer, as a stock viewer's may.
+func isBrief(j job) bool {
+	sub, ok := j.(*Subscription)
+	return ok && sub.cursor.Notices && sub.prepaid <= fanout.SmallGroup
+}
 
 // wakeBy sees to it that runners look for work at a time since the scheduler started, or before.
 func (s *scheduler) wakeBy(at, now time.Duration) {
@@ -68,11 +82,11 @@ func (s *scheduler) run() {
 		s.yield()
 		began := time.Since(s.started)
 		end := began + min(max(stintShare*(began-asked), shortestStint), longestStint)
-		for j := s.take(true); j != nil; j = s.take(false) {
+		for j, alone := s.take(true); j != nil; j, alone = s.take(false) {
 			if _, ok := j.(*sign); ok && !s.saturated.Load() {
 				end = min(end, began+shortestStint) // the groups may be waiting in a link or the engine
 			}
-			if j.run(scratch); time.Since(s.started) >= end {
+			if j.run(scratch); !alone && time.Since(s.started) >= end {
 				break
 			}
 		}

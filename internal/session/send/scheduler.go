@@ -94,7 +94,11 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 		}
 		s.turns.push(waiter{now.Sub(s.started) + patience, sub.peer.rank, sub}, nil)
 	}
-	s.addRunners(s.waiting())
+	if g := v.Latest(); g != nil && g.Size <= fanout.SmallGroup {
+		s.addRunners(min(s.waiting(), 1)) // which calls others if it has to
+	} else {
+		s.addRunners(s.waiting())
+	}
 }
 
 // overtakes reports whether a newcomer may have less patience. It would wait out a whole burst, and the
@@ -131,8 +135,8 @@ func (s *scheduler) lag(now time.Time) (lag time.Duration) {
 	return max(lag, 0)
 }
 
-// take returns the next job, if one is ready. For its first, the runner hands on its place.
-func (s *scheduler) take(first bool) (j job) {
+// take returns the next job, if one is ready. For its first, the runner hands on its place, unless it is to work alone.
+func (s *scheduler) take(first bool) (j job, alone bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Since(s.started)
@@ -141,7 +145,10 @@ func (s *scheduler) take(first bool) (j job) {
 		s.runners--
 	}
 	alarmAt := s.alarms.next()
+	alone = s.maxRunners > 1 && now-s.caughtUp.Sub(s.started) < aloneFor && isBrief(j)
 	switch more := alarmAt <= now || j != nil && s.waiting()+s.players.size+len(s.signs.owed) > 0; {
+	case more && alone:
+		s.wakeBy(now+helpEvery, now)
 	case more && first:
 		s.addRunners(s.runners + 2)
 	case more:
@@ -150,7 +157,7 @@ func (s *scheduler) take(first bool) (j job) {
 	if alarmAt > now && alarmAt != never {
 		s.wakeBy(alarmAt, now)
 	}
-	return j
+	return j, alone
 }
 
 func (s *scheduler) next(now time.Duration) job {
