@@ -1,5 +1,5 @@
 """The run of chaos.py, with slates, blank sources, parts, a pool behind a name, MPEG-TS outputs and recorders, which have faults of their own."""
-import hashlib, json, os, re, ssl, subprocess, sys, threading, time, urllib.error, urllib.request
+import hashlib, http.client, json, os, re, ssl, subprocess, sys, threading, time
 import check_wide
 from chaos import LINEUP, LINKS, NAMES, SCHEMES, SPELLS, Chaos
 from world import POOL_HOST, PORT, Channel, Source, World, encode, main, now, tell
@@ -73,16 +73,15 @@ class Rewinder:
         self.w, self.recorder, self.fetched = w, recorder, set()
         trust = ssl.create_default_context(cafile='ca.crt')
         trust.check_hostname = False  # it has a relay's certificate
-        self.http = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust))
+        self.http = http.client.HTTPSConnection(w.ip(recorder.machine), PORT, timeout=2, context=trust)
 
     def get(self, ch, path):
-        url = f'https://{self.w.ip(self.recorder.machine)}:{PORT}/hls/{ch}/{path}'
         try:
-            with self.http.open(urllib.request.Request(url, headers={'Authorization': 'Bearer ' + self.w.tokens['watch']}), timeout=2) as r:
-                return r.status, r.read()
-        except urllib.error.HTTPError as e:
-            return e.code, b''
-        except Exception:
+            self.http.request('GET', f'/hls/{ch}/{path}', headers={'Authorization': 'Bearer ' + self.w.tokens['watch']})
+            answer = self.http.getresponse()
+            return answer.status, answer.read()
+        except (OSError, http.client.HTTPException):
+            self.http.close()
             return 0, b''
 
     def read(self, ch, final=False):
