@@ -1,6 +1,6 @@
 # Lost packets cut a group, with no fault (open)
 
-**Found by** the first sweep with lossy links: 9 of 2,000 seeds of `bench/sim -lossy -first 1130000000` at ae1f77f5, and about as many since. It has not been run on real processes.
+**Found by** the first sweep with lossy links: 9 of 2,000 seeds of `bench/sim -lossy -first 1130000000` at ae1f77f5, and about as many since. Real relays change source too, as below.
 
 **How it shows.** On links that lose 1 to 5% of frames, the source changes in the middle of a group, with no fault. The judge calls that a breach of P5. Only viewers of early frames see the cut.
 
@@ -23,3 +23,26 @@ A later try gave the long grace to a route with two gaps of over 25 ms in the la
 It was not kept either. Every busy relay has such gaps, and that is where a failover has the least time to spare.
 
 Since [recurring stalls lengthen the grace](slow-hosts-change-the-source-again-and-again.md), two such cuts in five minutes are followed by none for ten, unless a group would be too late for players. The first can't be avoided: until the packet is resent, the edge has had just what a relay that lost power would have sent.
+
+## A shorter timeout in TCP
+
+Since Linux 6.15 a socket can lower those 200 ms (`TCP_RTO_MIN_US`). [gaps.go](../lost-packets/gaps.go) sends 25 frames a second over real TCP with BBR, and counts gaps that outlast the short grace.
+Each figure is of about 35,000 frames, from one run on a busy machine, with the three timeouts side by side.
+
+| Round trip, loss each way, frame | 200 ms | 100 ms | 60 ms |
+|---|---|---|---|
+| 18 ms, 1%, 200 B | 10 | 0 | 0 |
+| 18 ms, 5%, 200 B | 159 | 40 | 21 |
+| 18 ms, 1%, 15 KB | 5 | 0 | 2 |
+| 80 ms, 1%, 200 B | 3 | 4 | 9 |
+| 18 ms, 0.5%, 15 KB, and a pause of 150 ms every 2 s | 7 | 8 | 6 |
+| The same at 80 ms | 129 | 185 | 193 |
+
+So 100 ms was tried on links with a round trip of up to 40 ms. Each build ran four meshes at once for four minutes, with a pair, one edge, groups of 0.5 s, and both links at 18 ms. No group was skipped.
+
+| In the four meshes | Failovers with no fault, at 200 ms and at 100 | Second copies that were asked for |
+|---|---|---|
+| 50 kbit/s, 5% loss | 5, 7 | 96, 57 |
+| 3 Mbit/s, 1% loss | 5, 4 | 45, 55 |
+
+It was not kept. Gaps are rarer, but the first still changes the source, and the longer grace and the penalty already prevent most of the rest.
