@@ -62,7 +62,6 @@ func TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas(t *testing.
 }
 
 func TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted(t *testing.T) {
-	knownbug.Always(t, `only [1-3] groups came`)
 	m := pair(t)
 	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
 	if _, err := m.at("in1").Watch(m.now, "news", "video", 16*time.Second, &screen{m: m}); err != nil {

@@ -28,6 +28,8 @@ type Feed struct {
 	resumed  bool      // upstream was asked for less than that
 	carried  time.Time // when it began to ask for frames
 	forgone  media.Seq // what a requester has raised its From to since the last request, or 0
+	past     reach
+	recall   recall
 	upstream wire.Report
 	lag      lag     // at the ingress
 	stray    stray   // likewise
@@ -153,13 +155,19 @@ func (f *Feed) request(now time.Time) {
 	if f.forgone = 0; want.Carry && !earlier && !later {
 		want.From = f.asked.From
 	}
-	if f.link != nil && want == f.asked {
+	recalls := f.recall.due && want.Carry && !later
+	if f.recall.due = false; f.link != nil && want == f.asked && !recalls {
 		return
+	}
+	if f.past = f.past.at(now, f.asked); earlier || recalls {
+		f.past = reach{}
 	}
 	f.asked = want
 	if earlier {
 		want = f.resume(now, want)
 		f.resumed = want.From > f.asked.From
+	} else if recalls {
+		want.From = f.recall.from
 	} else if want.Forgoes = later; want.Carry && !later {
 		want.From = maxSeq // which leaves it alone
 	}

@@ -13,6 +13,7 @@ import (
 type requester struct {
 	feed *Feed
 	want wire.Want
+	past reach
 
 	link   *link
 	id     wire.FeedID
@@ -38,7 +39,7 @@ func (r *requester) send(m wire.Message) bool { return r.feed.table.cfg.Send(r.l
 
 func (r *requester) set(now time.Time, want wire.Want) {
 	want.Keep = min(want.Keep, media.MaxBudget)
-	old := r.want
+	old, from := r.want, want.From
 	r.feed.table.now = now
 	if want.Forgoes && want.Carry {
 		r.feed.forgone = want.From
@@ -55,6 +56,7 @@ func (r *requester) set(now time.Time, want wire.Want) {
 			}
 			r.offer(now, c)
 		}
+		r.reachBack(now, old, from)
 	} else if old.Carry {
 		r.stop()
 	}

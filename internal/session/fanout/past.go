@@ -10,7 +10,7 @@ import (
 )
 
 // TapReach is how far back a track of CMAF has groups for a tap, whatever its viewers' budgets.
-// A track that is being spliced cannot fetch its past, which an HLS player from another relay may still need.
+// An HLS player from another relay may still need those.
 const TapReach = 16 * time.Second
 
 // pastMemory bounds the bytes in all of a hub's pasts.

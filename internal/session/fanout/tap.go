@@ -10,9 +10,10 @@ import (
 
 // Tap gives code in this process a track's recent whole groups. It counts as one viewer.
 type Tap struct {
-	hold   Hold
-	budget time.Duration
-	once   sync.Once
+	hold     Hold
+	budget   time.Duration
+	recalled <-chan struct{} // closed once the track's past has come, if that had to be fetched
+	once     sync.Once
 }
 
 // Snapshot is a track at one moment. Nothing in it may be changed.
@@ -31,16 +32,28 @@ type Snapshot struct {
 func (h *Hub) Tap(channel, track string, budget time.Duration) (*Tap, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock() // so that makeRoom never sees the track without its tap
+	running := h.tracks[Key{channel, track}]
 	held, err := h.acquireLocked(nil, channel, track, budget)
 	if err != nil {
 		return nil, err
 	}
 	held.taps.Add(1)
-	return &Tap{hold: held, budget: budget}, nil
+	tap := &Tap{hold: held, budget: budget}
+	if held.Track == running {
+		tap.recalled = running.recall(budget)
+	}
+	return tap, nil
 }
 
 // Snapshot returns the track as it is now.
 func (t *Tap) Snapshot() Snapshot {
+	if t.recalled != nil {
+		select {
+		case <-t.recalled:
+		default: // groups only rise, so the past must come first
+			return Snapshot{Epoch: t.hold.Look().Epoch, Changed: t.recalled}
+		}
+	}
 	v := t.hold.lookBack(time.Now().Add(-t.budget))
 	return Snapshot{Info: v.Info, Groups: v.Groups, Condition: v.Condition, Detail: v.Detail, Epoch: v.Epoch, Changed: v.Changed}
 }
@@ -53,7 +66,7 @@ func (t *Tap) Close() {
 	})
 }
 
-// Watched reports whether a track is being spliced already, so that a tap would get no more of its past than has been kept.
+// Watched reports whether a track is being spliced already, so that a tap may get no more of its past than has been kept.
 func (h *Hub) Watched(channel, track string) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()

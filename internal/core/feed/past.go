@@ -1,0 +1,48 @@
+package feed
+
+import (
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/format/wire"
+)
+
+// A feed that carries for short budgets has only their past. When a requester comes that wants more, the feed
+// states its From again, and upstream sends the groups that were too old before. An older relay ignores that.
+
+// reach is the birth of the oldest group that a request has brought and kept, if a shorter Keep once limited that.
+type reach struct{ born time.Time }
+
+// at returns the reach of a request that has stood until now.
+func (r reach) at(now time.Time, w wire.Want) reach {
+	if since := now.Add(-w.Keep); since.After(r.born) {
+		return reach{since}
+	}
+	return r
+}
+
+// recall is a feed's need to state a From again.
+type recall struct {
+	due  bool
+	from media.Seq
+}
+
+// reachBack follows a request for frames from some group on, where old was the one before.
+func (r *requester) reachBack(now time.Time, old wire.Want, from media.Seq) {
+	f, had := r.feed, r.past.at(now, old)
+	if r.past = had; old.Carry && (r.link == nil || from == maxSeq || r.want.Forgoes) {
+		return
+	}
+	if r.past = (reach{}); r.want.Keep == 0 || !f.upstream.Steady {
+		return
+	}
+	for _, c := range f.Since(max(from, old.From)) {
+		if old.Carry && c.Whole && c.Born.Before(had.born) {
+			r.offer(now, c)
+		}
+	}
+	lacks := len(f.copies) == 0 || from < f.copies[0].Seq
+	if lacks && f.asked.Carry && !f.local() && now.Add(-r.want.Keep).Before(f.past.at(now, f.asked).born) && (!f.recall.due || from < f.recall.from) {
+		f.recall = recall{true, from}
+	}
+}
