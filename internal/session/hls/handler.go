@@ -191,8 +191,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		p.language, p.waits = query.Get(languageParam), parseWaiting(query.Get(waitParam))
 		p.trimmed = p.low && !n.awaited.blocks
 		p.cached = p.low && r.Header.Get(failoverHeader) != ""
-		if p.waits == never && h.newlyAlone(n.channel) {
-			return errAlone
+		if err := h.steer(b, n, p.links); err != nil {
+			return err
 		}
 	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {

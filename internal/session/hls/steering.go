@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -68,6 +69,34 @@ func (h *Handler) newlyAlone(channel string) bool {
 	h.table.mu.Lock()
 	defer h.table.mu.Unlock()
 	return h.table.channels[channel].anyTrack(func(t *track) bool { return t.condition != contract.Ended && time.Since(t.came) < t.period+timeToLeave })
+}
+
+// steer sends a steered player's reload away from a relay that is newly alone, and holds it while a whole segment is due. A player that
+// just missed one would ask again only after the next, and have too little in hand to leave a relay that fails meanwhile.
+func (h *Handler) steer(b bound, n name, l links) error {
+	const lookEvery = 200 * time.Millisecond
+	if l.waits == "" {
+		return nil
+	}
+	h.table.mu.Lock()
+	e := h.table.channels[n.channel]
+	h.table.mu.Unlock()
+	var had *segment
+	answerable := func() bool {
+		t := e.track(n.track)
+		if t == nil || t.empty() || t.stopped() || !t.newest().own() {
+			return true
+		}
+		had = cmp.Or(had, t.newest())
+		return had != t.newest() || time.Since(had.finished()) < t.period
+	}
+	for b, held := b.within(longestBlock), e != nil && !l.low; l.waits != never || !h.newlyAlone(n.channel); {
+		if !held {
+			return nil
+		}
+		e.read(b.within(lookEvery), answerable, func() { held = !answerable() && !b.passed() })
+	}
+	return errAlone
 }
 
 // pathway is one relay's copy of the renditions. Without steering there is one, with no id.
