@@ -87,8 +87,9 @@ func (h *HandshakeQueue) WouldRefuse(p Purpose, from netip.Addr) bool {
 }
 
 func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, from netip.Addr, conn net.Conn) error {
-	full := func() bool { return p.watches() && h.Busy(p) }
 	q, t := &h.queues[p], &policies[p]
+	// A stock client may be a new player, whose further connections would join those that wait.
+	full := func() bool { return p.watches() && h.Busy(p) || p == Unstated && h.queues[Player].wait() > t.patience }
 	waiting := &h.waiting
 	if p >= Peer {
 		waiting = &q.own // or those who only claim to be relays could keep clients out

@@ -17,6 +17,7 @@ const (
 	Join                    // a viewer that has no relay yet
 	Move                    // a viewer that is leaving another relay
 	Publish                 // a source
+	Player                  // a stock client, from an address that is being served HTTP
 	Spare                   // a viewer of another relay, who parks a connection here
 	Peer                    // it names the mesh's protocol
 	Link                    // and has the mesh's password, so no flood of strangers is ahead of it
@@ -36,6 +37,7 @@ var policies = [...]struct {
 	Move:     {"move", 2 * time.Second, 64, 3072, 0.975},
 	Unstated: {"", 4 * time.Second, 64, 3328, 0.98}, // stock QUIC clients give up after 5 s
 	Publish:  {"publish", 4 * time.Second, 64, 3584, 0.985},
+	Player:   {"player", 9 * time.Second, 64, 3456, 0.98}, // hls.js stops at a refusal
 	Peer:     {"peer", 4 * time.Second, 64, 3328, 1},
 	Link:     {"link", 4 * time.Second, 64, maxHandshakes, 1},
 }

@@ -151,3 +151,39 @@ func TestAnAddressThatHasEveryPlaceGivesWayToOthers(t *testing.T) {
 		}
 	})
 }
+
+func TestARushOfPlayersLeavesTurnsForTheirFurtherConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var port sync.Mutex
+		var free time.Time
+		d := &HandshakeQueue{Cores: 1, Pause: func(Purpose) time.Duration {
+			port.Lock()
+			defer port.Unlock()
+			free = time.Now().Add(max(time.Until(free), 0) + 5*time.Millisecond)
+			return time.Until(free)
+		}}
+		d.Guard(new(tls.Config))
+		var in, stopped atomic.Int64
+		var all sync.WaitGroup
+		for i := range 15_000 { // for 30 s, ten times as many as it can take
+			from := netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)})
+			all.Go(func() {
+				if d.enter(t.Context(), Unstated, from, nil) != nil {
+					return
+				}
+				in.Add(1)
+				for range 3 {
+					all.Go(func() {
+						if d.enter(t.Context(), Player, from, nil) != nil {
+							stopped.Add(1)
+						}
+					})
+				}
+			})
+			time.Sleep(2 * time.Millisecond)
+		}
+		if all.Wait(); stopped.Load() > 0 || in.Load() < 1500 {
+			t.Errorf("%d players came in, and %d of their connections were refused", in.Load(), stopped.Load())
+		}
+	})
+}

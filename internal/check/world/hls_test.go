@@ -16,7 +16,6 @@ import (
 var harmToHLS = map[string]harm{
 	"outage":                {glitches: 8},
 	"edge-silence-defaults": {breaches{p2: 64, p4: 128}, 24, 110},
-	"edge-cut-off":          {glitches: 8},
 }
 
 func TestDrillsWithHLSViewers(t *testing.T) {
@@ -82,16 +81,14 @@ func TestNoPlayerOfPartsFreezesInARush(t *testing.T) {
 
 func TestNoShakaFreezesAtItsRelaysCrash(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, withinKnownHarm)
 	r := run(t, world.Run{Scenario: scenarios + "hls/edge-crash.yaml", Seed: 11})
-	harmOf(r).expectNone(t, r, harm{glitches: 1})
+	harmOf(r).expectNone(t, r, harm{})
 }
 
 // The library's viewers reach a neighbour first, and start its tracks with too little of their past.
 func TestNoShakaSkipsAtANeighbourThatLackedItsChannel(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, withinKnownHarm)
 	oneSite := variantOf(t, "hls/edge-crash.yaml", "rtt: 80ms", "rtt: 2ms")
 	r := run(t, world.Run{Scenario: oneSite, Seed: 15})
-	harmOf(r).expectNone(t, r, harm{breaches{p2: 1}, 2, 6})
+	harmOf(r).expectNone(t, r, harm{})
 }

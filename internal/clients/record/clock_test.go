@@ -4,8 +4,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestAWrongClockHarmsNoRecording(t *testing.T) {
@@ -40,12 +38,27 @@ func TestAPublishersWrongClockIsNotBelieved(t *testing.T) {
 }
 
 func TestAWrongClockThatStartsAtANewCountHidesNothing(t *testing.T) {
-	knownbug.Always(t, "is mmm.")
-	story(t, 0, func(t *testing.T, m *memory, good *rig, src *source, began time.Time) {
-		src.play(t, 6*s, good)
-		wrong, next := startAhead(t, m, 0, time.Hour), newSource(t, 0)
-		next.play(t, period, wrong)
-		next.play(t, 4*s, good, wrong)
-		good.expect(settled(began), "mmm|mmm")
-	})
+	for _, ahead := range []time.Duration{time.Hour, -time.Hour, 30 * s, -30 * s} {
+		story(t, 0, func(t *testing.T, m *memory, good *rig, src *source, began time.Time) {
+			src.play(t, 6*s, good)
+			wrong, next := startAhead(t, m, 0, ahead), newSource(t, 0)
+			next.play(t, period, wrong)
+			next.play(t, 4*s, good, wrong)
+			good.expect(settled(began), "mmm|mmm")
+		})
+	}
+}
+
+func TestARecorderThatStartsAtANewCountBelievesNoWrongPublisher(t *testing.T) {
+	for _, c := range []struct{ before, after, outage time.Duration }{{0, time.Hour, 0}, {0, -time.Hour, 0}, {-30 * s, -30 * s, time.Minute}} {
+		story(t, 0, func(t *testing.T, m *memory, first *rig, src *source, began time.Time) {
+			src.ahead = c.before
+			src.play(t, 6*s, first)
+			time.Sleep(c.outage)
+			fresh, next, resumed := startAhead(t, m, 0, 0), newSource(t, 0), time.Now()
+			next.ahead = c.after
+			next.play(t, 6*s, fresh)
+			fresh.expect(settled(resumed), "mmm")
+		})
+	}
 }

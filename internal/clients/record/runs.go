@@ -26,6 +26,8 @@ type run struct {
 	Start  time.Duration `json:"start"`  // that group's timestamp
 	Period time.Duration `json:"period"`
 	Origin time.Time     `json:"origin"` // the date of timestamp 0
+	// Agreed says that the publisher's clock and the recorder's did.
+	Agreed bool `json:"agreed,omitempty"`
 }
 
 const (

@@ -144,6 +144,11 @@ func (w *writer) place(ctx context.Context, a *arrival) (run, error) {
 		last, seen := w.last[a.track]
 		born := a.born.Add(-w.clock.ahead())
 		next := run{Number: a.seq, Seq: a.seq, Start: a.start, Period: a.stated.Period, Origin: a.origin(born)}
+		if w.top == 0 && len(known) > 0 && known[len(known)-1].Agreed && !a.agrees(next.Origin) {
+			if next.Origin, err = w.likelier(ctx, known[len(known)-1], a, next.Origin); err != nil {
+				return run{}, err
+			}
+		}
 		follows, between := false, false // it has the latest run's count; it has a run's count, but is outside that run
 		for i := len(known) - 1; i >= 0; i-- {
 			r, latest := known[i], i == len(known)-1
@@ -171,6 +176,7 @@ func (w *writer) place(ctx context.Context, a *arrival) (run, error) {
 				return run{}, err
 			}
 		}
+		next.Agreed = a.agrees(next.Origin)
 		if err := w.runs.propose(ctx, known, next); err != nil {
 			return run{}, err
 		}
@@ -192,6 +198,21 @@ func (a *arrival) origin(born time.Time) time.Time {
 		}
 	}
 	return measured.Truncate(time.Millisecond).UTC()
+}
+
+func (a *arrival) agrees(origin time.Time) bool {
+	return origin.Sub(a.stated.Origin).Abs() <= maxSlip/2
+}
+
+// likelier chooses between the publisher's origin and the recorder's own, whose clock no group has checked, after a run whose
+// publisher was right. A run begins after the last has ended, and one that is dated too late hides what is saved until then.
+func (w *writer) likelier(ctx context.Context, before run, a *arrival, own time.Time) (time.Time, error) {
+	free, err := w.firstFree(ctx, before, before.dateOf(before.Number))
+	possible := func(origin time.Time) bool { return before.dateOf(free).Sub(origin.Add(a.start)) <= maxSlip }
+	if stated := a.stated.Origin; possible(stated) && (stated.Before(own) || !possible(own)) {
+		return stated.UTC(), err
+	}
+	return own, err
 }
 
 // firstFree returns the number with which a run that begins at some date follows another. The numbers between are its outage.

@@ -118,3 +118,41 @@ func TestARelayThatHasLostAllOthersSendsSteeredPlayersAwayForAWhile(t *testing.T
 		equal(t, r.outlineAt(t, steered), r.outline(t))
 	})
 }
+
+func TestASteeredReloadWaitsForASegmentThatIsDue(t *testing.T) {
+	const steered, early = "video" + listSuffix + "?wait=never", 100 * time.Millisecond
+	for name, c := range map[string]struct {
+		list         string
+		asked, comes time.Duration // after the segment was due
+		waits        time.Duration
+		has          bool
+	}{
+		"not yet due":  {steered, -early, early, 0, false},
+		"due":          {steered, 0, early, early, true},
+		"far too late": {steered, 0, period, longestBlock, false},
+		"not steered":  {"video" + listSuffix, 0, early, 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := carrying("main", runFrom(1, 100))
+			broadcast(100, 103, r)
+			time.AfterFunc(period+c.comes, func() { r.send(104, 104*period, period, "video", "audio") })
+			time.Sleep(period + c.asked)
+			began := time.Now()
+			if got := r.outlineAt(t, c.list); strings.HasSuffix(got, "104") != c.has || time.Since(began) != c.waits {
+				t.Errorf("%s: after %v the playlist was %s", name, time.Since(began), got)
+			}
+		})
+	}
+}
+
+func TestAHeldReloadIsSentAwayOnceTheRelayIsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 100))
+		broadcast(100, 103, r)
+		time.Sleep(period)
+		lost := time.Now().Add(longestBlock - time.Millisecond)
+		r.cutOff, r.gone = true, true
+		r.Steering.Refer = func(bool) (lite.Referral, bool) { return lite.Referral{}, time.Now().Before(lost) }
+		expect(t, r.get("video"+listSuffix+"?wait=never"), http.StatusServiceUnavailable)
+	})
+}
