@@ -57,13 +57,27 @@ On real processes, one run each of all but the last two gave the same verdicts. 
 
 `faults/edge.yaml` with tuned HLS viewers is worse than any one of its faults: each bars a pathway for longer than the 22 s between them, and 78 of 80 froze.
 
+## A reload that just misses a segment
+
+The Shakas that froze at a crash all had 1.0 to 1.5 s in hand before it, where the others had 3 s or more. Their index had waited for a segment, so they reloaded just as each one came, and missed it by a few ms ever after. A failover to a later source does the same to a quarter of all players.
+
+| Option | Verdict |
+|---|---|
+| `HOLD-BACK` of 7 s | Not built: a second of delay for everybody |
+| Hold the index until a segment is 0.3 s old | Not built: it does nothing at a failover |
+| **Hold a steered player's reload for up to 1.2 s, once its next segment is due by the timestamps** | Chosen. Shaka's least buffer with no fault rose from 1.0-1.5 s to 3.0 s, and the delay is the same. |
+
+A held reload is also sent away as soon as the relay finds itself alone. Asking that only before the hold let a gap through, and Shaka skipped in 4 of 8 seeds of `edge-cut-off`. Asking only after it left 0.3 s in hand. Asking throughout leaves 0.7 s or more in 16 seeds, with no freeze.
+
+After an outage hls.js still resumes with one segment, and stands at the failback: for 0.04 to 0.09 s where it was 1 s, in 0 to 6 of 96 players where it was 2 to 5. Other players' reloads are not held, since they survive no crash and a cache would pass the wait on.
+
 ## The comparison failed on a busy host
 
 The fault came 0.3 s before the players' next reload. A stall of that length put a page or its model on the other side of the fault, with a segment more or less. A slow start also stays in a player's delay, and only stalls after the fault were counted. This is read from the timing of four runs that passed; the failure itself was not seen again.
 
 The fault now comes 0.45 s from either edge of the time in which no player asks. The test measures where it fell for each, and how long each took to start. At first any difference within the sum of those voided the run. A start always takes 0.2 s or more, so that widened the limit of 0.8 s by half, and by 2 s more if the fault had missed its place.
 
-The start is now a correction with a sign: the player that began later has that much more in hand. With it hls.js and its model were within 0.2 s in all 12 comparisons of two runs. A stall of the page voids what it did before, and a fault that missed its place voids only a difference of one segment.
+Next the start was a correction with a sign, by which hls.js and its model were within 0.2 s in all 12 comparisons of two runs. But it had no bound, and a fault that missed its place voided a difference of one segment. Both are gone, and the verdict is the first version's again. Instead a page and its model that began over 0.4 s apart join again before any fault, up to three times.
 
 ## The details at 85d7d45d
 

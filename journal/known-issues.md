@@ -204,13 +204,11 @@ Speeds are in multiples of the channel's bitrate.
 
 | What happens | What to do | Test |
 |---|---|---|
-| A player's further connection can be refused at its hello while the queue of handshakes is long. Unsteered hls.js then stops. | Use steering, or a cache. | None: seen in `bench/hls` |
 | With their default timeouts, players [freeze for up to 10 s](hls-viewers.md#what-it-found) when their relay goes silent (P2, P4), and Shaka can stop. | [Use the presets](../docs/hls.md#when-the-players-relay-goes), or put a cache in front. | `TestDrillsWithHLSViewers/edge-silence-defaults` |
 | A player of parts that changes relay within a group can [join two sources' copies](bugs/parts-of-two-copies.md) (P1). | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
 | Players of parts who join a busy edge all at once [can freeze for a moment](hls-parts.md#the-hold-back). | Use the presets, or a cache. | `TestNoPlayerOfPartsFreezesInARush` |
-| When its relay crashes, Shaka with its defaults [now and then freezes for a moment](hls-viewers.md#what-it-found). | [Have it start further back](../docs/hls.md#when-the-players-relay-goes). | `TestNoShakaFreezesAtItsRelaysCrash` |
-| A few players [freeze as they leave a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md). Native players, and Shaka at a relay that still has a neighbour, stay there (P2, P4). | Put a cache in front. | `TestDrillsWithHLSViewers/edge-cut-off` |
-| After an outage hls.js can freeze once more, for up to 1 s. | | `TestDrillsWithHLSViewers/outage` |
+| Native players, and Shaka at a relay that still has a neighbour, [stay at a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) (P2, P4). | Put a cache in front. | None |
+| After an outage hls.js can [freeze once more](hls-viewers.md#a-reload-that-just-misses-a-segment), for up to 1 s, or if it is steered for as long as its source trails the other. | | `TestDrillsWithHLSViewers/outage` |
 | With its defaults, Shaka [stops for good](bugs/shaka-stops-at-a-long-outage.md) at an outage of over 900 groups, or 30 minutes of usual ones. | Set its [`failureCallback`](../docs/hls.md#what-a-player-gets). | `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` |
 | Shaka that [joins a few groups into an outage](bugs/shaka-that-joins-in-an-outage-never-starts.md) fails to load, with error 1001. | Load it again until that succeeds. | "Shaka that joins in an outage plays after it" |
 | Without steering or a balancer, hls.js [stops when its relay dies](bugs/hls-js-gives-up-at-a-refused-connection.md), since it does not retry a refused connection. | Set `public-address`, or put a cache in front. | "hls.js with no steering plays on when its relay restarts" |
@@ -220,9 +218,9 @@ Speeds are in multiples of the channel's bitrate.
 | A relay that starts [serves an ended playlist's URL as live](bugs/ended-playlist-is-live-at-a-relay-that-starts.md), once the channel is back. | | `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` |
 | A relay that is cut off just after a channel ends refuses the index. But for two target durations it [gives that end](bugs/cut-off-edge-repeats-ended.md) to a new player that has the index from elsewhere, though the channel may be back. | Reload the index. | None: it arrives as a reload does, which is owed the end |
 | A relay that starts serving a channel [lacks recent groups](bugs/starting-relay-lacks-the-other-sources-past.md) that only the other source has. | | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
-| For 12 s after a track's first moq-lite viewer came or its ingress restarted, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). A player that moves there gets 404 for them: hls.js skips, and Shaka can stop. After a crash, Shaka can skip a group at a neighbour that lacked the channel (P2). | Leave 15 s between restarts. | `TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted`, `TestNoShakaSkipsAtANeighbourThatLackedItsChannel` |
+| For 12 s after a track's ingress restarted, or behind a relay of c47ae07b that carries it only for moq-lite viewers, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
 | If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
-| A recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that starts just at a new count dates it wrongly, and hides as much of the recording as it is ahead. | Run NTP. | `TestAWrongClockThatStartsAtANewCountHidesNothing` |
+| A recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that begins a channel's recording dates it wrongly. | Run NTP. | None: there is no third clock |
 | After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |
 | Playlists bend four rules: an update can be 4 s late, a new size or codec has no discontinuity, a segment can exceed the target duration if it has no declared period or a keyframe came late, and the first playlist can have under six segments. On the later steering pathways, which native players are not given, they also stand still in an outage. Apple's players are untested. | | `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity`, `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` |
 

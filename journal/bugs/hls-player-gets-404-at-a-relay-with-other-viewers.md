@@ -2,8 +2,6 @@
 
 **Found by** an independent test of a rolling upgrade, as a lead.
 
-This is fixed once the relay has had the track for 12 s.
-
 **How it showed.** A balancer held a player's requests for 5 s, and then sent them to a relay that had only moq-lite viewers of the channel. Two or three listed segments got 404. hls.js skipped 4 s, and Shaka was still asking for them 20 s later.
 
 **Cause.** Such a relay kept the 4 s of its viewers' budget. A track that is being spliced only moves forward, so it can't fetch its past as an unwatched one does. Its first playlist was short for the same reason.
@@ -14,9 +12,13 @@ This is fixed once the relay has had the track for 12 s.
 
 **Cost.** 12 s of each such track, or 4.5 MB at 3 Mbit/s, up to 1/32 of the relay's memory.
 
-**Open.** A relay has nothing from before its first viewer, or before the ingress restarted. A second splicer listed one segment, since it shares the viewers' feed. Having that feed ask again would put 12 s of backlog beside their live groups, and was not built.
-`TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted`, in `internal/core`, is expected to fail.
+**A track that others had just started** had no past to keep. A crash brings that about: the library's viewers reach a neighbour that lacked the channel about a second before Shaka does, and start its tracks with 4 s. With all of `hls/edge-crash` in one site, one or two of about 105 HLS viewers skipped a group in 6 of 16 seeds.
+A second splicer alone had listed one segment, since it shares the viewers' feed. The same feed made any relay short whose upstream carried the track only for 4 s budgets, however long it had.
 
-**A crash brings it about.** The library's viewers reach a neighbour that lacked the channel about a second before Shaka does, and start its tracks. Shaka can be a group behind them, and then skips that group and freezes for 2 s.
-With all of `hls/edge-crash` in one site, one or two of about 105 HLS viewers skipped in 6 of 16 seeds. With only HLS viewers, none did in 16. `TestNoShakaSkipsAtANeighbourThatLackedItsChannel` has one of those seeds.
-A drill in separate parts has no delays between its relays, so they form one site. `TestDrillSteersHLSViewersFromARelayThatCrashes` has failed in this way.
+**Fix.** A feed that gets a requester with a longer reach states its `From` again, and upstream sends what was too old before (`feed/past.go`). That needs no new field, and an older relay ignores it. A tap on a young track gets the past from a second watch, which ends at the track's first group or after 1 s (`fanout/recall.go`). In 12 seeds nobody then skipped.
+
+**Tests.** `TestAViewerWithALongBudgetGetsThePastOfATrackThatAnotherHasJustStarted` and `TestAViewerWithALongBudgetGetsThePastThroughARelayThatCarriesForShortOnes` in `internal/core`, `TestATapGetsThePastOfATrackThatOthersHaveJustStarted`, and `TestNoShakaSkipsAtANeighbourThatLackedItsChannel`.
+
+**Cost.** Up to 12 s of the track cross the links once more, and the first player of such a track waits about 0.35 s, as at a cold relay.
+
+**Open.** A relay that starts serving a channel gets nothing from before its source's ingress restarted, [though the other source may have it](starting-relay-lacks-the-other-sources-past.md).

@@ -38,6 +38,6 @@ A long group from a source with no stated period is listed whole. Such a source 
 An unwatched channel's first player gets six. It gets three in two cases:
 
 - **The channel has just begun.** The rule would keep its players waiting for 12 s. Gaps in front made up the six, and hls.js never started if it began in one.
-- **The track's first moq-lite viewer at its relay came under 12 s ago.** After that the relay [has kept the past](hls-player-gets-404-at-a-relay-with-other-viewers.md).
+- **Its ingress restarted under 12 s ago,** and so [has no more](hls-player-gets-404-at-a-relay-with-other-viewers.md).
 
 **Tests.** `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity` and `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` in `internal/session/hls` are marked as expected to fail.

@@ -27,4 +27,4 @@ So does an older relay with a channel that nobody was watching, so the relays mu
 
 **With no cache.** A steered hls.js leaves at the first gap, but Shaka leaves a relay only if a request fails, so all stayed dark. A browser's first round of pathways now has `wait=never`. A relay that has lost the channel and all its neighbours answers those playlists with 503, for 8 s. If it was the neighbours that died, the player comes back to gaps, as before. Native players are not given it, since they may give up.
 
-In six seeds of `hls/edge-cut-off` no promise was breached and nobody skipped, but there were up to 5 freezes among about 100 players. So `TestDrillsWithHLSViewers/edge-cut-off` stays marked, for those alone. Real hls.js and Shaka, whose requests were given that answer, moved with no freeze on both kinds of playlist. `TestARelayThatHasLostAllOthersSendsSteeredPlayersAwayForAWhile` has the rule.
+In six seeds of `hls/edge-cut-off` there were then up to 5 freezes among about 100 players. Since [a reload waits for a segment that is due](../hls-viewers.md#a-reload-that-just-misses-a-segment), 16 seeds have none. Real hls.js and Shaka, whose requests were given that answer, moved with no freeze on both kinds of playlist. `TestARelayThatHasLostAllOthersSendsSteeredPlayersAwayForAWhile` has the rule.

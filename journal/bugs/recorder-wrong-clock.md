@@ -8,4 +8,7 @@
 
 **Test.** `TestAWrongClockHarmsNoRecording` and `TestAPublishersWrongClockIsNotBelieved` in `internal/clients/record`.
 
-**Open.** A recorder that has seen no group of an existing run can't tell its own wrong clock from its publisher's. If it begins a run, that has the wrong date, and hides as much of what follows as the clock is ahead (`TestAWrongClockThatStartsAtANewCountHidesNothing`). While such a channel is off the air, `--keep` goes by that clock too.
+**At a new count.** A recorder that had seen no group of an existing run could not tell its own wrong clock from its publisher's. If it began a run, that had the wrong date, and hid as much of what followed as the clock was ahead.
+A run now says whether the two clocks agreed. After one in which they did, such a recorder takes the earlier of the two dates that is not before the recording's end, since only a late one hides anything. `TestAWrongClockThatStartsAtANewCountHidesNothing` and `TestARecorderThatStartsAtANewCountBelievesNoWrongPublisher` have both sides.
+
+**What is left** has two clocks and no third. A recorder's clock still dates a channel's first run. The earlier date is the wrong one if that clock is behind by less than the outage lasted. And `--keep` goes by the recorder's clock until it has seen a group.

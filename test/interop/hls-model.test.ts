@@ -1,11 +1,11 @@
 // The drills' model of an HLS player runs beside hls.js and Shaka, and must come to the same harm as they do.
-// PHASE, in seconds, moves the faults within the group. A run whose host upsets that timing is void.
+// PHASE, in seconds, moves the faults within the group.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { artifact, jsonLines, start } from "./harness/process.ts";
+import { artifact, jsonLines, start, until } from "./harness/process.ts";
 import { type Course, describeCourse, follow, players, startSteered } from "./harness/steered.ts";
 
 /** A line from the model. Its times are in milliseconds. */
@@ -28,8 +28,8 @@ const spare = ({ leastBuffered, frozen }: Course): number => leastBuffered - fro
 
 // Where players join in a group, and where faults come, in seconds. A player reloads at the first, and has its segments within 1.1 s.
 const [joining, failing] = [0.7, Number(process.env.PHASE ?? 0.25)];
-/** Whether a fault came between a player's last segment and its next reload. On the other side of either, it has 2 s more or less. */
-const between = (reloaded: number, fault: number): boolean => Math.abs(((fault - reloaded) % 2000) - 1550) < 400;
+/** A slow start stays in a player's delay. So a page and its model that began further apart than this, in ms, join again, a few times. */
+const [together, tries] = [400, 4];
 
 for (const [fault, signal] of [["crashes", "SIGKILL"], ["goes silent", "SIGSTOP"]] as const) {
   test(`the model agrees with both players when a source dies, and then their relay ${fault}`, async (t) => {
@@ -42,15 +42,23 @@ for (const [fault, signal] of [["crashes", "SIGKILL"], ["goes silent", "SIGSTOP"
     for (const [player, file] of Object.entries(players)) {
       for (const tuned of signal === "SIGSTOP" ? [false, true] : [false]) {
         const name = `${player}${tuned ? ", tuned" : ""}`;
-        const page = await open(name, `test/interop/pages/${file}.html?url=${index}${tuned ? "&impatient" : ""}&later`);
-        // Both ask at the same point in a group, since that decides their delay.
-        const [read, reloads] = [await follow(page), [] as number[]];
-        page.on("requestfinished", (request) => request.url().includes("video.list") && reloads.push(request.timing().startTime));
-        await midGroup(joining);
-        const joined = Date.now();
-        await page.evaluate(() => dispatchEvent(new Event("go")));
-        const turns = jsonLines<Turn>(start(t, `model of ${name}`, model, ["-ca", ca, "-player", player, `-tuned=${String(tuned)}`, index]));
-        pairs.push({ name, joined, reloads, turns, read });
+        for (let attempt = 1; ; attempt++) {
+          const page = await open(name, `test/interop/pages/${file}.html?url=${index}${tuned ? "&impatient" : ""}&later`);
+          const read = await follow(page);
+          // Both ask at the same point in a group, since that decides their delay.
+          await midGroup(joining);
+          await page.evaluate(() => dispatchEvent(new Event("go")));
+          const modelling = start(t, `model of ${name}`, model, ["-ca", ca, "-player", player, `-tuned=${String(tuned)}`, index]);
+          const turns = jsonLines<Turn>(modelling);
+          const apart = async (): Promise<number> => Math.abs((await read(0, Infinity)).started - (turns[0]?.came ?? NaN));
+          await until("both to play", async () => !Number.isNaN(await apart()));
+          if (attempt === tries || (await apart()) <= together) {
+            pairs.push({ name, turns, read });
+            break;
+          }
+          modelling.kill("SIGKILL");
+          await page.close();
+        }
       }
     }
     const times: [number, number][] = [];
@@ -62,23 +70,17 @@ for (const [fault, signal] of [["crashes", "SIGKILL"], ["goes silent", "SIGSTOP"
       times.push([from, Date.now()]);
     }
 
-    for (const { name, joined, reloads, turns, read } of pairs) {
+    for (const { name, turns, read } of pairs) {
       await t.test(name, async (t) => {
         for (const [from, to] of times) {
           const [real, modelled] = [await read(from, to), courseOfModel(turns, from, to)];
           const both = `the player had ${describeCourse(real)}; the model ${describeCourse(modelled)}`;
           // Shaka and its model each draw their own wait before a retry, and look for segments at their own point in a second.
           const slack = name.startsWith("shaka") ? 2.1 : 0.8;
-          // Whichever began to play later is that much further behind, and has that much more in hand.
-          const began = turns[0]?.came ?? NaN;
-          const later = ((await read(joined, to)).started - began) / 1000;
-          const apart = Math.max(Math.abs(spare(real) - later - spare(modelled)), Math.abs(2 * Math.round(real.skipped / 2) - modelled.skipped));
-          t.diagnostic(`${both}; the player began ${later.toFixed(1)} s later`);
-          if (apart <= slack) continue;
-          const onTime = between(began, from) && between(reloads.findLast((at) => at < from) ?? NaN, from);
-          if (apart <= slack + real.starved) t.skip(`the host kept the page waiting for ${real.starved.toFixed(1)} s`);
-          else if (!onTime && Math.abs(apart - 2) <= slack) t.skip("the fault missed its place in the group, and they are a segment apart");
-          else assert.fail(both);
+          const apart = Math.max(Math.abs(spare(real) - spare(modelled)), Math.abs(real.skipped - modelled.skipped));
+          t.diagnostic(both);
+          if (apart > slack && apart <= slack + real.starved) t.skip(`the host kept the page waiting for ${real.starved.toFixed(1)} s`);
+          else assert.ok(apart <= slack, both);
         }
       });
     }
