@@ -168,7 +168,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	n.channel = media.Preview(n.channel, p.source)
 	if n.kind == indexFile {
 		p.ffmpeg, p.lacksAC3 = isFFmpeg(r), isChromeOrFirefox(r.UserAgent())
-		p.native = isNative(r.UserAgent())
+		p.native = isNative(r)
 		vary(w.Header(), "User-Agent")
 		if n.delay == "" && h.table.edge.OwnEntry(media.ChannelOf(n.channel)).LowDelay {
 			n.delay = low
@@ -245,8 +245,13 @@ func isFFmpeg(r *http.Request) bool {
 	return strings.HasPrefix(r.UserAgent(), "Lavf/") || strings.Contains(r.UserAgent(), "mpv")
 }
 
-// isNative matches the players of Apple and Android.
-var isNative = regexp.MustCompile(`AppleCoreMedia|ExoPlayer|AndroidXMedia3|^Dalvik/`).MatchString
+// isNative recognises the players of Apple and Android, and a browser's own, which gives the browser's name.
+func isNative(r *http.Request) bool {
+	element := r.Header.Get("Sec-Fetch-Dest")
+	return isDevice(r.UserAgent()) || r.Header.Get("X-Playback-Session-Id") != "" || element == "video" || element == "audio"
+}
+
+var isDevice = regexp.MustCompile(`AppleCoreMedia|ExoPlayer|AndroidXMedia3|^Dalvik/`).MatchString
 
 // isChromeOrFirefox does not match Edge or televisions, which add words of their own.
 var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (Mobile )?Safari|Firefox)/[\d.]+$`).MatchString

@@ -101,6 +101,9 @@ func TestADevicesOwnPlayerGetsEachRelayOnceAndNoPlaylistThatStandsStill(t *testi
 			equal(t, strings.Count(index, "#EXT-X-STREAM-INF"), pathways)
 			equal(t, strings.Contains(index, waitParam+"="), pathways > 2)
 		}
+		for header, pathways := range map[[2]string]int{{"X-Playback-Session-Id", "1"}: 2, {"Sec-Fetch-Dest", "video"}: 2, {"Sec-Fetch-Dest", "empty"}: 6} {
+			equal(t, strings.Count(r.get(indexFile, "User-Agent", "Mozilla/5.0", header[0], header[1]).Body.String(), "#EXT-X-STREAM-INF"), pathways)
+		}
 	})
 }
 

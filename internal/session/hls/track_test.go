@@ -241,6 +241,7 @@ func TestALongGroupIsSplit(t *testing.T) {
 			}
 			equal(t, r.outline(t), want)
 			equal(t, strings.Contains(r.get("video.list.m3u8").Body.String(), "TARGETDURATION:2\n"), true)
+			equal(t, strings.Contains(r.get("video.list.m3u8").Body.String()+r.get(indexFile).Body.String(), "INDEPENDENT-SEGMENTS"), false)
 			all := r.samples(t, "video")
 			equal(t, all[len(all)-1].PTS()+100*time.Millisecond, at)
 		})
