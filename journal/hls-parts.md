@@ -77,6 +77,20 @@ The last row looked best, and passed the drills. But with no hint real Shaka tak
 
 ffmpeg 5.1, GStreamer 1.22 and mpv 0.35 each played both kinds through a source's death, for 24 s or more, and lost no picture.
 
+## A rush
+
+In `rush` with parts, 36 players join in 0.2 s at a port that they fill to 73%. Each needs nearly 3 s of media to start, which is a second of the whole port for all of them. A player begins at its first playable part, and its next waits behind everybody else's first. Every freeze that was looked at fell in a player's first 2.5 s, and lasted 0.55 s at most. None came at the faults.
+
+| The relay | Freezes in seeds 0, 2 and 5 | Median delay, s |
+|---|---|---|
+| **As it is** | 3, 2, 7 | 3.95-4.2 |
+| Gives a part a later deadline for being older | 9, 4, 7 | 4.35-4.65 |
+| Gives it an earlier one for being newer | 4, 1, 2 | 4.15-4.25 |
+| Answers one index in 33 ms, so that none waits over 1.2 s | 1, 0, 2 | 3.6-3.8 |
+| One in 80 ms | 0, 0, 0 | 3.35-3.55 |
+
+Only the last cures it, and it was not kept. The last player then waits 2.9 s for a picture, to be spared half a second's stop. By its source, Shaka with the preset gives up an index after 1.5 s. And the step depends on the port's rate, which a relay may not have found yet.
+
 ## Presets
 
 The manual's recipe gave hls.js no retry after a segment's timeout. With parts one is nearly always in flight, so the playlist's timeout and the part's came together, and the second was fatal. The preset for parts allows two, and stays 3 s from the end. With 2.8 s, Shaka had 0.3 s left at worst.
@@ -87,12 +101,12 @@ Only excerpts of its second edition were at hand, so part of this is from memory
 
 | Mismatch | Verdict |
 |---|---|
-| A quiet pathway has `EXT-X-PART` with no `EXT-X-PART-INF`, and stands still in an outage | True. Only hls.js needs those pathways, so the players of Apple and Android, known by `User-Agent`, are no longer given them. |
+| A quiet pathway has `EXT-X-PART` with no `EXT-X-PART-INF`, and stands still in an outage | True: section 4.4.3.7 requires that tag. Adding it would not mend the playlist, whose one part grows at each reload, and hls.js would take its hold-back from it. A playlist that moves has gaps, and [hls.js stops at those](bugs/steered-hls-js-stops-at-an-outage.md) once it has no pathway left. So only players in script get such pathways. Apple's and Android's are known by `User-Agent`, and a browser's own by `X-Playback-Session-Id` or `Sec-Fetch-Dest`. |
 | media3 is reported to stall on leading gaps | Not checked. A joiner's playlist leaves out an outage that is over. |
-| `EXT-X-INDEPENDENT-SEGMENTS`, though a long group's later pieces lack a keyframe | True, and kept. The tag can't be taken back, and without it native players overlap every change of rendition. A part says truly whether it is independent. |
+| `EXT-X-INDEPENDENT-SEGMENTS`, though a long group's later pieces lack a keyframe | True, and the tag is gone. It is optional, speaks for every segment (4.4.2.1), and can't be taken back. Without it a native player may fetch a segment twice at a change of rendition. A part says truly whether it is independent. |
 | No blocking reloads or rendition reports | Playlists with parts have both, subtitles included. Reports name only the renditions that the relay is serving. Whole playlists need neither. |
 | The steering manifest is fixed | Allowed: `RELOAD-URI` and stable ids are optional. A drain is survived as a crash is. |
-| The relay prefers HTTP/1.1 | True: the low-latency profile asks for HTTP/2, and TLS has chosen before the player is known. The packaged nginx now offers it. |
+| The relay prefers HTTP/1.1 | True, for parts: the low-latency profile asks for HTTP/2, and Apple says that its players otherwise fall back to the usual delay. TLS has chosen before the player or the channel is known, so every browser would pay half as much CPU again for what no player here can test. The packaged nginx offers HTTP/2. |
 | No I-frame playlists, caption language or `CLOSED-CAPTIONS=NONE` | Apple's authoring rules (4.4, 8.10) ask for the language, so captions now have `und`. They ask for I-frames only for scrubbing (6.1), and a relay keeps 12 s. The last would be false once a source began to send captions, so it is said only [where Shaka needs it](bugs/shaka-fails-on-a-short-playlist-of-parts.md). |
 | A standby's segment is a redirect | Apple's rule 8.18 forbids that, and the specification doesn't. Kept: [otherwise one URL has two bodies](bugs/one-segment-url-has-two-sources-bytes.md). |
 | The index gave the slate's format | Fixed, and `slate.test.ts` checks it. |

@@ -11,4 +11,6 @@ A player that has seen the end does not ask again. One that missed it goes on in
 
 **Tried.** Ending every playlist whose run the relay has not seen. That passes this test, and fails four others with a false end: after a publisher's restart, for one, and for a new player from a relay that missed the end.
 
+The routes know when a channel finished, which is how a library's viewer learns of an end that it missed. But that is gone as soon as a source is back. To keep it would take a new field in every route, and a mesh that had all restarted would still lack it.
+
 **Test.** `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` is marked as expected to fail.

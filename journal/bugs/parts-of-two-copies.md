@@ -8,6 +8,16 @@ This is open. **Found by** a model of two edges that played different sources.
 
 **Why no relay can prevent it.** Shaka's first request at the new relay has the index's URL and the number of a part, and its browser keeps no cookie or tag across relays. Nor does a relay know which copy a dead neighbour had. To refuse every mover the rest of its group would freeze them all, for the few whose relays differed.
 
+**Ways to name the copy.** These were reasoned through, and none was built.
+
+| Option | Why it fails |
+|---|---|
+| In the part's URL | It is there, and a relay with another copy refuses it. But that guards only a request in flight: the next URL comes from the new relay's playlist. |
+| In the playlist's URL | That is fixed in the index, before the group exists. A redirect changes only its own pathway's. |
+| In a steering manifest's parameters, fetched each second | It would name the last group's source, and be wrong at a failover, which is when relays differ. |
+| Only the first source's copy has parts | That is safe, but a standby's 2 s segments then come whole, and the model's players froze on those with this hold-back. |
+| A new connection's later part is sent with all before it | A balancer hides the connection. Every mover would append over what it is playing, for the few whose relays differed. |
+
 **What avoids it.** Relays agree except around a failover or a cut. Groups of 0.5 s have one part, and whole segments have none.
 
 **Test.** `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` in `internal/session/hls` is expected to fail.

@@ -71,7 +71,7 @@ func TestNoPlayerOfPartsFreezesAtABusyEdge(t *testing.T) {
 	harmOf(r).expectNone(t, r, harm{})
 }
 
-// Groups that are owed to other viewers go first, and Shaka has under a second in hand.
+// A player that has begun waits for its next part behind the others' first.
 func TestNoPlayerOfPartsFreezesInARush(t *testing.T) {
 	t.Parallel()
 	knownbug.Sometimes(t, withinKnownHarm)
