@@ -51,7 +51,7 @@ func TestAWrongClockThatStartsAtANewCountHidesNothing(t *testing.T) {
 
 func TestARecorderThatStartsAtANewCountBelievesNoWrongPublisher(t *testing.T) {
 	for _, c := range []struct{ before, after, outage time.Duration }{{0, time.Hour, 0}, {0, -time.Hour, 0}, {-30 * s, -30 * s, time.Minute}} {
-		story(t, 0, func(t *testing.T, m *memory, first *rig, src *source, began time.Time) {
+		story(t, 0, func(t *testing.T, m *memory, first *rig, src *source, _ time.Time) {
 			src.ahead = c.before
 			src.play(t, 6*s, first)
 			time.Sleep(c.outage)
