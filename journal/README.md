@@ -1024,6 +1024,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [`hitless status` shows no risk for a standby that is 2 to 3.5 s late](bugs/status-misses-a-standby-that-is-seconds-late.md)
 - [Two sounds with one label change places when their sender reconnects](bugs/sounds-with-one-label-swap-at-a-reconnect.md)
 - [MPEG-TS out takes every destination for a decoder that keeps up](bugs/mpegts-out-loses-what-it-was-given.md)
+- [A late recorder's copy replaces a listed segment](bugs/late-copy-replaces-a-recorded-segment.md)
 - [One recorder's wrong clock spoils a shared recording](bugs/recorder-wrong-clock.md)
 - [hls.js stops at a gap in a recording](bugs/hls-js-stops-at-a-gap-in-a-recording.md)
 - [`hitless watch` records one language, and says nothing](bugs/watch-records-one-language.md)

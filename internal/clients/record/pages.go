@@ -33,7 +33,8 @@ func (c *channel) listTracks(ctx context.Context, number media.Seq) (tracks []st
 // listed is a group with its copyName.
 type listed struct {
 	group
-	copy string
+	copy  string
+	saved time.Time
 }
 
 // listGroups returns them in order, and the copies of one in order of preference. A file that was cut short, or found damaged, is none.
@@ -43,7 +44,7 @@ func (c *channel) listGroups(ctx context.Context, number media.Seq, track string
 		_, damaged := c.damaged.Load(item.Name)
 		if g, ok := parseGroup(item.Name); ok && !damaged && g.size == item.Size && g.number/pageSize == number/pageSize {
 			_, rest, _ := strings.Cut(item.Name, "_")
-			groups = append(groups, listed{g, strings.TrimSuffix(rest, groupSuffix)})
+			groups = append(groups, listed{g, strings.TrimSuffix(rest, groupSuffix), item.Saved})
 		}
 	}
 	rank := map[bool]int{true: 1}
@@ -51,7 +52,9 @@ func (c *channel) listGroups(ctx context.Context, number media.Seq, track string
 		if a.number != b.number {
 			return cmp.Compare(a.number, b.number)
 		}
-		return cmp.Or(rank[a.slate]-rank[b.slate], cmp.Compare(b.duration, a.duration), cmp.Compare(a.copy, b.copy))
+		// One that may have been listed gives way only to a copy with more of the programme.
+		const alike = 250 * time.Millisecond
+		return cmp.Or(rank[a.slate]-rank[b.slate], cmp.Compare(b.duration.Round(alike), a.duration.Round(alike)), a.saved.Compare(b.saved), cmp.Compare(a.copy, b.copy))
 	})
 	return groups, err
 }

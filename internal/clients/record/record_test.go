@@ -74,6 +74,26 @@ func TestTwoRecordersFillEachOthersHoles(t *testing.T) {
 	})
 }
 
+func TestALateCopyReplacesNoListedSegment(t *testing.T) {
+	for _, names := range [][2]string{{"main", "back"}, {"back", "main"}} {
+		story(t, 0, func(t *testing.T, m *memory, a *rig, src *source, began time.Time) {
+			b := start(t, m, 0)
+			src.name = names[0]
+			src.play(t, 0, b)
+			src.play(t, 6*s, a)
+			src.name = names[1]
+			late := src.group(t, "video")
+			time.Sleep(time.Second)
+			b.channel.Group("video", late)
+			settled(began)
+			a.expect(between(began, began.Add(6*s)), strings.Repeat(names[0][:1], 3))
+			if files := m.count(groupSuffix); files != 7 {
+				t.Errorf("%d files, where there should be one second copy", files)
+			}
+		})
+	}
+}
+
 func (m *memory) count(part string) (n int) {
 	m.Lock()
 	defer m.Unlock()

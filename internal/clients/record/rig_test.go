@@ -38,10 +38,11 @@ func must(t testing.TB, err error) {
 type memory struct {
 	sync.Mutex
 	objects map[string][]byte
+	saved   map[string]time.Time
 	full    atomic.Bool
 }
 
-func newMemory() *memory { return &memory{objects: map[string][]byte{}} }
+func newMemory() *memory { return &memory{objects: map[string][]byte{}, saved: map[string]time.Time{}} }
 
 func (m *memory) Put(_ context.Context, key string, data []byte) error { return m.put(key, data, true) }
 func (m *memory) Create(_ context.Context, key string, data []byte) error {
@@ -56,7 +57,7 @@ func (m *memory) put(key string, data []byte, replace bool) error {
 	} else if m.objects[key] != nil && !replace {
 		return fs.ErrExist
 	}
-	m.objects[key] = data
+	m.objects[key], m.saved[key] = data, time.Now()
 	return nil
 }
 
@@ -76,7 +77,7 @@ func (m *memory) List(_ context.Context, folder string) (items []store.Item, _ e
 	for key, data := range m.objects {
 		rest, within := strings.CutPrefix(key, folder+"/")
 		if name, _, isFolder := strings.Cut(rest, "/"); within && !seen[name] {
-			items, seen[name] = append(items, store.Item{Name: name, Size: int64(len(data)), Folder: isFolder}), true
+			items, seen[name] = append(items, store.Item{Name: name, Size: int64(len(data)), Saved: m.saved[key], Folder: isFolder}), true
 		}
 	}
 	return items, nil

@@ -86,7 +86,7 @@ func (b *bucket) Get(ctx context.Context, key string) ([]byte, error) {
 func (b *bucket) List(ctx context.Context, folder string) (items []Item, err error) {
 	objects, err := b.under(ctx, folder, false)
 	for _, o := range objects {
-		items = append(items, Item{Name: path.Base(o.Key), Size: o.Size, Folder: strings.HasSuffix(o.Key, "/")})
+		items = append(items, Item{Name: path.Base(o.Key), Size: o.Size, Saved: o.LastModified, Folder: strings.HasSuffix(o.Key, "/")})
 	}
 	return items, err
 }

@@ -117,7 +117,7 @@ func (f *folder) List(_ context.Context, key string) (items []Item, err error) {
 		case err != nil:
 			return nil, err
 		default:
-			items = append(items, Item{Name: e.Name(), Size: info.Size(), Folder: e.IsDir()})
+			items = append(items, Item{Name: e.Name(), Size: info.Size(), Saved: info.ModTime(), Folder: e.IsDir()})
 		}
 	}
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 )
 
 // A Store has objects under keys, which are paths with slashes. An object that is listed is whole, and outlasts a power loss.
@@ -25,6 +26,7 @@ type Store interface {
 type Item struct {
 	Name   string
 	Size   int64
+	Saved  time.Time // by the store's clock
 	Folder bool
 }
 
