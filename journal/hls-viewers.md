@@ -67,6 +67,8 @@ The Shakas that froze at a crash all had 1.0 to 1.5 s in hand before it, where t
 | Hold the index until a segment is 0.3 s old | Not built: it does nothing at a failover |
 | **Hold a steered player's reload for up to 1.2 s, once its next segment is due by the timestamps** | Chosen. Shaka's least buffer with no fault rose from 1.0-1.5 s to 3.0 s, and the delay is the same. |
 
+A player's first request at a relay is not held, which the age of its connection shows. When it was, a tuned Shaka that left a silent relay froze for 0.3 s, in one of ten seeds of `edge-silence`. That margin is thin anyway, 0.1 to 0.5 s, for those who joined while the channel had only three segments.
+
 A held reload is also sent away as soon as the relay finds itself alone. Asking that only before the hold let a gap through, and Shaka skipped in 4 of 8 seeds of `edge-cut-off`. Asking only after it left 0.3 s in hand. Asking throughout leaves 0.7 s or more in 16 seeds, with no freeze.
 
 After an outage hls.js still resumes with one segment, and stands at the failback: for 0.04 to 0.09 s where it was 1 s, in 0 to 6 of 96 players where it was 2 to 5. Other players' reloads are not held, since they survive no crash and a cache would pass the wait on.

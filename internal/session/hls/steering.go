@@ -15,6 +15,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // maxOthers is enough for a rolling upgrade that meets a crash. Each lengthens the index by two copies of it.
@@ -86,6 +87,9 @@ func (h *Handler) steer(b bound, n name, l links) error {
 		t := e.track(n.track)
 		if t == nil || t.empty() || t.stopped() || !t.newest().own() {
 			return true
+		}
+		if had == nil && time.Since(transport.ServedSince(b.request)) < t.period*3/4 {
+			return true // it has just come from another relay, and needs the earlier segments now
 		}
 		had = cmp.Or(had, t.newest())
 		return had != t.newest() || time.Since(had.finished()) < t.period
