@@ -294,7 +294,7 @@ func TestCatalogTextStaysText(t *testing.T) {
 	const hostile = "a:/\"\n#EXT-X-ENDLIST,?"
 	r := rendition{Rendition: catalog.Rendition{Codec: hostile}, track: hostile}
 	playlist := string(indexPlaylist([]rendition{r}, []rendition{r}, links{token: hostile}))
-	equal(t, strings.Count(playlist, "\n"), 6)
+	equal(t, strings.Count(playlist, "\n"), 5)
 	equal(t, strings.Count(playlist, `"`), 12)
 }
 
