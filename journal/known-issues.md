@@ -44,6 +44,7 @@
 | At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced |
 | On links that lose 0.5% of packets or more, the source can change in mid-group, with no fault or at a failback (P5). Only viewers of early frames see it. | | `TestLostPacketsCutNoGroup` |
 | Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | None: the last row of `one-penalty/recur.go` shows it |
+| At an edge that nobody watched, a viewer whose budget a trailing source only just meets can [change source in mid-group](bugs/failback-to-a-trailing-source-cuts-its-first-group.md#at-a-cold-edge), with no fault (P5). Only viewers of early frames see the cut. | Use the default budget. | `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` |
 | With groups of over 7 s, a failover can bring a passing `unavailable`. From 10 s, so can any group. | Use shorter groups. | `TestALongGroupThatAFailoverDelaysBringsNoSignal` |
 
 ## Cues, captions and state

@@ -19,3 +19,10 @@
 **Fix.** It does neither (`hedge` in `splice/hedge.go`). The standby is still asked, since a stall there would leave no time. Of 700 fresh seeds with `-budget 2800ms`, none fails where one did. They have 789 changes of source in place of 778, and the p99 of a gray fault's hit rose from 280 to 295 ms.
 
 **Tests.** The saved scenarios `short-budget-fails-back-from-a-trailing-standby` and `short-budget-fails-back-after-a-slow-spell`.
+
+## At a cold edge
+
+**Open.** In seed 9700000403 of `-budget 2800ms -crowded`, a new track starts on a source that trails by 0.49 s, and its second group is cut for the other's.
+By the code, a new route's delay is taken to be 150 ms until it has been measured. The source then seems to miss the budget, and `relieves` leaves it at once. To wait for the measurement would keep a viewer dark whose source really does miss it, so that was not tried.
+
+**Test.** `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` in `internal/check/sim`, marked as expected to fail.

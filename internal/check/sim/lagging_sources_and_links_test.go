@@ -82,3 +82,26 @@ viewers:
 faults:
   - {do: slow, links: [[r0, r5]], at: 12.331s, rate: 18.432kbit}`)
 }
+
+func TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `P5 at .*the source changed before any fault`)
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 10ms}
+    - {between: [r3, r0], rtt: 8ms}
+    - {between: [r4, r3], rtt: 10ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r4]}
+      - {name: spare, at: [r0], skew: 489ms}
+viewers:
+  - {at: [r0], join: 2.319s}
+  - {at: [r1], join: 12.573s, budget: 2.8s}`)
+}
