@@ -25,7 +25,8 @@ type PublisherConfig struct {
 	// Cost ranks sources: the mesh plays the cheapest that works.
 	Cost uint32
 	// Slate makes it the channel's slate, in place of Source and Cost. Viewers get its groups only while no real source
-	// supplies any, and only if they have the numbers that Timeline gives. See docs/slate.md.
+	// supplies any, and only if they have the numbers that Timeline gives. It is off because a real source must not
+	// yield so. Turn it on for what viewers should see in an outage. See docs/slate.md and journal/slate.md.
 	Slate bool
 }
 

@@ -40,6 +40,8 @@ its own token, or a stream key that stands for one. The relays judge it before i
 	flags.StringVar(&cfg.Passphrase, "srt-passphrase", "", "the `text` that every SRT sender must encrypt with (default $HITLESS_SRT_PASSPHRASE)")
 	flags.StringVar(&cfg.Cert, "rtmp-cert", "", "a PEM `file` with the certificate for RTMPS")
 	flags.StringVar(&cfg.Key, "rtmp-key", "", "a PEM `file` with that certificate's key")
+	// Keys let in encoders whose fields are too short for a token. There are none by default, since the file holds tokens
+	// and must be guarded. Give one for such encoders. It has no gain to measure. See journal/ingest-door.md.
 	flags.StringVar(&cfg.Keys, "keys", "", "a `file` of stream keys, from 'hitless token --stream-key'; it is read again when it changes")
 	flags.StringVar(&cfg.Source, "source", "", "the `name` of sources whose senders give none (default: random)")
 	flags.Uint32Var(&cfg.Cost, "cost", 0, "the cost of sources whose senders give none; the mesh plays the cheapest that works")

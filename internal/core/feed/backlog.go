@@ -64,9 +64,9 @@ type backlog struct {
 
 	share time.Duration // of the track that the latest frame is, going by its size
 
-	lastSize, lastFrames int       // of the latest whole group,
-	lastSeq              media.Seq // its number,
-	lastAt               time.Time // and when that came
+	lastSize int       // of the latest whole group,
+	lastSeq  media.Seq // its number,
+	lastAt   time.Time // and when that came
 
 	stale    *Copy // see noteStale
 	omit     wire.Range
@@ -263,7 +263,7 @@ func (f *Feed) gotWhole(now time.Time, c *Copy) {
 	f.judgeCrossings(now, c)
 	f.noteCrossing(now)
 	b.lastSeq = c.Seq
-	if b.lastSize, b.lastFrames, b.lastAt = c.Size, len(c.Frames), now; c.Seq >= b.omit.First && !b.omit.Has(c.Seq) {
+	if b.lastSize, b.lastAt = c.Size, now; c.Seq >= b.omit.First && !b.omit.Has(c.Seq) {
 		f.endOmission()
 	}
 }

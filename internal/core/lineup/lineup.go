@@ -51,7 +51,9 @@ type Entry struct {
 	// Manual lets a failover stand until an operator ends it, which spares viewers a source that comes back black. It is off so
 	// that a mesh recovers unattended. Turn it on where operators watch. It has no gain to measure. See journal/master-control.md.
 	Manual bool `json:"manual,omitempty"`
-	// Encoders is told to each source by its ingress. Its groups then carry it to edges and libraries.
+	// Encoders is told to each source by its ingress. Its groups then carry it to edges and libraries. "separate" keeps a change of source from
+	// repeating pictures, and "shared" from skipping up to 2.5 s. It is unstated because publishers mostly judge that rightly.
+	// State it for two encoders on RTMP, or two that start together and count from 0. See journal/two-encoders.md.
 	Encoders media.Encoders `json:"-"`
 	// Blank is for the ingress, which states in a source's record what has been blank for that long.
 	Blank Blank `json:"-"`

@@ -218,9 +218,6 @@ func (t *Table) Connected(r Route) time.Time {
 // Draining reports whether SetDraining has been called.
 func (t *Table) Draining() bool { return t.self.links.draining }
 
-// Departed names a channel's sources that have been lost or have finished, and have not been replaced.
-func (t *Table) Departed(channel string) []string { return t.departures(channel).absent(time.Time{}) }
-
 // HasLocal reports whether one of a channel's sources is connected to this relay.
 func (t *Table) HasLocal(channel string) bool {
 	c := t.channels[channel]

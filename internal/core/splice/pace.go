@@ -29,7 +29,6 @@ const (
 
 // The times that dating goes by too.
 const (
-	maxSkew       = media.MaxSkew
 	answerWithin  = dating.AnswerWithin
 	lateAllowance = dating.LateAllowance
 	workingSlack  = dating.WorkingSlack

@@ -36,9 +36,6 @@ type Step struct {
 // Started reports whether any frame has come.
 func (t *Stamps) Started() bool { return !t.due.IsZero() }
 
-// At returns where a timestamp lies, if the line has not broken since.
-func (t *Stamps) At(stamp time.Duration) time.Duration { return t.at + (stamp - t.stamp) }
-
 // Highest returns where the highest frame lies.
 func (t *Stamps) Highest() time.Duration { return t.at }
 
