@@ -3,7 +3,7 @@
 **Problem.** In three runs of the region on virtual machines, one to four of the 48 load machines stalled, and over nine tenths of the harm was on them. One lost three of its four cores for 4 s,
 and then stayed busy for 15 s or more while its viewers moved and dialled. The judge set most of that aside, but still counted up to 2,212 viewers there as skipping.
 
-**How it was reproduced.** `bench/stalled-load` runs 25,000 of the region's viewers as four pinned "machines", and lets one run for 15% of the time for 4 s. The figures are from an idle 32-core AMD EPYC, with two cores for each 6,250 viewers.
+**How it was reproduced.** `bench/stalled-load`, [as it then was](load-cost.md), runs 25,000 of the region's viewers as four pinned "machines", and lets one run for 15% of the time for 4 s. The figures are from an idle 32-core AMD EPYC, with two cores for each 6,250 viewers.
 
 | One run each, before any change | Result |
 |---|---|
