@@ -99,7 +99,11 @@ func TestAChannelThatFitsPlaysSoonAfterOneThatNearlyFilledTheLine(t *testing.T) 
 // stepDown changes from a channel to one of half the line's speed. Until then, watch runs the world.
 func stepDown(t *testing.T, from string, watch func(v *viewing, until time.Duration)) {
 	t.Helper()
+	changes := []time.Duration{21_530 * time.Millisecond} // the next group's notice crosses it
 	for at := 20 * time.Second; at < 36*time.Second; at += 1300 * time.Millisecond {
+		changes = append(changes, at)
+	}
+	for _, at := range changes {
 		inWorld(t, 4, func(w *world) {
 			l := &line{kbit: 2000}
 			w.all(func(r *relay) { r.with(func() { r.chunks = 4 }) })

@@ -154,7 +154,6 @@ Speeds are in multiples of the channel's bitrate.
 
 | What happens | What to do | Test |
 |---|---|---|
-| After a change from a channel that nearly filled its line, a viewer of whole groups can get nothing for 8 s. That was 1 run in 240 under the race detector, and none in 840 at af014e68. | | Not marked: `TestAChannelThatFitsPlaysSoonAfterOneThatNearlyFilledTheLine` shows it rarely |
 | When a relay's network suddenly congests, a stock viewer on QUIC can get a group [a round trip over the budget](bugs/dropping-port-delivers-old-groups.md). | | `TestAQueueThatFormsBehindTheFramesMakesNoFinLate` |
 | If a stock viewer's TCP line slows just at a failover, the group can be [over the budget](bugs/unconfirmed-second-copy-is-over-the-budget.md). | | `TestAStockViewerWhoseLineCollapsesInAFailoverGetsNoOldGroup` |
 | A viewer that shares a line of 3× with a download on BBR [loses some groups](bugs/quic-viewer-goes-dark-beside-a-download.md). With a queue of about two round trips it loses most, on QUIC and TCP alike. | Use a lower rendition. | `TestGroupsKeepTimeBesideADownloadThatHeedsNoLoss` |

@@ -11,6 +11,9 @@
 With `DeliveryWhole`, a channel that took three quarters of the line or more had had no contests, and the next one's first group still came after up to 15 s. What had been sent of the old channel's last group was discarded unseen,
 so the relay seemed silent, others were asked, and the jam began. A viewer knows how long its groups take, so it now blames no relay until the one that it gave up would have passed. Taking two contests for a jam had been tried: it gave 11 s at worst, and cost groups in ordinary moves.
 
+That still failed if the change came within a round trip of the relay's next write. The viewer had had no notice of that group, so it did not wait for it. It now also counts a group that is about to be written.
+This showed in 1 run of 240 under the race detector, and changes to the relay's sends were wrongly suspected. A sweep of the change's time in steps of 10 ms failed 5 of 200, all in that round trip, and now none.
+
 **Test.** `TestAChannelThatFitsPlaysSoonAfterOneThatWasTooBigForTheLine` in `client`, whose connections share one queue: the first group comes after about 3 s. `TestAChannelThatFitsPlaysSoonAfterOneThatNearlyFilledTheLine` is beside it. `TestAJammedLineIsAskedForFewerCopies` and `TestAChangeOfChannelWaitsForTheLineToClear` have the traces for the browser.
 
 **Cost.** If its relay falls silent within 15 s of a jam, a viewer asks the next only 2 s after the last byte. On a narrow line, one that dies just at a change of channel is left up to 1.5 s later.

@@ -67,16 +67,18 @@ func TestTracksThatQueueAtTheNextRelayAskNoOther(t *testing.T) {
 
 // What was sent of the old channel's group still has to pass, and nothing tells of it.
 func TestAChangeOfChannelWaitsForTheLineToClear(t *testing.T) {
-	w := newWorld(t, "abcd", "abcd", inOrder)
-	w.narrow()
-	w.watch()
-	w.until(6200)
-	w.tell(move.Event{Kind: move.Unwatch, Sub: 1})
-	w.pause("a", 900)
-	w.watchMore(1)
-	w.until(10_000)
-	w.expect("dials", w.dials, "a")
-	w.share("backlog")
+	for trace, at := range map[string]move.Time{"backlog": 6200, "backlog-unheard": 5990} {
+		w := newWorld(t, "abcd", "abcd", inOrder)
+		w.narrow()
+		w.watch()
+		w.until(at)
+		w.tell(move.Event{Kind: move.Unwatch, Sub: 1})
+		w.pause("a", 900)
+		w.watchMore(1)
+		w.until(10_000)
+		w.expect("dials", w.dials, "a")
+		w.share(trace)
+	}
 }
 
 func TestAViewerWhoseMoveTakesOverASecondHasAskedBeforeTheGroupIsDue(t *testing.T) {

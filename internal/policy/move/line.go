@@ -71,11 +71,20 @@ func (l *leg) awaited() Time {
 func (s *subscription) offTheLine() Time {
 	at := longAgo
 	for _, l := range s.legs {
-		if l.written != Never {
-			at = max(at, min(l.written+s.crossing.last, s.p.now+longestBacklog))
+		if written := l.lastWrite(); written != Never {
+			at = max(at, min(written+s.crossing.last, s.p.now+longestBacklog))
 		}
 	}
 	return at
+}
+
+// lastWrite returns when the relay wrote the group under way, or Never. It may write one before it hears of a change, or have done so unheard.
+func (l *leg) lastWrite() Time {
+	s := l.sub
+	if next := s.usualArrival() - s.crossing.last; l.written == Never && l.playing() && next <= s.p.now+l.conn.roundTrip+promiseMargin {
+		return min(next, s.p.now)
+	}
+	return l.written
 }
 
 // shareLine drops all but the best of the legs that are sending at once, and returns when to look again.

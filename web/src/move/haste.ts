@@ -9,7 +9,7 @@ import { share } from "./roster.ts";
 import type { Subscription } from "./subscription.ts";
 import { moveTime, queuedPerMilli, resumeWithin, silenceGrace } from "./times.ts";
 
-const promiseMargin = 100;
+export const promiseMargin = 100;
 const longTrip = 50;
 
 /** How long a whole group takes from the relay's notice to the viewer. */

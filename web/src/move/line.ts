@@ -1,5 +1,6 @@
 // Every relay that is asked sends its copy down the viewer's one line, so a search races handshakes but not copies.
 import { longAgo, never, type Time } from "./event.ts";
+import { playing, promiseMargin } from "./haste.ts";
 import type { Leg } from "./leg.ts";
 import { share } from "./roster.ts";
 import type { Subscription } from "./subscription.ts";
@@ -42,8 +43,16 @@ export function awaited({ sub, conn, request, proven, failing }: Leg): Time {
 
 /** When the groups under way will have passed, even if they are given up. */
 export function offTheLine({ legs, crossing, p }: Subscription): Time {
-  const sending = legs.filter(({ request }) => request.written !== never);
-  return Math.max(longAgo, ...sending.map(({ request }) => Math.min(request.written + crossing.last, p.now + longestBacklog)));
+  const writes = legs.map(lastWrite).filter((written) => written !== never);
+  return Math.max(longAgo, ...writes.map((written) => Math.min(written + crossing.last, p.now + longestBacklog)));
+}
+
+/** When the relay wrote the group under way. It may write one before it hears of a change, or have done so unheard. */
+function lastWrite(leg: Leg): Time {
+  const { sub, conn, request } = leg;
+  const next = sub.usualArrival - sub.crossing.last;
+  const imminent = request.written === never && playing(leg) && next <= sub.p.now + conn.roundTrip + promiseMargin;
+  return imminent ? Math.min(next, sub.p.now) : request.written;
 }
 
 /** Drops all but the best of the legs that are sending at once, and returns when to look again. */
