@@ -30,9 +30,7 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 	t.Parallel()
 	const viewers, ends = 3750, 54
 	sweep(t, "tunnel", world.Run{Scenario: "testdata/tunnel-half-pause.yaml"}, 1, withinKnownHarm, func(t *testing.T, r *judge.Report) {
-		const knownOthers = 20
-		others := othersSkipped(t, r, "half pause")
-		if others > knownOthers {
+		if others := othersSkipped(t, r, "half pause"); others > 0 {
 			t.Fatalf("viewers of healthy relays skipped %d groups:\n%v", others, r)
 		}
 		if during := playingBy(r, ends-2); during < viewers*3/4 || during > viewers*4/5 {
@@ -45,9 +43,6 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 			t.Fatalf("%d skipped:\n%v", r.Skipped, r)
 		}
 		keepsPromises(t, r, breaches{p2: 250}) // a mover who is let in late counts, and one who is kept dark does not
-		if others > 0 {
-			t.Fatalf("no more harm than is known: viewers of healthy relays skipped %d groups", others)
-		}
 	})
 }
 

@@ -9,8 +9,8 @@ import "time"
 const (
 	// tellingWait is long enough that a stall of 100 ms is a small part of it.
 	tellingWait = 500 * time.Millisecond
-	// A relay that fails the movers' test by failingStrain outlasts a player's margin by far.
-	failingStrain = 1.35
+	// A relay that fails the movers' test by failingStrain is about to outlast a library's hold and its player's margin together.
+	failingStrain = 1.6
 	// Those who stay get only this share of the speed that is left. Departures and repairs need the rest.
 	relievedStrain = 0.31
 	tallyEvery     = 50 * time.Millisecond
@@ -28,6 +28,7 @@ type backlog struct {
 	tallies [time.Second / tallyEvery]tally // the latest last
 	rate    demand
 	ratedAt time.Time
+	wait    time.Duration // that gave the rate
 }
 
 func (b *backlog) send(w Write) {
@@ -46,6 +47,7 @@ func (b *backlog) waited(since, now time.Time) {
 	for _, t := range &b.tallies {
 		if span := now.Sub(t.at); !t.at.Before(since) && span >= tellingWait-tallyEvery {
 			b.rate, b.ratedAt = demand{(b.sent.bits - t.sent.bits) / span.Seconds(), (b.sent.work - t.sent.work) / span.Seconds()}, now
+			b.wait = now.Sub(since)
 			return
 		}
 	}
@@ -60,7 +62,8 @@ func (r *Room) Excess(now time.Time) float64 {
 	}
 	// Thin groups are few bits for their work, and thick ones the reverse. The burst may have had more than its share of either.
 	strain := min(needs.bits/b.rate.bits, needs.work/b.rate.work)
-	if strain < failingStrain {
+	// A machine that keeps dropping packets spends ever more of itself on repairs, so there it is enough not to keep up.
+	if strain < failingStrain && (strain < 1 || b.wait < longBurst || !r.Overflowed(now.Add(-cycle))) {
 		return 0
 	}
 	if set := r.port().Load.Ceiling; set > 0 {

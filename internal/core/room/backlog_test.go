@@ -28,6 +28,7 @@ func TestHalfABurstShowsHowManyViewersMustLeave(t *testing.T) {
 		"a hiccup":                      {0.1, 0, 400 * time.Millisecond, 0},
 		"a little slow":                 {0.8, 0, 600 * time.Millisecond, 0},
 		"a little slow on a slow host":  {0.8, 0.5, 600 * time.Millisecond, 0},
+		"slow, but in time":             {0.6, 0.5, 1200 * time.Millisecond, 0},
 		"half the speed on a slow host": {0.5, 0.5, 600 * time.Millisecond, 0.82},
 		"half the speed":                {0.5, 0, 600 * time.Millisecond, 0.82},
 	} {
@@ -68,5 +69,26 @@ func TestAnIdleMachinesWaitsForItsHostDoNotMakeItSlow(t *testing.T) {
 	e.Read(room.Reading{CPU: 20 * ms, Stolen: 3, Withheld: 3 * 0.02 / 2 / 8}, e.now)
 	if e.seat(200); e.Seats(e.now) != newEdge(200).Seats(e.now) {
 		t.Errorf("it has only %d seats", e.Seats(e.now))
+	}
+}
+
+func (e *edge) overflow() {
+	for range 3 {
+		e.now = e.now.Add(room.GlanceEvery)
+		e.Glance(room.Glance{Dropped: true}, e.now)
+	}
+}
+
+func TestAMachineThatDropsPacketsIsRelievedOnceItFallsBehind(t *testing.T) {
+	for _, c := range []struct {
+		speed    float64
+		lasts    time.Duration
+		relieved bool
+	}{{0.8, 900 * ms, true}, {0.8, 600 * ms, false}, {1, 900 * ms, false}} {
+		e := newEdge(250)
+		e.burst(c.speed, c.lasts)
+		if e.overflow(); e.Excess(e.now) > 0 != c.relieved || e.TakesSpares(e.now) == c.relieved {
+			t.Errorf("%+v: the excess is %.2f, and that it takes spares is %v", c, e.Excess(e.now), e.TakesSpares(e.now))
+		}
 	}
 }

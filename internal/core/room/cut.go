@@ -68,6 +68,13 @@ func (r *Room) LeavesWhole(p Price) bool {
 	return !prolonged && r.whole.rate().bits <= port
 }
 
+// SparesPackets reports whether a track's groups should go whole for now, though they are priced as Cut. The machine has
+// lately dropped packets of its own, and a burst of whole groups would still be in time for libraries.
+func (r *Room) SparesPackets(p Price, now time.Time) bool {
+	const remembered = 30 * time.Second
+	return p.Thin() && r.Overflowed(now.Add(-remembered)) && r.whole.rate().bits*longBurst.Seconds() <= r.port().Rate()*libraryPatience.Seconds()
+}
+
 // Thin reports whether the groups are only a few packets each, and not just for a still picture.
 func (p Price) Thin() bool { return p.Size+p.Lulled <= thinGroup }
 

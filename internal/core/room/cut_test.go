@@ -42,3 +42,18 @@ func TestALargePortNeverCutsThinGroups(t *testing.T) {
 		t.Error("a burst of 21,000 groups is cut")
 	}
 }
+
+func TestThinGroupsGoWholeAfterAnOverflowIfTheirBurstIsInTime(t *testing.T) {
+	for viewers, whole := range map[int]bool{560: true, 680: false} {
+		e := &edge{now: time.Now()}
+		e.Room = room.New(room.Config{Cores: 8, Egress: 20e6}, e.now)
+		cut := thin(0)
+		cut.AtEnd /= 2
+		if seatMovers(t, e.Room, viewers, cut); e.SparesPackets(thin(0), e.now) {
+			t.Errorf("%d viewers' groups go whole, though no packet was dropped", viewers)
+		}
+		if e.overflow(); e.SparesPackets(thin(0), e.now) != whole || e.SparesPackets(thin(0), e.now.Add(time.Minute)) {
+			t.Errorf("after an overflow, %d viewers' groups should go whole for a time: %v", viewers, whole)
+		}
+	}
+}

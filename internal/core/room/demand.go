@@ -28,6 +28,8 @@ const (
 	lastFrames = 150 * time.Millisecond
 	// playersMargin is the wait from which a viewer who joined between bursts freezes.
 	playersMargin = time.Second
+	// libraryPatience is the wait that one who holds groups sits out.
+	libraryPatience = 1300 * time.Millisecond
 	// leastSpan stands in where a stall leaves no time at all. Such a budget can still outlast a crash.
 	leastSpan = 300 * time.Millisecond
 	// together is how far apart two ends can be, and a fault still fall between them unseen.
@@ -128,9 +130,8 @@ func (p Price) shortPackets() float64 {
 
 // patience is the time for a group's end when nothing fails. A library would take a relay that was any later to have died.
 func (p Price) patience() time.Duration {
-	const library = 1300 * time.Millisecond
 	if p.Holds {
-		return max(min(p.Left-p.Line, library), playersMargin)
+		return max(min(p.Left-p.Line, libraryPatience), playersMargin)
 	}
 	return playersMargin
 }

@@ -54,6 +54,11 @@ func (r *Room) Strain(now time.Time) float64 {
 	return strain
 }
 
+// TakesSpares reports whether viewers should be told to park here. Their handshakes would keep a slowed machine dropping packets.
+func (r *Room) TakesSpares(now time.Time) bool {
+	return r.slowing == 0 || now.Sub(r.brake.overflowedAt) >= afterOverflow
+}
+
 // Seats is how many viewers like its present ones the relay can serve by their deadlines, or 0 if it has none to go by.
 func (r *Room) Seats(now time.Time) int {
 	if r.mean.bits < 1 {

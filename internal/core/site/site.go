@@ -95,6 +95,8 @@ type Config struct {
 	OnReturn func(Member)
 	// OnExcess, if set, is called with each new Member.Excess that this relay should take its part of.
 	OnExcess func(Member)
+	// OnRelief, if set, is called when this relay has come to have a Member.Excess that most neighbours will take their parts of.
+	OnRelief func()
 	// OnShortage, if set, is called when the Shortage changes, and before any OnSilence that has changed it.
 	OnShortage func(Shortage)
 	// Unlisted, if set, reports whether a relay is to be ignored, though a peer tells of it.

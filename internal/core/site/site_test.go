@@ -47,6 +47,7 @@ func newMesh(t *testing.T, edges string) *mesh {
 			OnExcess: func(slow site.Member) {
 				m.alarms = append(m.alarms, fmt.Sprint(name, " calls ", slow.Excess, " of ", slow.Name))
 			},
+			OnRelief: func() { m.alarms = append(m.alarms, name+" awaits its leavers") },
 			OnSilence: func(gone site.Member) {
 				m.alarms = append(m.alarms, fmt.Sprint(name, " misses ", gone.Name, gone.Tracks))
 			},

@@ -44,6 +44,23 @@ func (g *Gate) CallSpares(neighbour string, share float64) {
 	}
 }
 
+// AwaitLeavers takes word that neighbours are calling this relay's viewers away. Nothing is sent to those who can go until they have had the time.
+// The relay is too slow for their groups and their leaving together, and those who must stay would lose theirs. See journal/slow-hosts.md.
+func (g *Gate) AwaitLeavers() {
+	if at := g.calledAt.Load(); at == nil || time.Since(*at) > callLasts {
+		g.calledAt.Store(new(time.Now()))
+	}
+}
+
+// Awaited returns how much longer the viewer should be sent nothing, since it may be leaving. It is not positive if there is no such wait.
+func (p *Party) Awaited() time.Duration {
+	const leaving = 500 * time.Millisecond
+	if at := p.gate.calledAt.Load(); at != nil && p.Guarded.Load() {
+		return leaving - time.Since(*at)
+	}
+	return 0
+}
+
 // more returns the spares that must be told, for so large a share to have been.
 func (c *calls) more(neighbour string, share float64, from *spares) []*Party {
 	c.mu.Lock()

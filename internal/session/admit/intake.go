@@ -45,7 +45,12 @@ func (g *Gate) Intake(port float64) (viewers, spares, busy float64) {
 	if port > 0 {
 		most = min(most, max(port/portEach, leastOnPort))
 	}
-	return min(viewers, most), min(viewers, max(most-in.rate, 0)), busy
+	g.Meter.Locked(func(r *room.Room, now time.Time) {
+		if r.TakesSpares(now) {
+			spares = min(viewers, max(most-in.rate, 0))
+		}
+	})
+	return min(viewers, most), spares, busy
 }
 
 func (in *intake) read(cores, runnable int) {

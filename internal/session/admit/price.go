@@ -90,7 +90,7 @@ func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
 	t.gate.Meter.ForSend(func(r *room.Room, now time.Time) {
 		t.noteAge(v)
 		t.notePeak(v, now)
-		t.sizeBatches(r, v)
+		t.sizeBatches(r, v, now)
 		for tariff, class := range t.classes {
 			r.Reprice(class, t.price(tariff, v))
 		}
@@ -131,12 +131,15 @@ func (t *Prices) notePeak(v *fanout.View, now time.Time) {
 }
 
 // sizeBatches decides how large the track's batches are. The caller holds Meter.mu.
-func (t *Prices) sizeBatches(r *room.Room, v *fanout.View) {
+func (t *Prices) sizeBatches(r *room.Room, v *fanout.View, now time.Time) {
 	const most = 8 * fanout.MaxBatch
 	cut := cmp.Or(r.Cut(v.Rate, v.Period, t.lag), room.Cut{Batch: most, Last: most})
-	if r.LeavesWhole(t.price(tariff{whole: true}, v)) {
+	whole := t.price(tariff{whole: true}, v)
+	if r.LeavesWhole(whole) {
 		cut = room.Cut{Batch: most, Last: most}
 	}
-	t.last = min(cut.Last, most)
+	if t.last = min(cut.Last, most); r.SparesPackets(whole, now) {
+		cut.Batch = most
+	}
 	t.track.SetBatchSize(int(math.Ceil(min(cut.Batch, most) / 8)))
 }
