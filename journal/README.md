@@ -87,6 +87,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [quic-packets](quic-packets.md) | The packets of a move, a close and a spare, on QUIC and TLS |
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |
 | [settling](settling.md) | A relay states one number of seats, and spares are spread evenly and stay |
+| [slow-hosts](slow-hosts.md) | A relay sends nothing to those who are being called away, and calls only when it must |
 | [half-alive](half-alive.md) | Neighbours call away the viewers of a relay that has suddenly slowed |
 | [leaving](leaving.md) | Drains run between bursts, and a relay on a slow host hands over its excess early |
 | [short-of-cpu](short-of-cpu.md) | A relay that loses cores spends the rest on groups; what a thin group costs |

@@ -39,4 +39,4 @@ Every seed still breaches P2, in the first two bursts. None of this has run on r
 
 In one run of the region a host came to withhold half of an edge with 25,600 viewers. Its burst had taken only 0.9 s when it called three quarters of them away, and then nearly all the rest.
 The departure itself made the next burst take 1.55 s, and 53 stock viewers froze; no group was skipped there. An idle subscription's clean-up takes a turn that is due at once, so 20,000 of them may have gone before the stock viewers' groups. That was not traced.
-Two things are untried: a later deadline for those turns, and a call only from 1.6 s, since libraries now have more margin than the 1.35 s was chosen for.
+It was [traced later](slow-hosts.md), and had another cause.

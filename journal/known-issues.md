@@ -120,13 +120,13 @@
 | A full edge can [skip one to three second copies](mixed-lines.md#a-stall-at-a-leading-standbys-end) if its sources stall just as their standbys end a group. | | `TestAFullCoreOutlastsTheStallOfEverySource`, with `-seed 901` |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
-| [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, thousands freeze or skip (P2). Emptying such a relay may itself freeze its stock viewers. At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |
+| [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, thousands freeze or skip (P2). At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |
 | When a whole dense site is lost and the others take a third more viewers, one or two in a thousand can [resume just after 3 s](bugs/a-lost-sites-crowd-resumes-late.md) (P2). | List several relays of other sites. | `TestASiteThatIsCutOffMovesToTheOthers` |
 | In a full site, over 1,000 newcomers a second per relay can [make viewers skip](bugs/a-flood-of-newcomers-harms-a-weak-relay.md) on a slow machine, and can stop it altogether. | Limit the rate of new connections in front of the site. | `TestTwiceWhatFitsDoesNotDarkenASite` |
 | Refusing a browser or a stock client [costs a whole handshake](bugs/refused-newcomers-make-admitted-viewers-skip.md). On QUIC, 2,000 of them per core make some current viewers freeze or skip, and 6,000 do that to most. | Steer them away from full relays. | `TestAFullRelayPacesItsRefusalsOfOtherClients` |
-| A crowded relay that loses half of its speed [makes some viewers freeze, skip or resume late](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md) (P2) before it can hand them over. | Use cores that are not shared. | `TestARelayWhoseHostSlowsDownHarmsNobody`, `TestARelayWhoseHostSuddenlyHalvesItHarmsNobody` |
+| A crowded relay that loses half of its speed [makes some viewers freeze, skip or resume late](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md) (P2) before it can hand them over. If it loses three quarters at once, its stock viewers can [stay dark](slow-hosts.md#what-is-left) (P4). | Use cores that are not shared. | `TestStockViewersOutlastTheEmptyingOfASlowRelay`, `TestARelayWhoseHostSlowsDownHarmsNobody`, `TestARelayWhoseHostSuddenlyHalvesItHarmsNobody` |
 | Viewers with no spare connection [skip or resume late](bugs/crowded-relays-pause-breaks-the-three-seconds.md) (P2) if over 500 per core move at once, or 200 on QUIC. Nothing limits how many such viewers a relay admits. A viewer has no spare for 2 to 10 s after a move, and for up to 35 s after the other relay of a pair returns. | Leave spares on, and wait a minute between restarts in a site. | `TestACrowdWithoutSparesMovesInTime` |
-| When half of a site pauses, viewers freeze, skip or resume late (P2), and the healthy relays' own [can be among them](bugs/survivors-of-half-a-site-take-too-many-movers.md). Meanwhile a newcomer can [get a seat that a mover is refused](bugs/half-full-edge-refuses-movers-who-fit.md). | | `TestACrowdWithoutSparesMovesInTime`, `TestHalfASitesPauseLeavesTheOtherHalfPlaying`, `TestRecoveryFromOverload` |
+| When half of a site pauses, viewers freeze, skip or resume late (P2), and one of the healthy relays' own [can be among them](bugs/survivors-of-half-a-site-take-too-many-movers.md). Meanwhile a newcomer can [get a seat that a mover is refused](bugs/half-full-edge-refuses-movers-who-fit.md). | | `TestACrowdWithoutSparesMovesInTime`, `TestHalfASitesPauseLeavesTheOtherHalfPlaying`, `TestRecoveryFromOverload` |
 | When all of a small site paused, about 20 of 3,600 viewers [stayed out for over 30 s](recovery.md). One cause is fixed. | | Not reproduced |
 | A stock viewer [cannot leave a relay](bugs/a-stock-viewer-stays-at-a-relay-that-is-cut-off.md) that is starved or cut off. | Have the player reconnect to another relay on `unavailable`. | `TestAStockViewerOutlastsItsRelaysBeingCutOff` |
 | A stock viewer whose relay restarts or pauses [comes back as a newcomer](bugs/viewers-who-left-during-a-pause-keep-their-seats.md). A site at its limit can refuse it until others leave. After a pause, seats of QUIC viewers who have gone can also keep it out for about 14 s. | Keep a site a tenth below its limit. | `TestAFullSiteTakesItsStockViewersBack` |

@@ -33,4 +33,19 @@ The word that a site is full goes by the majority, and holds for all its relays.
 | Libraries' groups are due after 0.5 s, not 0.9 | 3 of 5 | 158 to 204 |
 | Today's, with 3% or 7% fewer movers | 2 of 5; 3 of 5 | 94 to 237; 21 to 111 |
 
-Today's order stays, since the region passes with it. So the test now counts up to 20 such skips as known harm, where it failed on any. The missing fact is still the machine's limit on packets.
+Today's order stays, since the region passes with it.
+
+**The order was not the cause.** Those viewers' groups were sent within 0.8 s, and the machine then dropped them. A port as small as this one [cuts thin groups in two](../one-measure.md) as it fills, so the movers doubled every viewer's writes just when packets were short.
+For 30 s after its machine has overflowed, a relay now sends thin groups whole, if their burst is then still in time for libraries. They keep their price, so no more movers get in. The test again fails on any such skip.
+
+| Seed 0 | The survivors' own skips | Played meanwhile | Breaches of P2 |
+|---|---|---|---|
+| Before | 13 | 2,876 | 143 |
+| Movers beyond the newcomers' room go last after 3 s; at once | 12; 17 | 2,878; 2,864 | 136; 132 |
+| Signs of life are braked with the groups | 16 | 2,878 | 152 |
+| Whole groups, at their own price | 0 | 3,015 | 289 |
+| Those from the first alarm on | 1 | 3,048 | 530 |
+| Whole groups, and 6% fewer movers | 1 | 2,803 | 111 |
+| **Whole groups, at the price of cut ones** | 0 | 2,950 | 213 |
+
+More movers are let in late instead of being kept dark, and each of those counts as a breach. The first overflow can still cost a group: seed 4 had one skip, and 284 breaches. A port that never cuts thin groups, as in the region, gains nothing.

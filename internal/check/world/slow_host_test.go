@@ -57,9 +57,15 @@ faults: [%s]
 
 func TestStockViewersOutlastTheEmptyingOfASlowRelay(t *testing.T) {
 	t.Parallel()
-	for name, steal := range map[string]string{"62-in-12s": "62%, onset: 24s..36s", "75-in-1s": "75%, onset: 31s..32s"} {
-		scenario := fmt.Sprintf(tightSite, "slow: {relays: [r0-3], steal: "+steal+"}", "")
-		sweep(t, name, world.Run{Scenario: saved(t, scenario)}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 10}, 10, 25}))
+	for name, c := range map[string]struct {
+		steal string
+		known harm
+	}{
+		"62-in-12s": {"62%, onset: 24s..36s", harm{breaches{p2: 10}, 10, 25}},
+		"75-in-1s":  {"75%, onset: 31s..32s", harm{breaches{p2: 160, p4: 50}, 45, 200}},
+	} {
+		scenario := fmt.Sprintf(tightSite, "slow: {relays: [r0-3], steal: "+c.steal+"}", "")
+		sweep(t, name, world.Run{Scenario: saved(t, scenario)}, 1, withinKnownHarm, harmsNobody(c.known))
 	}
 }
 
