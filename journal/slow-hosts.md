@@ -51,4 +51,9 @@ A relay that runs at 45% for one second harms nobody either way. It caused 602 m
 
 **A machine whose incoming packets once wait for a second can stay so,** with hardly a viewer. Its neighbours' spares on QUIC then send about seven packets for each question, and each is answered. Its stock viewers lose their connections, and their handshakes wait in the same queue.
 
-None of this has run on real machines. Theirs have far longer transmit queues than the world's 20 ms, so they drop packets later.
+None of this has run on real machines. Their transmit queues hold 25,000 packets, where the world's hold 20 ms, and the region's run just before these changes showed two more things.
+
+| An edge whose host took 55 to 70% | Why it was left |
+|---|---|
+| It dropped nothing, but repeated 13,000 packets of TCP a second, and took in 35,000 a second late. No turn waited long, so neither the brake nor a call began, and 99 stock viewers skipped. | Only the round trips show that queue, and the probes took 2 s to lower the pace. |
+| In the second in which 11,000 resets came it sent a fifth of its usual bytes, with its cores full. | Ending lost connections at a lower pace would keep their seats and their turns meanwhile. The world charges nothing for a close, so it could not judge that. |
