@@ -25,4 +25,4 @@ Once a waiter is a millisecond old, Go's mutex hands over the core as it is unlo
 
 In a harder run with latches two more edges paused, and one or two hosts withheld 30 to 55%. At that pause the survivors kept sending 28,000 groups or more in 2 s where their hosts were sound, but 213,000 groups were skipped. Nine tenths of those were of viewers who stayed at the paused relays.
 
-No test fails if a mutex is put back, since the harm needs a crowd on real cores. The latch's own test shows that it keeps the core.
+No test shows the harm of a mutex, since that needs a crowd on real cores. The latch's own test shows that it keeps the core, and `TestTheLocksOfEveryTurnAreLatches` that the senders use it.
