@@ -218,8 +218,9 @@ Speeds are in multiples of the channel's bitrate.
 | A relay that starts [serves an ended playlist's URL as live](bugs/ended-playlist-is-live-at-a-relay-that-starts.md), once the channel is back. | | `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` |
 | A relay that is cut off just after a channel ends refuses the index. But for two target durations it [gives that end](bugs/cut-off-edge-repeats-ended.md) to a new player that has the index from elsewhere, though the channel may be back. | Reload the index. | None: it arrives as a reload does, which is owed the end |
 | A relay that starts serving a channel [lacks recent groups](bugs/starting-relay-lacks-the-other-sources-past.md) that only the other source has. | | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
-| For 12 s after a track's ingress restarted, or behind a relay of c47ae07b that carries it only for moq-lite viewers, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
+| For 12 s after a track's ingress restarted, or behind a slow link or a relay of c47ae07b that carries it only for moq-lite viewers, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
 | If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
+| A relay that restarts into an overload can [list a gap for a segment that it had listed](bugs/restarted-relay-lists-a-gap-for-a-segment.md) (P1). | | None: seen in `scale/region-hls` |
 | A recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that begins a channel's recording dates it wrongly. | Run NTP. | None: there is no third clock |
 | After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |
 | Playlists bend four rules: an update can be 4 s late, a new size or codec has no discontinuity, a segment can exceed the target duration if it has no declared period or a keyframe came late, and the first playlist can have under six segments. On the later steering pathways, which native players are not given, they also stand still in an outage. Apple's players are untested. | | `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity`, `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` |

@@ -90,24 +90,28 @@ func TestASourceThatRestartsALittleLowerIsServedAtOnce(t *testing.T) {
 	}
 }
 
+// The gateway sends its own groups at once, and the older ones as they come. Those that are too slow must leave no hole.
 func TestAViewerWithALongBudgetGetsThePastThroughARelayThatCarriesForShortOnes(t *testing.T) {
-	m := newMesh(t, "edge", "other", "gateway", "in1")
-	for _, relay := range []string{"edge", "other", "in1"} {
-		m.link("gateway", relay)
-	}
-	m.run(22 * time.Second)
-	m.airVideo("in1", "main", 0, programme{declared: byLibrary})
-	short := &screen{m: m}
-	_, err1 := m.at("in1").Watch(m.now, "news", "video", 16*time.Second, &screen{m: m})
-	if _, err2 := m.at("other").Watch(m.now, "news", "video", media.DefaultBudget, short); err1 != nil || err2 != nil {
-		t.Fatal(err1, err2)
-	}
-	m.run(41 * time.Second)
-	had, s := len(short.groups), m.view("video", 16*time.Second)
-	if m.run(4 * time.Second); len(s.groups) < 8 || s.skipped() > 0 {
-		t.Errorf("%d groups came, and %d between them did not", len(s.groups), s.skipped())
-	}
-	if got := len(short.groups) - had; got != 2 || short.skipped() > 0 {
-		t.Errorf("the other edge's viewer got %d groups meanwhile, and skipped %d", got, short.skipped())
+	for rate, want := range map[int]int{0: 11, 20: 11, 13: 11, 12: 5, 8: 5, 2: 5} {
+		m := newMesh(t, "edge", "other", "gateway", "in1")
+		for _, relay := range []string{"edge", "other", "in1"} {
+			m.link("gateway", relay)
+		}
+		m.run(22 * time.Second)
+		m.airVideo("in1", "main", 0, programme{declared: byLibrary})
+		short := &screen{m: m}
+		_, err1 := m.at("in1").Watch(m.now, "news", "video", 16*time.Second, &screen{m: m})
+		if _, err2 := m.at("other").Watch(m.now, "news", "video", media.DefaultBudget, short); err1 != nil || err2 != nil {
+			t.Fatal(err1, err2)
+		}
+		m.run(41 * time.Second)
+		m.rate = rate
+		had, s := len(short.groups), m.view("video", 16*time.Second)
+		if m.run(8 * time.Second); len(s.groups) < want || s.skipped() > 0 {
+			t.Errorf("at rate %d, %d groups came, and %d between them did not", rate, len(s.groups), s.skipped())
+		}
+		if got := len(short.groups) - had; got != 4 || short.skipped() > 0 {
+			t.Errorf("at rate %d, the other edge's viewer got %d groups meanwhile, and skipped %d", rate, got, short.skipped())
+		}
 	}
 }
