@@ -119,6 +119,18 @@ func TestGroupsCrossLossyLinesAtTheirRate(t *testing.T) {
 	}
 }
 
+// Batches fit the receiver's queue, and so leave the sender in its startup. The whole group after a failover does not fit.
+func TestASecondCopyDoesNotOverflowANearbyReceiver(t *testing.T) {
+	const rate, queue = 1500 * mbit, 256 * packet
+	p := path{rate: rate, rtt: ms / 4, buffer: time.Second * queue / rate}
+	for range 30 {
+		p.send(group/6, 333*ms)
+	}
+	if took := p.send(group, 0); p.lost > 0 || took > 6*ms {
+		t.Errorf("it took %v, and %d packets were lost", took, p.lost)
+	}
+}
+
 func TestAFullPathIsUsedAndNotFlooded(t *testing.T) {
 	for name, p := range map[string]*path{
 		"bloated buffer": {buffer: 5 * time.Second},
