@@ -61,6 +61,15 @@ func TestAFullCoreOutlastsTheStallOfEverySource(t *testing.T) {
 	})
 }
 
+func TestAFullCoreOnQUICOutlastsThatWithMoversAndLossyLines(t *testing.T) {
+	t.Parallel()
+	sweep(t, "full-core", world.Run{Scenario: "testdata/full-core-quic.yaml"}, 1, "", func(t *testing.T, r *judge.Report) {
+		if servesUnharmed(150, 20)(t, r); r.Refusals == 0 {
+			t.Fatal("it was not full")
+		}
+	})
+}
+
 func TestHLSPlayersHoldTheirShareOfAFullEdge(t *testing.T) {
 	t.Parallel()
 	edge := crowd{

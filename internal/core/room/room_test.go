@@ -309,7 +309,7 @@ func TestOneBurstShowsHowManyViewersOfWholeGroupsTheCoresTake(t *testing.T) {
 }
 
 func TestViewersOnQUICFillLessOfTheCores(t *testing.T) {
-	for quic, want := range map[bool]float64{false: 0.6, true: 0.45} {
+	for quic, want := range map[bool]float64{false: 0.6, true: 0.52} {
 		w := newWorld(machine{port: 1e12, queue: 20 * ms, cores: 5e9}, 1)
 		w.run(period)
 		w.offer(w.carries(), viewer{quic: quic}, 10*time.Second)

@@ -9,8 +9,8 @@ import (
 const (
 	// Cores that are shared can fall to slowedCores of their speed, and must then still carry a dead neighbour's viewers too.
 	slowedCores = 2.0 / 3
-	// Work on QUIC counts for quicExtra more. Without that, its second copies were too late in half of the runs. See journal/quic-order.md.
-	quicExtra = 0.35
+	// Work on QUIC counts for quicExtra more, since a burst costs it as much as the usual sending, and costs TLS less. See journal/roofline-admission.md.
+	quicExtra = 0.15
 	// newcomersCapacity is their share of Config.Capacity.
 	newcomersCapacity = 0.8
 	// Movers may take untestedGain times a rate that was found under a light load.
