@@ -63,7 +63,11 @@ func FuzzGroupsOnALongLossyLine(f *testing.F) {
 func TestLosingLongRunsAddsNoRecordForEachPacket(t *testing.T) {
 	c := connect(t)
 	c.send(frame(packet.MaxData, 1<<40))
-	c.serve(8 << 20)
+	for c.serve(8 << 20); c.conn.owed > 0; { // only a long path earns a large window, so no acknowledgement comes sooner than 20 ms
+		ack := c.ackFrame(Application)
+		c.wait(20 * ms)
+		c.send(ack)
+	}
 	c.drain()
 	c.serve(1 << 20)
 	c.wait(20 * ms)
