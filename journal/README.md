@@ -83,6 +83,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [edge-benchmarks](edge-benchmarks.md) | The benchmarks carry hundreds of channels over a link; their baseline |
 | [wide-cipher](wide-cipher.md) | Ciphers stay the standard library's |
 | [channel-cost](channel-cost.md) | That server with few viewers a channel, its longest gap under loss, and the garbage of status reports |
+| [roofline-admission](roofline-admission.md) | How many viewers a core can admit, why QUIC breached at 60%, and the floors of a QUIC viewer and a join |
 | [quic-order](quic-order.md) | A full core on QUIC: the order of bursts, where the time goes, and jumbo datagrams |
 | [quic-packets](quic-packets.md) | The packets of a move, a close and a spare, on QUIC and TLS |
 | [waking](waking.md) | A relay that wakes from a pause closes the QUIC sessions of those who have left |

@@ -70,7 +70,7 @@ Each is in turn on a 32-core virtual machine, by `bench/capacity 1 TRANSPORT 150
 | c47ae07b | 314, 181, 1 | 385, 420, 553 | 387, 433, 574 | None |
 | With [the cure of that harm on TLS](full-core.md) too | 495, 77, 18 | 604, 767, 848 | 604, 781, 844 | **Three of six breached P2, 18 to 87 times, and 32 to 54 froze. Two of those were on the quietest host.** |
 
-**So 60% does not hold, and the surcharge is back.** The harm was at a source's crash, and was not traced. Capacity was not measured again with the surcharge.
+**So 60% does not hold, and the surcharge is back.** The harm was at a source's crash, and was [traced later](roofline-admission.md). Capacity was not measured again with the surcharge.
 
 Beside the first two, a busy core served 1,111-1,245 viewers of 20 channels at 100 Mbit/s, against 1,045-1,230. On WebTransport at 25 Mbit/s it served 966-1,264, against 1,032 and two runs that lacked groups.
 
