@@ -14,7 +14,7 @@ const (
 	playerLasts = 30 * time.Second
 )
 
-// players has the addresses from which a request has lately been allowed. A browser opens further connections
+// players has the addresses to which a playlist or a segment has lately gone. A browser opens further connections
 // while it plays, and nothing in their hellos sets them apart from a newcomer's.
 type players struct {
 	mu              sync.Mutex

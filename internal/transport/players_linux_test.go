@@ -23,8 +23,8 @@ func TestAPlayersFurtherConnectionDoesNotWaitBehindNewcomers(t *testing.T) {
 		return 0
 	}}
 	allow := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/allowed" {
-			transport.Allow(r)
+		if transport.Allow(r); r.URL.Path == "/allowed" {
+			transport.Plays(r)
 		}
 	})
 	l, _ := listen(t, transport.Config{TLS: queue.Guard(auth.Dev("a").ServerTLS()), Handler: allow})

@@ -20,8 +20,10 @@ mesh:
 channels:
   - name: aligned
     count: 40
+    bitrate: 11kbit # with each frame's CMAF boxes, a group has the 5 KB of region.yaml's
+    frames: 20
     sources: &sources [{at: [a-0, a-1]}, {at: [b-0, b-1], cost: 100, skew: -200ms..200ms}]
-  - {name: staggered, count: 760, stagger: true, sources: *sources}
+  - {name: staggered, count: 760, bitrate: 11kbit, frames: 20, stagger: true, sources: *sources}
 viewers:
   - count: 300000
     at: [r0]

@@ -92,3 +92,12 @@ func TestNoShakaSkipsAtANeighbourThatLackedItsChannel(t *testing.T) {
 	r := run(t, world.Run{Scenario: oneSite, Seed: 15})
 	harmOf(r).expectNone(t, r, harm{})
 }
+
+func TestNewcomersTakeNoPlayersOpenFiles(t *testing.T) {
+	t.Parallel()
+	r := run(t, world.Run{Scenario: "testdata/hls-short-of-files.yaml"})
+	if r.Groups < 18000 {
+		t.Errorf("only %d groups were delivered", r.Groups)
+	}
+	harmOf(r).expectNone(t, r, harm{})
+}

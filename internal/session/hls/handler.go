@@ -179,6 +179,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""
 	newcomer := n.kind == indexFile && !cached && p.source == ""
 	if newcomer {
+		if transport.HasNoNewcomersFile(r) {
+			w.Header().Set("Connection", "close")
+			return errOverloaded
+		}
 		if !h.gate.AdmitPlayer(0) {
 			return errOverloaded
 		}
@@ -230,6 +234,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if sent := h.send(w, r, f); sent > 0 {
 		if !f.surplus && n.kind != indexFile { // admit has booked a whole player for an index
 			h.gate.SentToPlayer(sent)
+			transport.Plays(r)
 		}
 		h.gate.AwaitedByPlayer(f.awaited)
 	}

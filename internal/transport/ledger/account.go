@@ -187,6 +187,17 @@ func (a *Account) IdleAgain() {
 	a.Idle()
 }
 
+// Rest is Idle for a player's connection between two requests. It is offered only once the player seems to have gone.
+func (a *Account) Rest() {
+	a.change(func() {
+		a.ledger.mu.Lock()
+		defer a.ledger.mu.Unlock()
+		if a.idle == nil {
+			a.idle = a.ledger.resting.PushBack(idler{a, time.Now()})
+		}
+	})
+}
+
 // isLetIn reports whether the connection has a session that may watch or publish.
 func (a *Account) isLetIn() bool {
 	return a.pool != &a.ledger.pools[Stranger] && a.holder.Load() != nil
@@ -211,8 +222,9 @@ func (a *Account) Busy() {
 
 func (a *Account) leaveIdle() {
 	if a.idle != nil {
-		a.ledger.idle.Remove(a.idle) // each does nothing to the other list's
+		a.ledger.idle.Remove(a.idle) // each does nothing to the other lists'
 		a.ledger.waiting.Remove(a.idle)
+		a.ledger.resting.Remove(a.idle)
 		a.idle = nil
 	}
 }

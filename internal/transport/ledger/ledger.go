@@ -8,6 +8,7 @@ package ledger
 import (
 	"cmp"
 	"container/list"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,7 +49,8 @@ type Ledger struct {
 
 	mu sync.Mutex // taken after an Account's; guards the lists
 	// These are of idler, oldest first. Sessions that have been let in are apart, since they may be waiting for a channel.
-	idle, waiting list.List
+	// So are players' connections.
+	idle, waiting, resting list.List
 }
 
 // pool is the accounts of one class.
@@ -164,14 +166,18 @@ func withoutSeniors(all []holding, room int64) []holding {
 // grace is how long an honest client may need from its hello to its first request.
 const grace = time.Second
 
-// FreeFile closes the stranger's or HTTP connection that has been idle for the longest, and reports whether it
-// closed any. If there is none and the need is dire, it takes a session that has been let in and is not in use.
-// Up to spared of each are left their first second, or a crowd would push out its own members.
+// longestRest is how long a player may need between two requests.
+const longestRest = 12 * time.Second
+
+// FreeFile closes the connection of a player that has gone, or else the stranger's or HTTP connection that has been idle
+// for the longest, and reports whether it closed any. If there is none and the need is dire, it takes a session that has been
+// let in and is not in use. Up to spared of those two kinds are left their first second, or a crowd would push out its own members.
 func (l *Ledger) FreeFile(spared int, dire bool) bool {
-	return l != nil && (l.closeOldest(&l.idle, spared) || dire && l.closeOldest(&l.waiting, spared))
+	return l != nil && (l.closeOldest(&l.resting, math.MaxInt, longestRest) ||
+		l.closeOldest(&l.idle, spared, grace) || dire && l.closeOldest(&l.waiting, spared, grace))
 }
 
-func (l *Ledger) closeOldest(idlers *list.List, spared int) bool {
+func (l *Ledger) closeOldest(idlers *list.List, spared int, left time.Duration) bool {
 	for {
 		l.mu.Lock()
 		oldest, few := idlers.Front(), idlers.Len() <= spared
@@ -185,7 +191,7 @@ func (l *Ledger) closeOldest(idlers *list.List, spared int) bool {
 			if inUse, _ = a.use(); !inUse { // its Idle may have come just before that
 				a.Idle()
 			}
-		} else if few && time.Since(a.since) < grace {
+		} else if few && time.Since(a.since) < left {
 			return false
 		} else if a.evict(nil) {
 			return true
