@@ -922,6 +922,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [The next programme's `audio` is unavailable](bugs/names-outlast-the-end.md)
 - [The nginx recipe drops a player's bookmark](bugs/cache-drops-a-bookmark-with-a-minus-sign.md)
 - [The one relay beyond a cut skips several short groups](bugs/far-side-of-a-cut-misses-its-first-groups.md)
+- [On QUIC, a group that was reset finishes after the next](bugs/group-that-was-reset-finishes-after-the-next.md)
 - [The outside check blames the relay for a late reader on QUIC](bugs/check-blames-the-relay-for-a-late-reader.md)
 - [The live page is wrong in an outage of both sources](bugs/status-is-wrong-in-an-outage.md)
 - [The partner of a forgiven source is taken for renumbered](bugs/partner-of-a-forgiven-source-is-taken-for-renumbered.md)

@@ -47,9 +47,10 @@ type line struct {
 	mu       sync.Mutex
 	random   *rand.Rand
 	loss     float64
-	rate     float64 // bytes a second towards the viewer; 0 is unlimited
-	largest  int     // datagram that passes, unless 0
-	queue    int     // bytes that may wait for rate, unless 0
+	rate     float64              // bytes a second towards the viewer; 0 is unlimited
+	largest  int                  // datagram that passes, unless 0
+	queue    int                  // bytes that may wait for rate, unless 0
+	detour   func() time.Duration // by how much a packet towards the viewer falls behind the others, unless nil
 	free     time.Time
 	last     [2]time.Time
 	finished map[int]time.Time // when the viewer had each group whole
@@ -77,7 +78,11 @@ func (l *line) SendPacket(p simnet.Packet) error {
 	}
 	if l.random.Float64() >= l.loss {
 		l.last[way] = slices.MaxFunc([]time.Time{l.last[way].Add(1), leaves.Add(rtt / 2)}, time.Time.Compare)
-		time.AfterFunc(time.Until(l.last[way]), func() { _ = l.PerfectRouter.SendPacket(p) })
+		wait := time.Until(l.last[way])
+		if way == 1 && l.detour != nil {
+			wait += l.detour()
+		}
+		time.AfterFunc(wait, func() { _ = l.PerfectRouter.SendPacket(p) })
 	}
 	return nil
 }

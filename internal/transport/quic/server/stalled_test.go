@@ -12,7 +12,37 @@ import (
 	"github.com/hitless/hitless/internal/transport/mux"
 )
 
-// The viewer's machine loses packets and keeps them waiting, its readers run late, and it gives some groups up and then the connection.
+func (l *line) setDetour(f func() time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.detour = f
+}
+
+// A group's packets are held up until the relay has given it up. Its reset is lost, and the next group overtakes them.
+func TestAGroupThatWasResetDoesNotFinishAfterTheNext(t *testing.T) {
+	onLine(t, 0, func(l *line) {
+		send := func(seq byte, within time.Duration) {
+			s := must(l.relay.OpenUni(l.Context()))
+			s.JoinSeries(1, late)
+			must(0, s.SetWriteDeadline(time.Now().Add(within)))
+			must(0, s.WriteFrames([]byte{0, seq}, nil, true))
+			time.Sleep(10 * ms)
+		}
+		l.setDetour(func() time.Duration { return 60 * ms })
+		send(0, 20*ms)
+		l.setDetour(nil)
+		l.set(1, 0)
+		time.Sleep(20 * ms)
+		l.set(0, 0)
+		send(1, time.Second)
+		time.Sleep(time.Second)
+		if older, newer := l.arrival(0), l.arrival(1); newer.IsZero() || older.After(newer) {
+			l.Errorf("the older group finished at %v, and the newer at %v", older, newer)
+		}
+	})
+}
+
+// The viewer's machine loses packets, keeps them waiting and reorders them, its readers run late, and it gives some groups up and then the connection.
 func TestASeriesFinishesInOrderAtAStalledViewer(t *testing.T) {
 	for seed := range uint64(40) {
 		dialled(t, seed, 0, func(l *line) {
@@ -35,6 +65,7 @@ func TestASeriesFinishesInOrderAtAStalledViewer(t *testing.T) {
 				}
 			}, nil)
 			l.relay = l.accept()
+			l.setDetour(func() time.Duration { return max(time.Duration(random.Int64N(int64(4*time.Second)))-3*time.Second, 0) })
 			for seq := range 30 {
 				stall := upTo(time.Second)
 				l.mu.Lock()

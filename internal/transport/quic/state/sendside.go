@@ -116,7 +116,9 @@ func (s *Stream) reset(why StreamError, keep int64) {
 		s.starved, c.starved = false, slices.DeleteFunc(c.starved, func(other *Stream) bool { return other == s })
 	}
 	c.queue.push(s)
-	s.leaveSeries()
+	if s.wakeSuccessors(); s.finIn == 0 { // without a FIN it can never finish
+		s.leaveSeries()
+	}
 	s.noteChange()
 }
 
@@ -150,14 +152,18 @@ func (s *Stream) appendSenderFrames(d *draft) bool {
 	case d.room() < controlRoom:
 		return false
 	default:
-		if s.resetDue = false; s.out.end == 0 {
-			d.b = packet.Append(d.b, packet.ResetStream, s.id, s.sendErr.Code, s.out.sent)
-		} else {
-			d.b = packet.Append(d.b, packet.ResetStreamAt, s.id, s.sendErr.Code, s.out.sent, s.out.end)
-		}
-		d.record(record{kind: packet.ResetStream, stream: s.id})
+		s.appendReset(d)
 	}
 	return true
+}
+
+func (s *Stream) appendReset(d *draft) {
+	if s.resetDue, s.finIn = false, d.space.next+1; s.out.end == 0 {
+		d.b = packet.Append(d.b, packet.ResetStream, s.id, s.sendErr.Code, s.out.sent)
+	} else {
+		d.b = packet.Append(d.b, packet.ResetStreamAt, s.id, s.sendErr.Code, s.out.sent, s.out.end)
+	}
+	d.record(record{kind: packet.ResetStream, stream: s.id})
 }
 
 // appendData appends a STREAM frame with as many of these bytes as fit. It may end the stream if mayEnd is set.
@@ -208,6 +214,9 @@ func (s *Stream) onAcked(r *record) {
 	if len(s.out.chunks) == 0 {
 		s.firstChunks = [len(s.firstChunks)]chunk{}
 		s.out.chunks = s.firstChunks[:0]
+	}
+	if s.resetAcked {
+		s.leaveSeries()
 	}
 	if s.out.acked.whole >= s.out.end && (s.resetAcked || s.finAcked && s.sendErr == nil) {
 		s.sendOver, s.resetDue = true, false

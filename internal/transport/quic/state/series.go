@@ -7,16 +7,17 @@ import (
 
 // A client must see the streams of a series finish in order, whatever is lost. So a FIN is sent only once the client has every byte of the streams
 // before it, and its packet repeats those of their FINs that are not acknowledged. A round trip then passes many short streams, and not just one.
+// It repeats their resets too, or a packet that was held up on the way could still finish such a stream.
 
 // maxFins is how many FINs may share a packet, and finRoom the most that one takes.
 const maxFins, finRoom = 48, 1 + 8 + 8 + 2
 
-// inSeries is a stream's place in a series, which it leaves when the client has it all or it is reset.
+// inSeries is a stream's place in a series, which it leaves when the client has it all or can no longer finish it.
 type inSeries struct {
 	joined        bool
 	series        uint64
 	before, after *Stream
-	finIn         int64 // one over the number of the last packet that had its FIN
+	finIn         int64 // one over the number of the last packet that had its FIN or its reset
 	expiresAt     time.Duration
 	lateCode      int64
 }
@@ -78,8 +79,8 @@ func (s *Stream) leaveSeries() {
 	s.joined, s.before, s.after = false, nil, nil
 }
 
-// lacksOnlyFin reports whether the stream would finish with the next packet that has its FIN.
-func (s *Stream) lacksOnlyFin() bool { return s.finished && s.owed == 0 }
+// lacksOnlyFin reports whether the stream would end with the next packet that has its FIN, or its reset.
+func (s *Stream) lacksOnlyFin() bool { return s.sendErr != nil || s.finished && s.owed == 0 }
 
 // wakeSuccessors queues those whose FINs may have waited for s.
 func (s *Stream) wakeSuccessors() {
@@ -95,20 +96,30 @@ func (s *Stream) wakeSuccessors() {
 
 // appendFins ends a stream whose bytes have all been sent, if it is its turn. It reports false if the packet has no room for that.
 func (s *Stream) appendFins(d *draft) bool {
-	first, n, missing := s, 1, 1
+	first, n, room := s, 1, finRoom
 	for ; first.before != nil; first, n = first.before, n+1 {
-		if n == maxFins || !first.before.lacksOnlyFin() {
+		switch before := first.before; {
+		case n == maxFins || !before.lacksOnlyFin():
 			return true
-		}
-		if first.before.finIn != d.space.next+1 {
-			missing++
+		case before.finIn == d.space.next+1:
+		case before.sendErr != nil:
+			room += controlRoom
+		default:
+			room += finRoom
 		}
 	}
-	if d.room() < missing*finRoom {
+	if room > maxFins*finRoom {
+		return true
+	}
+	if d.room() < room {
 		return false
 	}
 	for each := first; each != s.after; each = each.after {
-		if each.finIn != d.space.next+1 {
+		switch {
+		case each.finIn == d.space.next+1:
+		case each.sendErr != nil:
+			each.appendReset(d)
+		default:
 			each.appendData(d, each.out.end, 0, true)
 		}
 	}
