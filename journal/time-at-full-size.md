@@ -61,4 +61,4 @@ A group's raw lateness was 247 ms typically, and 795 ms for the slowest 1%. A jo
 Nine relays in ten now stay at about twice the limit or less, in every phase. The limit is for 26,000 viewers, and the median relay had about 30,000, since slow hosts had shed theirs.
 
 **What stands in the way is the hosts.** 21 of the 60 relays lost 40% of their cores or more for at least 10 s. Four machines of the load lost up to 56 to 71%, fell behind, and had 96% of all skips and freezes.
-The 45,000 on other machines would still fail the run. The breaches of P1 that were read are on the worst of the four, and on the wire only. A load that needs 480 µs a group can't ride that out, and its profile is flat.
+The 45,000 on other machines would still fail the run. The breaches of P1 that were read are on the worst of the four, and on the wire only. A [likely cause](bugs/group-that-was-reset-finishes-after-the-next.md) has since been found. A load that needs 480 µs a group can't ride that out; see [its cost](load-cost.md).
