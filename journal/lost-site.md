@@ -30,3 +30,12 @@ So the skips probably came from the starved load, but the library's own waits al
 Neither change was kept. The same advice comes from a relay that alone is cut off or starved. Its successor is then the right place, and a crowd's dials are the [storm](storms.md) that the waits prevent.
 The missing fact is the relay's: it hears its neighbours, and none of them has a path. The advice should carry that, and only then should the library act as in the last row.
 That has [since been built](bugs/a-lost-sites-crowd-resumes-late.md#with-a-fixed-age).
+
+## On real machines again
+
+Both runs had 60 relays of 4 cores, on machines that were not chosen, with `--egress 1000Mbit`. The cut takes about a second to reach every machine.
+
+| Build | The lost site's 30,000 viewers had | Result |
+|---|---|---|
+| efa49d27 | 48 cores | **Void, twice over.** I made the cut 2.8 s after the judge's time, and the movers' handshakes stalled the load for up to 1.4 s. 5,962 groups were skipped and 14 viewers froze, or 7,323 and 301 with nothing set aside. P2 and P4 were breached. |
+| 74c08080 | 160 cores | Valid. **The cut made nobody freeze or skip,** and the movers' hit was 775 ms at p99. **P2 was breached 50 times**; the one that was read came 5 ms late, counted from when the cut was ordered. 35 s later one machine of the load stalled in another site, and **48 groups were skipped** there, or 256 with 59 freezes with nothing set aside. |

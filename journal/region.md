@@ -71,6 +71,8 @@
 | AP | 68832e9a, on the machines chosen for AO | **Every promise held, every target was met, and nobody froze or skipped.** Nothing was set aside. The worst host withheld 36% for a second. |
 | AQ | The same build and machines, next | **Every promise held, and nobody froze or skipped.** Two targets were missed: a hit of 425 ms beside the edge's pause, and 769 needless switches. |
 | AR | The same, next | Valid. **10 stock viewers froze, and 2 skipped three groups each, which breaches P2.** Those two missed a crash, behind a queue of 5,000. Nine froze at an edge during the joins; three hosts withheld 47 to 61% in that minute. |
+| AS | 9b837ad0, with [a cheaper load](load-cost.md) on 36 machines, and transmit queues of 25,000 | Valid, with 1.2% set aside. **458 froze, 615 skipped, and P2 and P3 were breached.** With nothing set aside, 9,730 groups were skipped, with 3,343 freezes. The hosts were the worst yet: 48 of 52 machines lost a third of their cores in some second, and five edges lost 40% for 17 to 79 s. There were 635,000 moves. |
+| AT | 74effffd, with a third of the viewers on HLS; the steadiest of AS's machines | **It collapsed during the joins,** and 110,000 played from then on. The scenario asked for 114% of the ports, by my mistake: CMAF's boxes made each group 11.5 KB. But overload must not feed itself, and [it did](bugs/newcomers-take-players-open-files.md). P1 to P4 were breached. The scenario's groups are now 5 KB. |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores. From AC on, transmit queues held 5,000 packets in place of 2,000.
 
