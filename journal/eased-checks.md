@@ -77,7 +77,7 @@ A model that wrote none of the changes read every test, judge and scenario that 
 | `TestAPairKeepsOneCountThroughRandomStepsAndRestarts` | 11 seeds pass by an allowance for a sender that resumes where it stopped. | Right in kind, since such a sender is late. But it held from the story's start, and borrowed the publisher's own threshold. It now begins at the restart and has its own number. All 2,500 runs pass. |
 | `TestAPlayerGoesOnThroughANewCountOrPeriodAtEveryRelayThatSawIt` | After groups halve, an old player's playlist may be 1 s further behind. | A recorded cost of keeping its segments' length. The comparison is still exact. |
 | `TestManualFailbackWaitsForTheOperator`, the tests of splits, `TestPublishAndWatchOutliveTheirRelaysAndEndCleanly` | One edge's failover no longer binds the mesh, and one missing relay holds back `ended`. | They follow changes of design, and are as exact as before. |
-| `TestAReceiverThatStartsCutOffCountsTheWrapsOnceItIsLinked` | It started both sources at once, and failed whenever the one with no wrap began its count first, since the older count now wins. | The source that has counted the wrap now starts first, as it must have. The demands are the same. The checker made this change itself. |
+| `TestAReceiverThatStartsCutOffCountsTheWrapsOnceItIsLinked` | It started both sources at once, and failed whenever the one with no wrap began its count first, since the older count now wins. | The source that has counted the wrap now starts first, as it must have. The demands are the same. The model that read these tests made this change itself. |
 | Tests of mesh protocol 4 | Deleted, or moved to protocol 5. | That protocol is gone. |
 
 The rest are as strict or stricter. The eight drills that were held only to the promises now also have a bound on their freezes and hits, and may skip nothing.

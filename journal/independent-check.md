@@ -569,7 +569,7 @@ Another model, which wrote none of this code, checked b72df7b9 to cd9d2099 as th
 
 **Random faults under load.** Of 36 fresh seeds of [the recorded check](broadcast-check.md), with its rules unchanged, 33 were clean, the last 24 among them. Only nine ran at or after e45894a7.
 The other three raised `blank` for a lone still picture whose publisher had a second connection, which that commit mends. They were not run again.
-One of them also cut two groups with no fault, as the checker's own load stalled the machine. That check has no slate, parts or pool.
+One of them also cut two groups with no fault, as the check's own load stalled the machine. That check has no slate, parts or pool.
 
 **As an operator.** Nine runs of one to two minutes had four secured relays, one of them a pool's edge or of c47ae07b, three channels from x264, and one or two slates, with no crowd.
 Feeds were lost, blanked and restarted; publishers, relays and slates were paused and killed; and the slate was taken. The record had library viewers, every HLS part and segment, and MPEG-TS out, whose decoded pictures were matched to the feed's.
