@@ -17,9 +17,7 @@ func (st *station) wantTheSameSound() {
 	var mu sync.Mutex
 	first, compared := map[uint64]string{}, 0
 	for _, r := range []*receiver{st.main, st.backup} {
-		mesh := r.site.mesh("preview")
-		mesh.Relays[0] += "/?preview=" + r.name
-		w, err := client.NewWatcher(client.WatcherConfig{Mesh: mesh})
+		w, err := client.NewWatcher(client.WatcherConfig{Mesh: r.preview()})
 		st.must(err)
 		defer w.Close()
 		sub, err := w.Subscribe("tv", "audio", client.SubscribeOptions{})

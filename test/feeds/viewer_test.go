@@ -40,8 +40,17 @@ type viewer struct {
 
 var tracks = []string{"video", "audio"}
 
-func (st *station) newViewer(at *site) *viewer {
-	w, err := client.NewWatcher(client.WatcherConfig{Mesh: at.mesh("viewer")})
+func (st *station) newViewer(at *site) *viewer { return st.newViewerAt(at.mesh("viewer")) }
+
+// preview returns how a client gets that source alone.
+func (r *receiver) preview() client.Mesh {
+	mesh := r.site.mesh("preview")
+	mesh.Relays[0] += "/?preview=" + r.name
+	return mesh
+}
+
+func (st *station) newViewerAt(mesh client.Mesh) *viewer {
+	w, err := client.NewWatcher(client.WatcherConfig{Mesh: mesh})
 	st.must(err)
 	v := &viewer{st: st, watcher: w, got: map[string][]group{}, excused: map[string][]span{}}
 	// A boundary may lie up to a picture before its keyframe, so two sources whose shifts differ may share a block or two of sound.

@@ -24,6 +24,7 @@ type turn struct {
 	over bool // it may begin no more groups
 	// When the latest sample is decoded, and the last of a finished group.
 	written, finished time.Duration
+	sent              time.Duration // that of the turn before, by this one's times
 
 	before *turn         // which may still have a group open,
 	moved  time.Duration // and how far the times have moved since
@@ -42,7 +43,7 @@ func (t *sourceTrack) nextTurn() *turn {
 func (t *turn) cutIn() {
 	if t.before != nil {
 		if t.before.Abort(); t.before.finished != 0 {
-			t.finished = t.before.finished + t.moved
+			t.sent = t.before.finished + t.moved
 		}
 		t.before = nil
 	}
@@ -58,8 +59,8 @@ func (t *turn) Begin(seq uint64) error {
 
 func (t *turn) Write(s fmp4.Sample) error {
 	// Where groups hold several keyframes, the new Cutter may begin at one that has been sent.
-	if t.written = s.Track.Time(s.DTS); t.finished != 0 && s.PTS() < t.finished+rounding {
-		if s.Track.Codec.IsVideo() || t.finished-s.PTS() > jitter {
+	if t.written = s.Track.Time(s.DTS); t.sent != 0 && t.written < t.sent+rounding {
+		if s.Track.Codec.IsVideo() || t.sent-t.written > jitter {
 			t.Abort()
 		}
 		return nil
@@ -80,7 +81,7 @@ func (t *turn) Finish() error {
 	if !t.open {
 		return nil
 	}
-	t.open = false
+	t.open, t.finished = false, t.written
 	return t.out.Finish()
 }
 
@@ -111,6 +112,9 @@ func (s *Source) move(by time.Duration) error {
 	for _, t := range s.tracks {
 		if t.turn.moved = by; recounts || s.times.cut {
 			t.turn.cutIn()
+		}
+		if s.times.cut {
+			t.turn.sent = 0 // the feed has begun anew
 		}
 	}
 	if recounts {
