@@ -24,7 +24,7 @@
 | A stock source that sends one group of an unlisted track and disconnects at once can lose it. | List the track in the line-up. | `TestAWaitingViewerGetsTheOnlyGroupOfASourceThatLeavesAtOnce` |
 | With no `period`, single-frame groups whose numbers rise in small steps take 6 s to fail over. | Declare `period`. | `TestSingleFramesWhoseNumbersRiseByAFewFailOver` |
 | At 29.97 fps with `--group 2s`, two receivers can be one number apart until they hear of each other. One then leaves out a number, which may cost a group. | Give `--group 2.002s`. | Not reproduced |
-| An ingest [takes more SRT feeds than its cores can carry](bugs/overloaded-ingest-drops-groups.md), and then drops groups. | Spread feeds over machines with idle cores. | None: `bench/ingest -feeds 200` shows it on four cores |
+| An ingest that is called by many heavy feeds at once, or whose feeds or neighbours then grow, [can still be overloaded](bugs/overloaded-ingest-drops-groups.md), and drop groups. | Give it idle cores. | None |
 
 ## Endings, languages and failback
 

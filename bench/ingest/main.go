@@ -151,7 +151,10 @@ func measure(ctx context.Context, relay string, receivers []*localmesh.Process, 
 	for _, v := range views {
 		all = view{append(all.delays, v.delays...), all.whole + v.whole, all.wrong + v.wrong}
 	}
-	drops := 0
+	drops, taken := 0, len(slices.DeleteFunc(slices.Clone(senders), func(s *sender) bool { return s.refused }))
+	if taken < *feeds {
+		fmt.Printf("%d feeds were refused\n", *feeds-taken)
+	}
 	for _, p := range receivers {
 		drops += strings.Count(p.Log(), "dropping a group")
 	}
@@ -162,10 +165,10 @@ func measure(ctx context.Context, relay string, receivers []*localmesh.Process, 
 	share := func(f float64) time.Duration {
 		return all.delays[int(f*float64(len(all.delays)-1))].Round(time.Millisecond)
 	}
-	n := float64(*feeds)
+	n := float64(taken)
 	fmt.Printf("%-7s %3d feeds, %3d processes; each feed: %.1f%% of a core, %.1f MB of data (%.1f before it came) and %.1f of code; "+
 		"beyond SRT's latency: p50 %v, p99 %v; groups: %d whole, %d wrong or skipped, %d dropped\n",
-		*way, *feeds, processes, (after-before)/span.Seconds()/n*100, peak.data/n/1e6, idle.data/n/1e6, peak.code/n/1e6, share(0.5), share(0.99), all.whole, all.wrong, drops)
+		*way, taken, processes, (after-before)/span.Seconds()/n*100, peak.data/n/1e6, idle.data/n/1e6, peak.code/n/1e6, share(0.5), share(0.99), all.whole, all.wrong, drops)
 	return nil
 }
 

@@ -61,7 +61,8 @@ func (*clip) Scrambled(int)              {}
 
 type sender struct {
 	*clip
-	times []atomic.Int64 // at which each datagram was sent
+	refused bool
+	times   []atomic.Int64 // at which each datagram was sent
 }
 
 func (s *sender) sent(dts int64) time.Time { return time.Unix(0, s.times[s.ends[dts]].Load()) }
@@ -72,11 +73,15 @@ func call(ctx context.Context, c *clip, addrs []string) ([]*sender, error) {
 	var dials errgroup.Group
 	dials.SetLimit(16)
 	for n, addr := range addrs {
-		senders[n] = &sender{c, make([]atomic.Int64, len(c.datagrams))}
+		senders[n] = &sender{clip: c, times: make([]atomic.Int64, len(c.datagrams))}
 		dials.Go(func() error {
 			cfg := srt.DefaultConfig()
 			cfg.StreamId, cfg.PayloadSize, cfg.ConnectionTimeout = channel(n), datagram, 20*time.Second
 			conn, err := srt.Dial("srt", addr, cfg)
+			if err != nil && strings.Contains(err.Error(), "rejected") {
+				senders[n].refused = true
+				return nil
+			}
 			for tries := 0; err != nil && tries < 20; tries++ { // its receiver is starting
 				time.Sleep(250 * time.Millisecond)
 				conn, err = srt.Dial("srt", addr, cfg)

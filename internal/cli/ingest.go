@@ -66,6 +66,7 @@ its own token, or a stream key that stands for one. The relays judge it before i
 			return usagef("a token in --relay would let in every sender; each brings its own")
 		}
 		warnOfSlowTCP(cfg.Mesh)
+		cfg.Load = machine.NewShare().Read
 		machine.Frugal()
 		server, err := ingest.Listen(cfg)
 		if err != nil {

@@ -25,7 +25,6 @@ import (
 )
 
 const (
-	maxFeeds = 1000
 	// checkTime is how long the relays have to accept a sender. SRT's callers give up after 3 s.
 	checkTime = 2500 * time.Millisecond
 	// finishTime is how long the last groups of a source that has finished have to reach a relay.
@@ -49,6 +48,8 @@ type Config struct {
 	Cert, Key  string // PEM files, for RTMPS
 	Keys       string // the file of stream keys, or empty
 
+	// Load returns the cores that the process has used since the last call, and the most that it could have had.
+	Load func() (used, most float64)
 	// Admitted, if set, runs beside each feed until ctx ends.
 	Admitted func(ctx context.Context, token string, log *slog.Logger)
 }
@@ -75,6 +76,7 @@ type Server struct {
 	workers    sync.WaitGroup
 	cues       grouping.CueMemory
 	referee    referee
+	seats      seats
 
 	mu    sync.Mutex
 	feeds map[sourceName]*feed
@@ -89,6 +91,8 @@ func Listen(cfg Config) (s *Server, err error) {
 		cfg: cfg, log: cfg.Mesh.Logger, complaints: rate.NewLimiter(2, 20), refusals: map[reason]*atomic.Int64{},
 		gate: newGate(), keys: keyFile{path: cfg.Keys}, feeds: map[sourceName]*feed{},
 	}
+	s.seats.of = map[sourceName]*seat{}
+	_, s.seats.most = cfg.Load()
 	for why := range srtCodes {
 		s.refusals[why] = new(atomic.Int64)
 	}
@@ -135,6 +139,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer s.cfg.Mesh.LookAhead()()
+	s.workers.Go(func() { s.seats.watch(ctx, s.cfg.Load) })
 	for _, listener := range s.srt {
 		s.workers.Go(func() { stop(s.serveSRT(ctx, listener)) })
 	}
@@ -187,6 +192,7 @@ func (s *Server) take(ctx context.Context, req request) {
 			s.turnAway(req, o, no)
 			return
 		}
+		defer s.seats.leave(sourceName{o.channel, o.source})
 		defer p.Abort()
 		if conn, err := req.accept(o); err == nil {
 			s.publish(ctx, newFeed(conn), o, p, req.remote())
@@ -202,7 +208,7 @@ func (s *Server) turnAway(req request, o order, no *refusal) {
 	req.refuse(no)
 }
 
-// check completes an order, and has the relays judge it. It returns a publisher that one of them has accepted.
+// check completes an order, and has the relays judge it. It returns a publisher that one of them has accepted, and takes its seat.
 func (s *Server) check(ctx context.Context, o *order, from *caller) (_ *client.Publisher, no *refusal) {
 	if err := s.keys.refresh(); err != nil {
 		s.log.Error("keeping the stream keys as they were", "error", err)
@@ -212,16 +218,16 @@ func (s *Server) check(ctx context.Context, o *order, from *caller) (_ *client.P
 		return nil, refuse(unauthorized, err)
 	}
 	o.source = cmp.Or(o.source, s.cfg.Source)
-	switch err := s.gate.refused(*o); {
+	name := sourceName{o.channel, o.source}
+	switch err, full := s.gate.refused(*o), s.seats.room(name); {
 	case err != nil:
 		return nil, refuse(unauthorized, err)
-	case !s.hasRoomFor(sourceName{o.channel, o.source}):
-		return nil, refuse(overloaded, fmt.Errorf("this ingest has its %d feeds", maxFeeds))
+	case full != nil:
+		return nil, refuse(overloaded, full)
 	case !from.checks.Allow():
 		return nil, refuse(overloaded, errors.New("its address connects too often"))
 	}
 	// This comes first, as the relays would give the name to any sender that they accept.
-	name := sourceName{o.channel, o.source}
 	old := s.feedOf(name)
 	took, no := s.referee.hear(name, old, old != nil && (o.secret == old.secret || o.secret == old.ousted))
 	if o.ousts = o.secret; no != nil {
@@ -241,9 +247,11 @@ func (s *Server) check(ctx context.Context, o *order, from *caller) (_ *client.P
 	}
 	select {
 	case <-p.Accepted():
-		took()
-		level.Set(slog.LevelDebug)
-		return p, nil
+		if no = refuse(overloaded, s.seats.take(name)); no == nil { // only now, so that strangers hold none
+			took()
+			level.Set(slog.LevelDebug)
+			return p, nil
+		}
 	case <-p.Done():
 		s.gate.remember(*o, p.Err())
 		no = refuse(unauthorized, p.Err())
@@ -268,12 +276,6 @@ func (h leveled) Enabled(ctx context.Context, level slog.Level) bool {
 
 func (h leveled) WithAttrs(attrs []slog.Attr) slog.Handler {
 	return leveled{h.Handler.WithAttrs(attrs), h.least}
-}
-
-func (s *Server) hasRoomFor(name sourceName) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.feeds) < maxFeeds || s.feeds[name] != nil
 }
 
 func (s *Server) feedOf(name sourceName) *feed {
