@@ -65,6 +65,33 @@ The first two of those marks were narrowed afterwards, as advised, by their auth
 It does come before `longestWait`. A relay that only runs for under 55 ms at a time, over 220 ms apart, could therefore keep a trickling route until 430 ms before the budget. That was not tried.
 `keepsAnswering` only puts off leaving early. An unusable route skips it, and a rival's whole group still wins after the usual grace.
 
+### Since a710b8a2
+
+Another model, which wrote none of these changes, read the diff of every older test, scenario, rig and judge, and those of the new ones that were changed after a run. It ran only the first row's test.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestADrainingRelayLetsInOnlyANamedSourceThatAsksAgain` | A further copy (`yield=1`) had to be refused. Now only one that also says `leaving=1`. | **Looser, by a change of design.** The old line fails. It demanded what [left one side of a cut dark](bugs/draining-relay-refuses-a-source-with-nowhere-else.md#beyond-a-cut), and three new tests in `client/last_resort_test.go` demand whole groups on both sides, with few connections. Nothing tests a publisher of c47ae07b there, which leaves and returns every 7 s. |
+| The rule `mid-group` in `test/recorded/check.py` | It excuses any cut of the slate's early frames, and cites the manual. | **Looser.** The manual's line was written after the excuse. The case is an exception to P5, and is now a known issue. Each such cut is still printed. |
+| `scale/region-hls.yaml` | 11 kbit/s and 20 frames a group, for 20 kbit/s and 60, after a run that collapsed. | **Lighter, with cause.** The old one asked for [114% of the ports](region.md#runs), and the collapse has its own fix and test. Groups now have the bytes of `region.yaml`'s, but a third of the frames, so a pass says less about CPU. |
+| `bench/stalled-load`, `scale/stalled-load.yaml` | 1,340 viewers on one core, for 25,000. No aligned channels. Stops of 70 ms for 20 s, for 150 ms for 4 s. | **Another measurement.** It has no verdict to ease. The stall is longer and the stops are shorter, and no rig now stalls a load in a burst. [The earlier figures](stalled-load.md) need the script of a710b8a2. |
+| `hls-model.test.ts` | Two allowances and one reason to skip are gone. A player and its model that begin over 0.4 s apart join again, up to four times. | Stricter. The slack is the same, skips are no longer rounded, and the retry comes before any fault or verdict. |
+| `players_linux_test.go` | Both requests are now allowed, and only one is a player's. | Stricter: an allowed request that plays nothing must not pass the queue either. A refused one is no longer tried. |
+| `TestStolenTimeCostsSeatsBeforeABurstIsLate`, in ce64261b | A slow host must keep 70 seats, up from 0. | Stricter. The upper bound of 140 stands. |
+| `TestViewersOnQUICFillLessOfTheCores` | It expects 52%, for 45%. | As strict: the tolerance is the same. A new drill fills such a core, and allows no harm. |
+| `TestLosingLongRunsAddsNoRecordForEachPacket` | Its client earns the window over 20 ms. | As strict. It still demands 1,500 lost packets, and the same bound on records. |
+| `transmux/lastpicture_test.go` | The feed comes at its own pace, in virtual time, and also without sound. | As strict for a live feed, and one case more. The group is due at the same unit. |
+| `TestARealFailureIsStillMetAfterAFalseAlarm` | It no longer runs for four minutes. | Stricter. |
+| `TestHalfASitesPauseLeavesTheOtherHalfPlaying` | Viewers of healthy relays may skip nothing, down from 20 groups. | Stricter. Its mark stays for the movers. |
+| `world/hls_test.go`, `recent_groups_test.go`, `record/clock_test.go`, `transmux/quirks_test.go`, `feeds/fragments_test.go` | Six marks and three allowances of harm are gone, on the same seeds. | Stricter. |
+| `line_test.go`, `haste_test.go`, `excess_test.go`, `room/backlog_test.go`, `steered_outage_test.go`, `hls/track_test.go` | More cases or demands, beside the old ones. | Stricter. |
+| `TestCatalogTextStaysText` | Five lines, for six. | As strict. A tag has gone, and the count is exact. |
+| The drill's judge | A breach of order says where the two groups ended. | As strict. Only the message changed. |
+| The drill's load | It puts off collections while it is held up, and its viewers' timers [wait behind what has been read](load-cost.md). | It excuses nothing. Its viewers are slower to leave a relay while their own process is behind. |
+| `bench/machines` | A process for each core, and audiences. | The same viewers and judge. |
+| Tests and rigs of `grouping`, `record`, `transmux`, `feeds`, `site`, `quic/server`, `quicmux` and `client/storage_test.go` | New arguments, and options that are off for the old tests. | As strict. |
+| New marks: `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt`, `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture`, `TestStockViewersOutlastTheEmptyingOfASlowRelay` | All three tests are new, and their bugs are listed. | No older test gained a mark. The last bounds its harm. The first two match their message, and bound nothing. |
+
 ## Before c47ae07b
 
 A model that wrote none of the changes read every test, judge and scenario that changed between dcde4000 and c47ae07b, and the excuses of the drill's judge.

@@ -86,6 +86,7 @@
 | A first standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
 | If a lone publisher dies just after a picture's group, and within 10 s of a hiccup, that group can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md). | Use a silent slate. | `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture` |
+| A change to or from the slate, at a take or a source's return, can come in mid-group (P5). Only viewers of early frames see it. | | None: `test/recorded` sees it, and excuses it |
 | Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
 | While its partner is missing, a source's groups are [dropped once they are 1.5 s late](bugs/survivor-loses-groups-within-the-budget.md), unless they have periods and the channel has been watched since both ran. | Raise the budget | `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` |
 | An HLS feed that ffmpeg reads without `-re` [is `unavailable` for 20 s](bugs/hls-feed-without-re-misses-the-budget.md) after its start or a stall. If a segment holds several groups, most are lost for as long as it runs. | Add `-re` | `TestAFeedOfSegmentsMeetsTheDefaultBudget` |
