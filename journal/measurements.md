@@ -157,7 +157,7 @@ The bare loops and nginx ran on other machines of the same type.
 
 **Low latency.** A busy core serves 1,503-1,923 TLS viewers with a buffer of 300 ms, and 2,298-2,877 with whole groups (`tls-low` and `tls-ahead`, 500 viewers, at 10a4a367).
 
-**Low bitrates.** A viewer of 20 kbit/s takes 108-115 µs a group and about 20 KB (`bench/thin`, [with one queue](thin-viewers.md#halving-it-missed)). For 25,000 that is **1.4 cores**, against a target of 1.
+**Low bitrates.** A viewer of 20 kbit/s takes 84-102 µs a group and about 20 KB (`bench/thin`, [at ed1b383a](roofline.md)). For 25,000 that is **1.1 to 1.3 cores**, against a target of 1.
 
 **HLS.** `bench/hls/run.sh BINARY...` gives the CPU for a request on TLS, beside nginx, with 500 connections. At 098cb3d6, with 100 connections on a busy Xeon, a video segment costs **1.6** times as much on HTTP/2 as on HTTP/1.1, against a target of 1.3. At nginx that is 1.1-1.3.
 With `PLAYERS=120` it plays models of 3 Mbit/s, on a busy machine. A core serves **825-950** on whole segments and **593-614** on parts, against targets of 2,300 and 1,300. The packaged nginx serves 979-1,199 and 595-619.
