@@ -84,7 +84,7 @@ func meshFileText(relays []string, egress string) (string, error) {
 
 # Any of these keys may also be set under one relay.
 defaults:
-  # The rate of the network towards viewers. A relay fills about three quarters of it.
+  # The rate of the network towards viewers. A relay fills about three fifths of it.
   egress: %s
   # Prefixes of the channels that anyone may watch without a token.
   public: []
