@@ -199,6 +199,11 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	if n.part == 1 && h.Steering.Refer != nil && !cached && r.Header.Get(failoverHeader) == "" {
+		if err := h.awaitHinted(b, n); err != nil {
+			return err
+		}
+	}
 	if a := attempt(r.Header.Get(failoverHeader)); a == trying {
 		f, err = h.openOrDecline(b, n, p.links)
 	} else {
@@ -213,6 +218,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		f = unknownOutage(n, p.links)
 	case err != nil:
 		return err
+	case f.outageTag != "" && p.waits == never && h.newlyAlone(n.channel): // the gap was listed while it waited
+		return errAlone
 	case f.outageTag != "":
 		w.Header().Set("ETag", f.outageTag)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 func TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts(t *testing.T) {
@@ -89,5 +90,25 @@ func TestAPlaylistKeepsItsStartThroughAnHourOfOutage(t *testing.T) {
 				t.Fatalf("after %v it lists only gaps", time.Since(began))
 			}
 		}
+	})
+}
+
+func TestANewPlayerIsNotGivenAnOldEndOnceASourceIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 100))
+		broadcast(100, 103, r)
+		list := r.join(t, "video")
+		r.signal(contract.Ended)
+		equal(t, r.outlineAt(t, list), "100 101 102 103 end")
+		time.Sleep(4 * period)
+		go func() {
+			time.Sleep(time.Second)
+			r.restart(runFrom(2, 108))
+			for seq := media.Seq(108); seq <= 110; seq++ {
+				time.Sleep(period)
+				r.send(seq, time.Duration(seq)*period, period, "video", "audio")
+			}
+		}()
+		equal(t, r.outlineAt(t, r.join(t, "video")), "108_e104 109_e104 110_e104")
 	})
 }

@@ -159,3 +159,20 @@ func TestAHeldReloadIsSentAwayOnceTheRelayIsAlone(t *testing.T) {
 		expect(t, r.get("video"+listSuffix+"?wait=never"), http.StatusServiceUnavailable)
 	})
 }
+
+func TestAHintedPartIsRefusedByARelayThatIsNewlyAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 100))
+		broadcast(100, 103, r)
+		lost := time.Now().Add(period + time.Second)
+		r.cutOff, r.gone = true, true
+		r.Steering.Refer = func(bool) (lite.Referral, bool) { return lite.Referral{}, time.Now().Before(lost) }
+		expect(t, r.get("video.104-1.m4s"), http.StatusServiceUnavailable)
+		if late := time.Since(lost); late < 0 || late > lookEvery {
+			t.Errorf("that came %v after it was alone", late)
+		}
+		expect(t, r.get("video.103-1.m4s"), http.StatusOK)
+		time.Sleep(5 * period)
+		expect(t, r.get("video.104-1.m4s"), http.StatusOK) // its neighbours may have died instead
+	})
+}

@@ -55,6 +55,9 @@ func (s Steering) folders(r *http.Request) string {
 	return strings.Join(folders, " ")
 }
 
+// lookEvery is how often a request that waits asks whether the relay is alone.
+const lookEvery = 200 * time.Millisecond
+
 var errAlone = errors.New("this relay is cut off from the sources and from its neighbours; try another")
 
 // newlyAlone reports whether the relay has just lost a channel and all its neighbours, which a steered player may yet reach.
@@ -75,13 +78,10 @@ func (h *Handler) newlyAlone(channel string) bool {
 // steer sends a steered player's reload away from a relay that is newly alone, and holds it while a whole segment is due. A player that
 // just missed one would ask again only after the next, and have too little in hand to leave a relay that fails meanwhile.
 func (h *Handler) steer(b bound, n name, l links) error {
-	const lookEvery = 200 * time.Millisecond
 	if l.waits == "" {
 		return nil
 	}
-	h.table.mu.Lock()
-	e := h.table.channels[n.channel]
-	h.table.mu.Unlock()
+	e := h.table.find(n.channel)
 	var had *segment
 	answerable := func() bool {
 		t := e.track(n.track)
@@ -101,6 +101,32 @@ func (h *Handler) steer(b bound, n name, l links) error {
 		e.read(b.within(lookEvery), answerable, func() { held = !answerable() && !b.passed() })
 	}
 	return errAlone
+}
+
+// awaitHinted waits for the group of a first part, unless the relay is newly alone. Shaka would wait here for the gap,
+// take that part for played, and go on with a neighbour's second.
+func (h *Handler) awaitHinted(b bound, n name) error {
+	e := h.table.find(n.channel)
+	for e != nil && !b.passed() {
+		var due time.Time
+		gap := false
+		e.read(b, func() bool { return true }, func() {
+			if t := e.track(n.track); t != nil && !t.empty() && !t.stopped() && n.number == t.newest().number+1 && t.overdue(time.Now()) < gapWait {
+				due = t.newest().finished().Add(t.period)
+			} else {
+				gap = t != nil && t.listsGap(n)
+			}
+		})
+		if (gap || !due.IsZero()) && h.newlyAlone(n.channel) {
+			return errAlone
+		}
+		if due.IsZero() {
+			break
+		}
+		moved := func() bool { t := e.track(n.track); return t == nil || t.empty() || n.number != t.newest().number+1 }
+		e.read(b.within(max(time.Until(due), 0)+lookEvery), moved, func() {})
+	}
+	return nil
 }
 
 // pathway is one relay's copy of the renditions. Without steering there is one, with no id.

@@ -186,9 +186,7 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 
 // HoldsSound reports whether a track is kept for players as sound, which it may be after it has left the catalog.
 func (h *Handler) HoldsSound(channel, track string) bool {
-	h.table.mu.Lock()
-	e := h.table.channels[channel]
-	h.table.mu.Unlock()
+	e := h.table.find(channel)
 	if e == nil {
 		return false
 	}
@@ -196,6 +194,13 @@ func (h *Handler) HoldsSound(channel, track string) bool {
 	defer e.mu.Unlock()
 	t := e.track(track)
 	return t != nil && !t.video
+}
+
+// find returns nil for a channel that is not being served.
+func (t *table) find(channel string) *entry {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.channels[channel]
 }
 
 func (e *entry) forget(name string) {
