@@ -395,6 +395,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A player's tracks stay at two relays after an outage](bugs/players-tracks-stay-at-two-relays.md)
 - [A player's further connection is refused at its hello](bugs/players-further-connection-is-refused.md)
 - [A relay that restarts into an overload lists a gap for a segment that it had listed (open)](bugs/restarted-relay-lists-a-gap-for-a-segment.md)
+- [Shaka takes a cut-off relay's gap for a group's first part](bugs/shaka-takes-a-gap-for-a-first-part.md)
 - [A playlist's start goes back after a short one](bugs/playlists-start-goes-back-after-a-short-one.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
 - [A port that drops packets delivers old groups on TCP (fixed; a few ms are left)](bugs/dropping-port-delivers-old-groups.md)

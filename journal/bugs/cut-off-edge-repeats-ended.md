@@ -25,3 +25,5 @@ A stock client or an older library whose relay dies just after the end gets `una
 A player that starts on a track's own playlist can't be told from one that reloads it.
 
 **Not tried.** Making the whole track unavailable after 4 s. That would take the end from a slow viewer, and from HLS players of long groups, with no fault at all.
+
+**HLS, just after the cut heals.** [The recorded check](../recorded-check.md) had a new player get the old programme with its end, 0.4 s after the relay had turned to the source that was back (seed 98111). While a source is connected, a request for a programme that ended some time ago now waits up to 7 s for the next. `TestANewPlayerIsNotGivenAnOldEndOnceASourceIsBack` has that.

@@ -65,6 +65,14 @@ func TestDrillsWithPacedParts(t *testing.T) {
 	}
 }
 
+// They have about as much in hand as the relay needs to find that it is cut off, so some freeze for a moment.
+func TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	r := run(t, world.Run{Scenario: variantOf(t, "hls/edge-cut-off.yaml", " hls: ", " parts: true, hls: "), Seed: 1})
+	h := harmOf(r)
+	harm{breaches: h.breaches, skipped: h.skipped}.expectNone(t, r, harm{})
+}
+
 func TestNoPlayerOfPartsFreezesAtABusyEdge(t *testing.T) {
 	t.Parallel()
 	r := run(t, world.Run{Scenario: variantOf(t, "hls/bursts.yaml", " hls: ", " parts: true, hls: ")})
