@@ -12,8 +12,10 @@
 
 **Fix.** Every wrap adds the same number of samples, and only the sum of the shifts is rounded. The receiver that gives way takes its partner's shift to the microsecond, with no new search for the grid.
 
+That seed then ran twice with no sound twice.
+
 **Not done.** A tolerance at the boundary was reasoned through. It only moves the time at which the two disagree, and would part this release from the last.
 
 **Tests.** `TestReceiversThatHaveCountedDifferentWrapsStampSoundAlike` in `internal/clients/transmux`, and `TestAReceiverThatRestartsBetweenStepsCutsSoundAsItsPartnerDoes` and `TestReceiversThatMeasureAStepByDifferentTracksCutSoundAlike` in `test/feeds`. Six of 12 seeds of the second failed before, and every case of the third.
 
-**What is left.** Receivers that measure a step by different tracks differ until word has passed between them, which takes a group or two.
+**What is left.** Receivers that measure a step by different tracks differ until word has passed between them, which takes a group or two. So do two whose shifts are estimates, for which the judge in `test/feeds` allows 40 ms of sound twice.
