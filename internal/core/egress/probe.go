@@ -87,6 +87,11 @@ func (p *Port) Send(bits float64, picked bool, now time.Time) Probe {
 	if !picked {
 		return Probe{}
 	}
+	return p.Latest(now)
+}
+
+// Latest returns the Probe of the write that Send took last.
+func (p *Port) Latest(now time.Time) Probe {
 	probe, last := Probe{at: now, pace: p.pace, inTrial: now.Sub(p.trialAt) < trialLength*3/2}, p.starts[len(p.starts)-1]
 	for _, s := range p.starts {
 		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+unseenQueue.Seconds()))

@@ -42,6 +42,9 @@ func (r *Room) SendToPlayer(size int, now time.Time) int {
 	return size
 }
 
+// Latest is egress.Port.Latest.
+func (r *Room) Latest(now time.Time) egress.Probe { return r.port().Latest(now) }
+
 // Done takes a write, given to Send before, that has returned.
 func (r *Room) Done(w Write, now time.Time) {
 	r.cores.sprint.add(w.Work, w.Began, now)

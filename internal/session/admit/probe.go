@@ -36,7 +36,7 @@ func (q *queues) atPort() bool { return q.late > 0.1 }
 
 // watch finds out whether a write that is about to begin meets a queue, or loses packets.
 // It times only the first acknowledgement, which a slow line delays no more than a fast one.
-func (m *Meter) watch(session transport.Session, probe egress.Probe, size int) {
+func (m *Meter) watch(session transport.Path, probe egress.Probe, size int) {
 	before, began := session.Progress(), time.Now()
 	allowed := before.MinRTT + before.MinRTT/8 + egress.QueueAllowance
 	m.answers.AfterFunc(allowed, func() {

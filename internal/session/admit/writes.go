@@ -61,6 +61,22 @@ func (j *journal) begin(e *writeEntry) (noted bool) {
 	return true
 }
 
+// ProbePlayer may watch a write to an HLS player that has just had its turn. first says that its connection is new.
+func (g *Gate) ProbePlayer(path transport.Path, size int, first bool) {
+	if m := g.Meter; size >= leastProbe && m.writes.pick() {
+		var probe egress.Probe
+		m.Locked(func(r *room.Room, now time.Time) { probe = r.Latest(now) })
+		probe.First = first
+		m.watch(path, probe, size)
+	}
+}
+
+func (j *journal) pick() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.sampler.Pick(time.Now())
+}
+
 func (j *journal) add(e *writeEntry) {
 	j.entries = append(j.entries, *e)
 	j.pending.Store(true)

@@ -4,12 +4,15 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // Gate has the relay's room; see viewer.Hub.
 type Gate interface {
 	AdmitPlayer(rate float64) bool
 	PlayersTurn(ctx context.Context, asked time.Time, size int) (granted int)
+	ProbePlayer(path transport.Path, size int, first bool)
 	SentToPlayer(bytes int)
 	AwaitedByPlayer(bytes int)
 }

@@ -17,6 +17,9 @@ func (h *Handler) writePaced(w http.ResponseWriter, r *http.Request, f file) err
 		if granted == 0 {
 			return r.Context().Err()
 		}
+		if path := transport.PathOf(r); path != nil {
+			h.gate.ProbePlayer(path, granted, time.Since(transport.ServedSince(r.Context())) < time.Second)
+		}
 		if err := transport.WriteBody(w, r, rest[:granted]); err != nil {
 			return err
 		}

@@ -20,6 +20,7 @@ import (
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/scte35"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 // A Recording is the past of some channels. Its methods fail with fs.ErrNotExist for what it lacks.
@@ -104,6 +105,7 @@ func Recorded(from Recording, authorize Authorize, cookieOrigins []string, log *
 type unpaced struct{ Gate }
 
 func (unpaced) PlayersTurn(_ context.Context, _ time.Time, size int) int { return size }
+func (unpaced) ProbePlayer(transport.Path, int, bool)                    {}
 
 const (
 	copyParam, numberParam = "copy", "at"
