@@ -109,3 +109,12 @@ func TestNewcomersTakeNoPlayersOpenFiles(t *testing.T) {
 	}
 	harmOf(r).expectNone(t, r, harm{})
 }
+
+func TestHLSPlayersDoNotOverfillAPortOfUnknownRate(t *testing.T) {
+	t.Parallel()
+	r := run(t, world.Run{Scenario: "testdata/hls-twice-too-many.yaml"})
+	if r.Groups < 9500 {
+		t.Errorf("only %d groups were delivered", r.Groups)
+	}
+	harmOf(r).expectNone(t, r, harm{})
+}
