@@ -62,8 +62,9 @@ func (j *journal) begin(e *writeEntry) (noted bool) {
 }
 
 // ProbePlayer may watch a write to an HLS player that has just had its turn. first says that its connection is new.
+// Players can't disprove a rate that was set: a rush of them overruns the pace with its playlists and handshakes.
 func (g *Gate) ProbePlayer(path transport.Path, size int, first bool) {
-	if m := g.Meter; size >= leastProbe && m.writes.pick() {
+	if m := g.Meter; g.egress == 0 && size >= leastProbe && m.writes.pick() {
 		var probe egress.Probe
 		m.Locked(func(r *room.Room, now time.Time) { probe = r.Latest(now) })
 		probe.First = first
