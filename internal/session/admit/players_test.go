@@ -37,3 +37,18 @@ func TestACrowdOfHLSPlayersIsLimitedAtAnyPace(t *testing.T) {
 		}
 	}
 }
+
+func TestTheHeadersOfSmallAnswersTakeRoom(t *testing.T) {
+	opts := viewer.Options{Egress: 10e6, CPU: func() time.Duration { return 0 }}
+	hubtest.Run(t, opts, func(r *hubtest.Rig) {
+		for range 15 {
+			for range 2000 { // 3.2 Mbit/s of bodies, and over 10 on the wire
+				r.Hub.SentToPlayer(200)
+			}
+			hubtest.Sleep(time.Second)
+		}
+		if r.Hub.AdmitPlayer(50e3) {
+			r.Errorf("a full port has %.2f of its room", r.Hub.Room())
+		}
+	})
+}
