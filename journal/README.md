@@ -756,6 +756,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [HLS players and other viewers who come together overfill a relay](bugs/hls-players-and-viewers-who-come-together-overfill-a-relay.md)
 - [HLS players and viewers that hold much run a relay out of memory](bugs/hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md)
 - [HLS players count against no limit of the network](bugs/hls-players-count-against-no-limit.md)
+- [HLS players overfill a port of unknown rate](bugs/hls-players-overfill-a-port-of-unknown-rate.md)
 - [HLS players who share a token with `seats` overfill a relay](bugs/seats-let-hls-players-overfill-a-relay.md)
 - [HLS players with valid tokens stop when their channel ceases to be public](bugs/closing-a-public-channel-stops-players-with-tokens.md)
 - [HLS players' bursts make a relay's other viewers freeze at a failover](bugs/hls-bursts-harm-other-viewers.md)

@@ -119,6 +119,7 @@
 | Without `egress`, a crowd that comes within 2 s can [overfill a network of 100 Mbit/s or less](bugs/small-port-is-overfilled.md). So can a slower crowd, on 20 to 30 Mbit/s behind a token bucket. Most viewers then lose groups for 10 to 30 s, until the relay [has dismissed the excess](bugs/overfilled-port-never-recovers.md), and a few for longer. | Set `egress`. | `TestASuddenCrowdDoesNotOverfillASmallPort`, `TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` |
 | A bitrate that rises above any of the last 15 minutes can [use up the room that a site keeps for a dead relay's viewers](bugs/a-waiting-crowd-takes-the-whole-reserve.md). After such a rise of 70% in a full pair, a third of the viewers stay dark when one edge dies (P2). | Size for the peak bitrate. | `TestARisenBitrateLeavesRoomForANeighboursViewers` |
 | A full edge can [skip one to three second copies](mixed-lines.md#a-stall-at-a-leading-standbys-end) if its sources stall just as their standbys end a group. | | `TestAFullCoreOutlastsTheStallOfEverySource`, with `-seed 901` |
+| Without `egress`, HLS players [overfill](bugs/hls-players-overfill-a-port-of-unknown-rate.md) the neighbour of a full edge that dies, or a network of under 5 Mbit/s. Most then freeze or skip (P2, P4). They don't show that `egress` is too high, and those on HTTP/3 show no rate. | Set `egress` to what the network carries. | `TestHLSPlayersNeedNoEgress` |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
 | [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, thousands freeze or skip (P2). At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |

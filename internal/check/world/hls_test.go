@@ -118,3 +118,10 @@ func TestHLSPlayersDoNotOverfillAPortOfUnknownRate(t *testing.T) {
 	}
 	harmOf(r).expectNone(t, r, harm{})
 }
+
+func TestHLSPlayersNeedNoEgress(t *testing.T) {
+	t.Parallel()
+	sweep(t, "crash", world.Run{Scenario: "testdata/hls-full-site-crash.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 600, p4: 200}, 300, 1500}))
+	// A port that is overfull for good is late with groups too, which no bound allows.
+	sweep(t, "tiny-port", world.Run{Scenario: "testdata/hls-tiny-port.yaml"}, 1, `breaches \{p1:0 .* p5:0\}`, harmsNobody(harm{}))
+}
