@@ -79,17 +79,20 @@ ffmpeg 5.1, GStreamer 1.22 and mpv 0.35 each played both kinds through a source'
 
 ## A rush
 
-In `rush` with parts, 36 players join in 0.2 s at a port that they fill to 73%. Each needs nearly 3 s of media to start, which is a second of the whole port for all of them. A player begins at its first playable part, and its next waits behind everybody else's first. Every freeze that was looked at fell in a player's first 2.5 s, and lasted 0.55 s at most. None came at the faults.
+In `rush` with parts, 36 players join in 0.2 s at a port that they fill to 73%. Each needs nearly 3 s of media to start, which is a second of the whole port for all of them. I took it that a player which has begun waits for its next part behind everybody else's first. Every freeze that was looked at fell in a player's first 2.5 s, and lasted 0.55 s at most. None came at the faults.
 
 | The relay | Freezes in seeds 0, 2 and 5 | Median delay, s |
 |---|---|---|
-| **As it is** | 3, 2, 7 | 3.95-4.2 |
+| As it was | 3, 2, 7 | 3.95-4.2 |
 | Gives a part a later deadline for being older | 9, 4, 7 | 4.35-4.65 |
 | Gives it an earlier one for being newer | 4, 1, 2 | 4.15-4.25 |
 | Answers one index in 33 ms, so that none waits over 1.2 s | 1, 0, 2 | 3.6-3.8 |
 | One in 80 ms | 0, 0, 0 | 3.35-3.55 |
+| **[Probes the port with players' segments](bugs/hls-players-overfill-a-port-of-unknown-rate.md)** | 0, 0, 0, and none in nine more | 3.85-4.1 |
 
-Only the last cures it, and it was not kept. The last player then waits 2.9 s for a picture, to be spared half a second's stop. By its source, Shaka with the preset gives up an index after 1.5 s. And the step depends on the port's rate, which a relay may not have found yet.
+The last row was built for another fault. The commit before it had 4, 3 and 5 freezes, so my guess was at most half the cause: the relay had not found its port's rate, and no order of its own could matter.
+
+Spacing the indexes cures it too, but the last player then waits 2.9 s for a picture, to be spared half a second's stop. By its source, Shaka with the preset gives up an index after 1.5 s.
 
 ## Presets
 

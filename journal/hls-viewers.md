@@ -71,7 +71,7 @@ A player's first request at a relay is not held, which the age of its connection
 
 A held reload is also sent away as soon as the relay finds itself alone. Asking that only before the hold let a gap through, and Shaka skipped in 4 of 8 seeds of `edge-cut-off`. Asking only after it left 0.3 s in hand. Asking throughout leaves 0.7 s or more in 16 seeds, with no freeze.
 
-After an outage hls.js still resumes with one segment, and stands at the failback: for 0.04 to 0.09 s where it was 1 s, in 0 to 6 of 96 players where it was 2 to 5. Other players' reloads are not held, since they survive no crash and a cache would pass the wait on.
+After an outage hls.js still resumes with one segment, and stands at the failback: for up to 0.3 s where it was 1 s, in 4 to 6 of 96 players where it was 2 to 5. Other players' reloads are not held, since they survive no crash and a cache would pass the wait on.
 
 ## The comparison failed on a busy host
 

@@ -293,6 +293,33 @@ Each part of a token is now a match of its own. Side by side, in three and five 
 
 nginx took 24-29, and a handler of `net/http` that only writes 270 bytes 27-33. What is left above that is spread over the header fields, deadlines and the count of what a client holds.
 
+## Where it stands
+
+HLS viewers were to be part of the main job. That is not wholly so: the speed of parts is missed, and so is a region's scale. Drills are in virtual time, with the model of the players, unless a browser is named. No Apple or Android player has run.
+
+| Item | Result | Shown by |
+|---|---|---|
+| Viewers in drills | Met. At a region's scale **the one run collapsed**: its scenario asked for 114% of the ports, and [the overload fed itself](bugs/hls-players-overfill-a-port-of-unknown-rate.md). | `TestDrillsWithHLSViewers`, `hls-model.test.ts`, `scale/region-hls` |
+| One queue, and room | Met. Players hold no seats, and count by their bytes. | `hls/bursts`, `hls/rush`, `TestNoPlayerOfPartsFreezesInARush` |
+| Paced parts | Built, and off by default. **A player that changes relay [can join two copies](bugs/parts-of-two-copies.md)**, as the guarantees say. | `TestDrillsWithPacedParts`, `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` (marked) |
+| The player's own relay | Met for a crash or a drain, and for silence with the presets | `hls-steering.test.ts` in Chromium |
+| Sessions past a short token; reports of freezes | Met | `cdn.test.ts` |
+| The mismatches with the specification | [Each has a verdict](hls-parts.md#against-the-specification). **Quiet pathways and the choice of HTTP/1.1 still depart from it.** | `TestALongGroupIsSplit`, `TestADevicesOwnPlayerGetsEachRelayOnceAndNoPlaylistThatStandsStill` |
+| The known issues | **[Some stay](known-issues.md#hls).** The wrong answers among them are two copies in one group, an ended playlist that is live at a relay that starts, a short playlist after an ingress restarts, and a gap after a restart into an overload. | Each row names its test, if it has one. |
+
+| Target | Result | Shown by |
+|---|---|---|
+| A delay of 4 s, and 2.5 s with groups of 0.5 s | Met when [last measured](hls-parts.md#the-hold-back): hls.js 3.7-3.9 and 2.1-2.4 s, and Shaka less | `hls-delay.bench.ts` |
+| A source or upstream relay fails | Nobody froze or skipped, with segments or parts. After an outage of both, hls.js can stand once more. | `hls/sources`, `hls/outage` (marked) |
+| The relay crashes or drains | Nobody froze or skipped: 12 seeds of a crash with segments, two of them earlier failures, and three with parts | `TestNoShakaFreezesAtItsRelaysCrash`, `TestNoShakaSkipsAtANeighbourThatLackedItsChannel`, `TestDrillsWithPacedParts` |
+| It goes silent | Nobody with the presets in six seeds, though Shaka can be left with 0.15 s. Met behind the cache. | `hls/edge-silence`, `cdn.test.ts` |
+| It is cut off, which was no target | Nobody with segments. **With parts there were 11 to 22 freezes among 100 players**, and no skip. | `hls/edge-cut-off`, `TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff` |
+| A full edge, half on HLS | No harm in three seeds with segments, or two with parts | `hls/full-edge` |
+| 2,300 players a core; 1,300 with parts | 2,236-2,429; **967-1,124**, [which is traced](hls-speed.md#what-stands-in-the-way). nginx serves 891-1,279; 616-678. **Admission let in 940** when last measured. | `ALL=1 PLAYERS=1200 bench/hls/run.sh BINARY` |
+| ffmpeg, GStreamer and mpv | They played both kinds [when parts were built](hls-parts.md#the-hold-back). | |
+
+The fixes since a710b8a2 were compared with it on 150 players of parts, on a busy machine: 660, 700 and 673 a core before, and 664, 672 and 679 after. With 250 players the host stalled in half of the runs. The newer build was the worse in all six pairs, by 4 to 11% in the three with no freeze. A profile shows no new cost over 0.4%.
+
 ## The details at 4b03ebaa
 
 The manual gives only the outline of these.

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -79,12 +78,9 @@ func TestNoPlayerOfPartsFreezesAtABusyEdge(t *testing.T) {
 	harmOf(r).expectNone(t, r, harm{})
 }
 
-// A player that has begun waits for its next part behind the others' first.
 func TestNoPlayerOfPartsFreezesInARush(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, withinKnownHarm)
-	r := run(t, world.Run{Scenario: variantOf(t, "hls/rush.yaml", " hls: ", " parts: true, hls: "), Seed: 1})
-	harmOf(r).expectNone(t, r, harm{glitches: 20})
+	sweep(t, "rush", world.Run{Scenario: variantOf(t, "hls/rush.yaml", " hls: ", " parts: true, hls: ")}, 3, "", harmsNobody(harm{}))
 }
 
 func TestNoShakaFreezesAtItsRelaysCrash(t *testing.T) {
