@@ -299,7 +299,7 @@ HLS viewers were to be part of the main job. That is not wholly so: the speed of
 
 | Item | Result | Shown by |
 |---|---|---|
-| Viewers in drills | Met. At a region's scale **the one run collapsed**: its scenario asked for 114% of the ports, and [the overload fed itself](bugs/hls-players-overfill-a-port-of-unknown-rate.md). | `TestDrillsWithHLSViewers`, `hls-model.test.ts`, `scale/region-hls` |
+| Viewers in drills | Met. At a region's scale **the first run collapsed**: its scenario asked for 114% of the ports, and [the overload fed itself](bugs/newcomers-take-players-open-files.md). | `TestDrillsWithHLSViewers`, `hls-model.test.ts`, `scale/region-hls` |
 | One queue, and room | Met. Players hold no seats, and count by their bytes. | `hls/bursts`, `hls/rush`, `TestNoPlayerOfPartsFreezesInARush` |
 | Paced parts | Built, and off by default. **A player that changes relay [can join two copies](bugs/parts-of-two-copies.md)**, as the guarantees say. | `TestDrillsWithPacedParts`, `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` (marked) |
 | The player's own relay | Met for a crash or a drain, and for silence with the presets | `hls-steering.test.ts` in Chromium |
@@ -318,7 +318,7 @@ HLS viewers were to be part of the main job. That is not wholly so: the speed of
 | 2,300 players a core; 1,300 with parts | 2,236-2,429; **967-1,124**, [which is traced](hls-speed.md#what-stands-in-the-way). nginx serves 891-1,279; 616-678. **Admission let in 940** when last measured. | `ALL=1 PLAYERS=1200 bench/hls/run.sh BINARY` |
 | ffmpeg, GStreamer and mpv | They played both kinds [when parts were built](hls-parts.md#the-hold-back). | |
 
-The fixes since a710b8a2 were compared with it on 150 players of parts, on a busy machine: 660, 700 and 673 a core before, and 664, 672 and 679 after. With 250 players the host stalled in half of the runs. The newer build was the worse in all six pairs, by 4 to 11% in the three with no freeze. A profile shows no new cost over 0.4%.
+The fixes since a710b8a2 were compared with it on 150 players of parts, on a busy machine: 660, 700 and 673 a core before, and 664, 672 and 679 after. With 250 players the host stalled in half of the runs. The newer build was the worse in all six pairs, by 4 to 11% in the three with no freeze. In a profile no step of the handler has grown by over 0.4% of the whole.
 
 ## The details at 4b03ebaa
 
