@@ -47,7 +47,7 @@ On an idle AMD EPYC, in three runs each, in turn, with every segment checked and
 
 These extend the cost at half to three quarters of a core to all of it, with admission bypassed. There a segment of 705 KB took 607 µs on HTTP/1.1 and 945 on HTTP/2 before, and takes 541 and 821 now, as medians of nine. So the ratio went from 1.56 to 1.52. nginx, with static files, took about 1,130 and 1,530.
 
-Left to itself, one core of the Xeon let in 940 of 1,300 players of whole segments, in one run. They took 48% of it, and none froze.
+Left to itself, one core of the Xeon let in 940 of 1,300 players of whole segments, in one run. They took 48% of it, and none froze. [A longer rush reaches the limit of 60%](roofline-admission.md#hls-players).
 
 **The price.** A segment no longer shares its bytes with the feed's cache, so a channel with HLS players holds up to 4 MB more at 3 Mbit/s.
 
