@@ -41,7 +41,7 @@ func TestARelayWhoseHostSuddenlyHalvesItHarmsNobody(t *testing.T) {
 const tightSite = `
 duration: 44s
 mesh:
-  machine: {cores: 1, speed: 35%%, files: 560, tunnel: {packets: 3300, backlog: 15s}, mtu: 60000, links: 2.5%%, egress: 20Mbit, %s}
+  machine: {cores: 1, speed: 35%%, files: 560, tunnel: {packets: 3300, backlog: 15s, queue: %s}, mtu: 60000, links: 2.5%%, egress: 20Mbit, %s}
   regions: {count: 1, relays: 6, inside: {rtt: 2ms}}
   public: true
   egress: 20Mbit
@@ -58,20 +58,21 @@ faults: [%s]
 func TestStockViewersOutlastTheEmptyingOfASlowRelay(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		steal string
-		known harm
+		queue, steal string
+		known        harm
 	}{
-		"62-in-12s": {"62%, onset: 24s..36s", harm{breaches{p2: 10}, 10, 25}},
-		"75-in-1s":  {"75%, onset: 31s..32s", harm{breaches{p2: 160, p4: 50}, 45, 200}},
+		"62-in-12s":               {"20ms", "62%, onset: 24s..36s", harm{breaches{p2: 10}, 10, 25}},
+		"62-in-12s-with-no-drops": {"500ms", "62%, onset: 24s..36s", harm{breaches{p2: 10}, 10, 25}},
+		"75-in-1s":                {"20ms", "75%, onset: 31s..32s", harm{breaches{p2: 160, p4: 50}, 45, 200}},
 	} {
-		scenario := fmt.Sprintf(tightSite, "slow: {relays: [r0-3], steal: "+c.steal+"}", "")
+		scenario := fmt.Sprintf(tightSite, c.queue, "slow: {relays: [r0-3], steal: "+c.steal+"}", "")
 		sweep(t, name, world.Run{Scenario: saved(t, scenario)}, 1, withinKnownHarm, harmsNobody(c.known))
 	}
 }
 
 func TestOneSlowBurstThatIsInTimeEmptiesNoRelay(t *testing.T) {
 	t.Parallel()
-	scenario := fmt.Sprintf(tightSite, "", "{do: starve, relays: [r0-3], at: 32s, speed: 45%, for: 1s, position: 2%}")
+	scenario := fmt.Sprintf(tightSite, "20ms", "", "{do: starve, relays: [r0-3], at: 32s, speed: 45%, for: 1s, position: 2%}")
 	sweep(t, "hiccup", world.Run{Scenario: saved(t, scenario)}, 1, "", func(t *testing.T, r *judge.Report) {
 		if unharmed(t, r); r.Moves > 100 {
 			t.Errorf("there were %d moves:\n%v", r.Moves, r)

@@ -92,3 +92,19 @@ func TestAMachineThatDropsPacketsIsRelievedOnceItFallsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestARunOfViewersWhoAreNotHeardCountsAsAnOverflow(t *testing.T) {
+	for heardOneIn, overflows := range map[int]bool{8: false, 1000: true} {
+		e := newEdge(250)
+		began := e.now
+		for probe := 1; probe <= 100; probe++ {
+			if e.Acknowledged(probe%heardOneIn == 0); probe%10 == 0 {
+				e.now = e.now.Add(room.GlanceEvery)
+				e.Glance(room.Glance{}, e.now)
+			}
+		}
+		if e.Overflowed(began) != overflows {
+			t.Errorf("with one in %d heard, an overflow should be %v", heardOneIn, overflows)
+		}
+	}
+}

@@ -21,7 +21,23 @@ type brake struct {
 	runBegan, droppedAt     time.Time
 	run                     int     // of glances that saw drops
 	dropping                float64 // the share of the pace that is given up for drops
+	unanswered              int     // probes in a row
+	stuck                   bool    // that run has been long, since the last glance
 	stretch                 float64 // the further time for which each bit holds the port, as a share of its own
+}
+
+// StuckAfter is how much later than on an empty path an acknowledgement shows a queue that TCP would soon add its repairs to.
+const StuckAfter = 100 * time.Millisecond
+
+// Acknowledged takes whether a probe on TCP was, within StuckAfter. A machine with long queues drops nothing until it is far behind,
+// so a run of viewers who were not heard counts as a drop. See journal/slow-hosts.md.
+func (r *Room) Acknowledged(inTime bool) {
+	const telling = 16
+	b := &r.brake
+	if b.unanswered++; inTime {
+		b.unanswered = 0
+	}
+	b.stuck = b.unanswered >= telling
 }
 
 // Glance takes one.
@@ -32,6 +48,7 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	// Drops with no lull between them are one run. A run of several is an overflow, and one that outlasts longest is not cured by braking.
 	const lull, several, longest = 200 * time.Millisecond, 3, 5 * time.Second
 	b, p := &r.brake, r.port()
+	g.Dropped, b.stuck = g.Dropped || b.stuck, false
 	span, pace := now.Sub(b.glancedAt).Seconds(), p.Pace()
 	if b.glancedAt, b.stretch = now, 0; pace == 0 || span <= 0 {
 		return

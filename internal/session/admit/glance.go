@@ -29,7 +29,9 @@ func (g *Gate) glance(ctx context.Context, cfg Config) {
 			r.Glance(seen, now)
 			braking = r.Braking(now)
 		})
-		if wait = room.ReadEvery; braking || g.sends.Subscriptions() >= crowd {
+		crowded := g.sends.Subscriptions() >= crowd
+		g.Meter.crowded.Store(crowded)
+		if wait = room.ReadEvery; braking || crowded {
 			wait = room.GlanceEvery
 		}
 	}

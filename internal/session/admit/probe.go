@@ -37,7 +37,7 @@ func (q *queues) atPort() bool { return q.late > 0.1 }
 // watch finds out whether a write that is about to begin meets a queue, or loses packets.
 // It times only the first acknowledgement, which a slow line delays no more than a fast one.
 func (m *Meter) watch(session transport.Path, probe egress.Probe, size int) {
-	before, began := session.Progress(), time.Now()
+	before, began, onTCP := session.Progress(), time.Now(), !session.Kind().OverQUIC()
 	allowed := before.MinRTT + before.MinRTT/8 + egress.QueueAllowance
 	m.answers.AfterFunc(allowed, func() {
 		after := session.Progress()
@@ -45,7 +45,7 @@ func (m *Meter) watch(session transport.Path, probe egress.Probe, size int) {
 		switch {
 		case after.Sent == before.Sent: // the viewer isn't reading
 			return
-		case session.Kind().OverQUIC(): // its answers wait for the cores at both ends
+		case !onTCP: // its answers wait for the cores at both ends
 		case size <= before.Segment: // the answer to a lone packet may wait until the viewer reads it
 		case late:
 			probe.Late = true
@@ -59,7 +59,16 @@ func (m *Meter) watch(session transport.Path, probe egress.Probe, size int) {
 			if probe.Late || probe.Timely {
 				r.Answered(probe, now)
 			}
+			if onTCP && !late {
+				r.Acknowledged(true)
+			}
 		})
+		if onTCP && late && m.crowded.Load() {
+			m.answers.AfterFunc(room.StuckAfter, func() {
+				answered := session.Progress().Answered != before.Answered
+				m.Locked(func(r *room.Room, _ time.Time) { r.Acknowledged(answered) })
+			})
+		}
 		m.losses.AfterFunc(2*before.MinRTT+lossWait, func() {
 			after := session.Progress()
 			if after.Answered == before.Answered { // the viewer has gone

@@ -39,8 +39,10 @@ type SlowHosts struct {
 type Tunnel struct {
 	// Packets is how many small ones it carries in a second.
 	Packets int `yaml:"packets"`
-	// Backlog is how much of its time the packets that wait to come in may add up to. Those that can't go out are soon dropped.
+	// Backlog is how much of its time the packets that wait to come in may add up to.
 	Backlog time.Duration `yaml:"backlog,omitempty"`
+	// Queue is that for those that wait to go out. By default they are soon dropped.
+	Queue time.Duration `yaml:"queue,omitempty"`
 }
 
 // WithDefaults returns m with its unset keys filled in.
