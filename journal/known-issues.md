@@ -126,7 +126,7 @@
 | When a whole dense site is lost and the others take a third more viewers, one or two in a thousand can [resume just after 3 s](bugs/a-lost-sites-crowd-resumes-late.md) (P2). | List several relays of other sites. | `TestASiteThatIsCutOffMovesToTheOthers` |
 | In a full site, over 1,000 newcomers a second per relay can [make viewers skip](bugs/a-flood-of-newcomers-harms-a-weak-relay.md) on a slow machine, and can stop it altogether. | Limit the rate of new connections in front of the site. | `TestTwiceWhatFitsDoesNotDarkenASite` |
 | Refusing a browser or a stock client [costs a whole handshake](bugs/refused-newcomers-make-admitted-viewers-skip.md). On QUIC, 2,000 of them per core make some current viewers freeze or skip, and 6,000 do that to most. | Steer them away from full relays. | `TestAFullRelayPacesItsRefusalsOfOtherClients` |
-| A crowded relay that loses half of its speed [makes some viewers freeze, skip or resume late](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md) (P2) before it can hand them over. If it loses three quarters at once, its stock viewers can [stay dark](slow-hosts.md#what-is-left) (P4). | Use cores that are not shared. | `TestStockViewersOutlastTheEmptyingOfASlowRelay`, `TestARelayWhoseHostSlowsDownHarmsNobody`, `TestARelayWhoseHostSuddenlyHalvesItHarmsNobody` |
+| A crowded relay that loses half of its speed [makes some viewers freeze, skip or resume late](bugs/slowed-relay-harms-viewers-before-it-has-shed-them.md) (P2) before it can hand them over. If it loses over 60% at once, its stock viewers can [stay dark](slow-hosts.md#what-is-left) (P4). | Use cores that are not shared. | `TestStockViewersOutlastTheEmptyingOfASlowRelay`, `TestARelayWhoseHostSlowsDownHarmsNobody`, `TestARelayWhoseHostSuddenlyHalvesItHarmsNobody` |
 | Viewers with no spare connection [skip or resume late](bugs/crowded-relays-pause-breaks-the-three-seconds.md) (P2) if over 500 per core move at once, or 200 on QUIC. Nothing limits how many such viewers a relay admits. A viewer has no spare for 2 to 10 s after a move, and for up to 35 s after the other relay of a pair returns. | Leave spares on, and wait a minute between restarts in a site. | `TestACrowdWithoutSparesMovesInTime` |
 | When half of a site pauses, viewers freeze, skip or resume late (P2), and one of the healthy relays' own [can be among them](bugs/survivors-of-half-a-site-take-too-many-movers.md). Meanwhile a newcomer can [get a seat that a mover is refused](bugs/half-full-edge-refuses-movers-who-fit.md). | | `TestACrowdWithoutSparesMovesInTime`, `TestHalfASitesPauseLeavesTheOtherHalfPlaying`, `TestRecoveryFromOverload` |
 | When all of a small site paused, about 20 of 3,600 viewers [stayed out for over 30 s](recovery.md). One cause is fixed. | | Not reproduced |

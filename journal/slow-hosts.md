@@ -47,13 +47,26 @@ A relay that runs at 45% for one second harms nobody either way. It caused 602 m
 | A wait of 1 s | 20 at 62% in 12 s: libraries that had not been called |
 | That, and calling everybody | None, and the fewest freezes. It makes up to two thirds more moves, and fills the neighbours. |
 
+## A machine that drops nothing
+
+The real machines' transmit queues hold 25,000 packets, where the world's held 20 ms. An edge there whose host took 66% dropped nothing, but repeated 13,000 packets of TCP a second. No turn waited long, so neither the brake nor a call began, and its stock viewers skipped 99 groups.
+They suffer first, since a group's end waits for their word that they have the rest. With a queue of 500 ms the world does the same.
+
+Only the round trips show such a queue. So 16 probes in a row on TCP that have no answer after 100 ms now count as a drop. QUIC's are left out, since their answers wait for the cores too.
+
+| Groups skipped, with that queue | 62% in 12 s | 62% in 1 s | 75% in 1 s |
+|---|---|---|---|
+| Before, with all of the above | 121 | 155 | 168 |
+| A queue of 100 ms instead | 91 | 120 | |
+| **Silent probes count,** in two seeds | 0; 0 | 128; 0 | 158 |
+| Eight of them, after 80 ms, on QUIC too | 0 | 0 | 129 |
+
+The last row was not chosen, since a relay that is only short of cores would brake itself. A relay also brakes if nearly all of its viewers vanish together, which was not tested.
+
 ## What is left
 
 **A machine whose incoming packets once wait for a second can stay so,** with hardly a viewer. Its neighbours' spares on QUIC then send about seven packets for each question, and each is answered. Its stock viewers lose their connections, and their handshakes wait in the same queue.
 
-None of this has run on real machines. Their transmit queues hold 25,000 packets, where the world's hold 20 ms, and the region's run just before these changes showed two more things.
+**The leaving itself takes the cores.** In the second in which 11,000 resets came, a real edge sent a fifth of its usual bytes. Ending lost connections at a lower pace would keep their seats and their turns meanwhile. The world charges nothing for a close, so it could not judge that, and it was not built.
 
-| An edge whose host took 55 to 70% | Why it was left |
-|---|---|
-| It dropped nothing, but repeated 13,000 packets of TCP a second, and took in 35,000 a second late. No turn waited long, so neither the brake nor a call began, and 99 stock viewers skipped. | Only the round trips show that queue, and the probes took 2 s to lower the pace. |
-| In the second in which 11,000 resets came it sent a fifth of its usual bytes, with its cores full. | Ending lost connections at a lower pace would keep their seats and their turns meanwhile. The world charges nothing for a close, so it could not judge that. |
+None of this has run on real machines.
