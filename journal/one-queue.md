@@ -66,7 +66,7 @@ The turns pace the port, and not the cores. On a relay whose cores are the limit
 
 ## What is left
 
-- A turn keeps the deadline that it was queued with, even if its group becomes whole or is cut meanwhile.
+- A turn keeps the deadline that it was queued with if its group becomes whole meanwhile. One whose group is cut now queues again: it had sent a whole second copy at a batch's deadline, so untouched viewers waited 1.26 to 1.4 s, which showed in one run of 60 under the race detector.
 - Held ends remain, for c47ae07b's libraries and for slow lines with long budgets. So do those libraries' stated paces.
 - `crowdsOutNext` still skips a second copy for the next group's sake. Deleting it was tried: on a port that movers have filled to 70%, 2 viewers then resumed after 3 s.
 

@@ -91,6 +91,12 @@ func TestAWholeGroupIsNotCutForAFaultInTheNext(t *testing.T) {
 
 // The port is full, and the sources of most viewers stall at a group's end. Their second copies take it for over a second.
 func TestAViewerWhomNoFaultTouchesDoesNotWaitBehindTheSecondCopies(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { cutBesideUntouched(t, 0) })
+	t.Run("while the last batches wait", func(t *testing.T) { cutBesideUntouched(t, time.Nanosecond) })
+}
+
+func cutBesideUntouched(t *testing.T, afterLastFrame time.Duration) {
+	t.Helper()
 	hubtest.Run(t, viewer.Options{Egress: hubtest.EgressFor(100 * hubtest.Bitrate)}, func(r *hubtest.Rig) {
 		r.Uplink.Rate, r.Movers = 101*hubtest.Bitrate, true
 		struck, other := r.Sink("struck"), r.Sink("video")
@@ -108,6 +114,7 @@ func TestAViewerWhomNoFaultTouchesDoesNotWaitBehindTheSecondCopies(t *testing.T)
 					struck.Append(hubtest.Frame)
 				}
 				if seq == 4 {
+					time.Sleep(afterLastFrame)
 					struck.Cut()
 				}
 				struck.Deliver(g)

@@ -68,7 +68,7 @@ func (s *scheduler) enqueue(v *fanout.View, subs ...*Subscription) {
 	for _, sub := range subs {
 		from, by := sub.cursor.Urgency(v, now)
 		sub.queuedAt, sub.owedFrom = now, later(from, now)
-		sub.earlyCopy, sub.seat.Overtakes = sub.cursor.EarlyCopy(v), false
+		sub.earlyCopy, sub.queuedCut, sub.seat.Overtakes = sub.cursor.EarlyCopy(v), v.Open.LastCut, false
 		if sub.cursor.Joining() && by.Sub(now) == cursor.JoinPatience {
 			newcomers = append(newcomers, sub)
 		} else {

@@ -57,6 +57,7 @@ type Subscription struct {
 	owedFrom     time.Time     // that, or when its group will be whole, if that is later
 	waited       time.Duration // from then for the latest turn
 	earlyCopy    int           // cursor.Cursor.EarlyCopy, at queuedAt
+	queuedCut    uint64        // the track's latest cut, at queuedAt
 	grown        int64         // fanout.Track.Grown, at the last turn that left nothing to send
 	prepaid      int           // bytes booked on the port for this turn
 	cursor       cursor.Cursor
