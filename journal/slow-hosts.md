@@ -61,7 +61,7 @@ Only the round trips show such a queue. So 16 probes in a row on TCP that have n
 | **Silent probes count,** in two seeds | 0; 0 | 128; 0 | 158 |
 | Eight of them, after 80 ms, on QUIC too | 0 | 0 | 129 |
 
-The last row was not chosen, since a relay that is only short of cores would brake itself. A relay also brakes if nearly all of its viewers vanish together, which was not tested.
+Silent probes don't count during an inrush at a sound machine. When they did, 306 movers resumed late at half a site's pause, where the test allows 250. The last row was not chosen, since a relay that is only short of cores would brake itself. A relay also brakes if nearly all of its viewers vanish together, which was not tested.
 
 ## What is left
 

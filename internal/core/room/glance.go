@@ -48,7 +48,8 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	// Drops with no lull between them are one run. A run of several is an overflow, and one that outlasts longest is not cured by braking.
 	const lull, several, longest = 200 * time.Millisecond, 3, 5 * time.Second
 	b, p := &r.brake, r.port()
-	g.Dropped, b.stuck = g.Dropped || b.stuck, false
+	// An inrush delays the answers at every relay of a site for a moment, and braking would only let its movers in later.
+	g.Dropped, b.stuck = g.Dropped || b.stuck && (r.slowing > 0 || !r.inrush(now)), false
 	span, pace := now.Sub(b.glancedAt).Seconds(), p.Pace()
 	if b.glancedAt, b.stretch = now, 0; pace == 0 || span <= 0 {
 		return
