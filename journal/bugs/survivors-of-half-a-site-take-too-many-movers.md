@@ -48,4 +48,4 @@ For 30 s after its machine has overflowed, a relay now sends thin groups whole, 
 | Whole groups, and 6% fewer movers | 1 | 2,803 | 111 |
 | **Whole groups, at the price of cut ones** | 0 | 2,950 | 213 |
 
-More movers are let in late instead of being kept dark, and each of those counts as a breach. The first overflow can still cost a group: seed 4 had one skip, and 284 breaches. A port that never cuts thin groups, as in the region, gains nothing.
+More movers are let in late instead of being kept dark, and each of those counts as a breach. The first overflow can still cost a group: seed 4 had one skip, and 284 breaches. Later builds gave seed 0 no skips, and 200, 306 and 244 breaches, so the test's bound of 250 is within its noise. A port that never cuts thin groups, as in the region, gains nothing.
