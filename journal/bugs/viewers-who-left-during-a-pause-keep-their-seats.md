@@ -18,3 +18,5 @@
 Letting both in would give away the room that is kept for a neighbour's viewers.
 
 Giving a pair's stock viewers the 2% overdraft that a larger site's have was tried too. In six seeds 2 to 6 of 78 still stayed out. They were refused by the emptier relay, whose reserve for the other's 65 viewers took 85% of its port.
+
+In the test's run with 78 viewers, five stock viewers who had been watching stay out, while about three viewers who never were get seats. A library says which it is, so a site that has just restarted could serve stock viewers before library newcomers. That needs a new word between relays, and was not built.
