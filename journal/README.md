@@ -235,6 +235,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A crowd that fits is refused while spares are being made](bugs/a-crowd-that-fits-is-refused-while-spares-are-made.md)
 - [A crowd that waits for a programme takes all the room that is kept for a neighbour](bugs/a-waiting-crowd-takes-the-whole-reserve.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
+- [A cue came again after the end](bugs/forgotten-cue-comes-again.md)
 - [A cue comes twice while a pair has two shifts](bugs/cue-comes-twice-while-shifts-differ.md)
 - [A cue is misplaced by a step while the picture is out](bugs/cue-misses-a-step-while-the-picture-is-out.md)
 - [A cue loses its pre-roll (open)](bugs/cue-loses-its-pre-roll.md)
@@ -259,6 +260,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A drill's judge allows for a slower port than the relays were given](bugs/judge-allows-for-a-slower-port.md)
 - [A drill's relays read the operator's `HITLESS_CONFIG`](bugs/drill-inherits-the-operators-settings.md)
 - [A failback on a lossy link cuts a group](bugs/failback-on-a-lossy-link-cuts-a-group.md)
+- [A failback to a source that trails cuts its first group, again and again](bugs/failback-to-a-trailing-source-cuts-its-first-group.md)
 - [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
 - [A failover outlives manual failback](bugs/failover-outlives-manual-failback.md)
 - [A failover prefers a source that is seconds late to a healthy one](bugs/failover-prefers-a-late-source.md)
@@ -394,7 +396,11 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A player starts with another language](bugs/default-sound-is-another-language.md)
 - [A player's tracks stay at two relays after an outage](bugs/players-tracks-stay-at-two-relays.md)
 - [A player's further connection is refused at its hello](bugs/players-further-connection-is-refused.md)
+- [A receiver that started on a late word shifted its feed by a group](bugs/late-word-shifts-a-receiver-that-starts.md)
+- [A receiver's gap at a step repeated pictures, where groups have several keyframes](bugs/gap-at-a-step-repeats-pictures.md)
 - [A relay that restarts into an overload lists a gap for a segment that it had listed (open)](bugs/restarted-relay-lists-a-gap-for-a-segment.md)
+- [Newcomers took HLS players' open files](bugs/newcomers-take-players-open-files.md)
+- [Receivers that were a sample apart repeated a block of sound](bugs/receivers-a-sample-apart-repeat-a-block-of-sound.md)
 - [Shaka takes a cut-off relay's gap for a group's first part](bugs/shaka-takes-a-gap-for-a-first-part.md)
 - [A playlist's start goes back after a short one](bugs/playlists-start-goes-back-after-a-short-one.md)
 - [A port rate that was found low stays low, and an idle relay refuses viewers](bugs/low-port-rate-stays-low.md)
@@ -481,7 +487,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A sender that restarts within a minute darkens the channel for up to a minute](bugs/sender-that-restarts-soon-darkens-the-channel.md)
 - [A sender that returns replays a cue whose picture has passed](bugs/returning-sender-replays-a-cue-that-has-passed.md)
 - [A short budget skips a group when a kept source's picture stops](bugs/short-budget-skips-when-a-kept-sources-picture-stops.md)
-- [A short jump in a feed that has become late costs a group (open)](bugs/short-jump-in-a-late-feed-costs-a-group.md)
+- [A short jump in a feed that has become late costs a group](bugs/short-jump-in-a-late-feed-costs-a-group.md)
 - [A short pause of the relay is blamed on the viewer's line](bugs/relays-pause-is-blamed-on-the-line.md)
 - [A short second group of a source without timestamps passes, though the standby has all of it](bugs/short-second-group-without-timestamps-passes.md)
 - [A sign of life follows a request's signal](bugs/sign-of-life-follows-a-signal.md)
@@ -697,7 +703,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [An outage gives away the room of HLS players](bugs/outage-gives-away-the-room-of-hls-players.md)
 - [An outage that ends turns admitted viewers out](bugs/passing-outage-turns-viewers-out.md)
 - [An outage that was seen once on an overloaded machine (open)](bugs/track-stops-on-an-overloaded-machine.md)
-- [An overloaded ingest drops groups (open)](bugs/overloaded-ingest-drops-groups.md)
+- [An overloaded ingest drops groups](bugs/overloaded-ingest-drops-groups.md)
 - [An undeclared channel goes dark if its groups change length soon after a failover](bugs/standby-goes-dark-when-groups-change-length.md)
 - [An undeclared source is misdated in three ways](bugs/undeclared-source-is-misdated-in-three-ways.md)
 - [An undeclared source that falls to one frame a group loses a group (open)](bugs/fall-to-one-frame-a-group-loses-a-group.md)
@@ -944,6 +950,8 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [The simulator misplaces a source whose move begins as another ends](bugs/simulator-misplaces-a-source-that-moves-twice.md)
 - [The simulator's shrinker turns one failure into another](bugs/shrinker-changes-a-failure.md)
 - [The simulator's slow link holds up a catalog's end (fixed)](bugs/simulated-link-holds-up-a-catalogs-end.md)
+- [The slate's group went stale after a real one that came late](bugs/slate-goes-stale-after-a-late-group.md)
+- [The slate's sound went with the last live picture](bugs/slates-sound-goes-with-a-live-picture.md)
 - [The source changes once too often after several faults](bugs/source-changes-once-too-often-after-faults.md)
 - [The stock player's sound stays out of step after a skipped group](bugs/stock-players-sound-is-out-of-step-after-a-skip.md)
 - [The survivors of half a site take too many movers, and their own viewers skip](bugs/survivors-of-half-a-site-take-too-many-movers.md)

@@ -81,16 +81,21 @@ Another model, which wrote none of these changes, read the diff of every older t
 | `TestViewersOnQUICFillLessOfTheCores` | It expects 52%, for 45%. | As strict: the tolerance is the same. A new drill fills such a core, and allows no harm. |
 | `TestLosingLongRunsAddsNoRecordForEachPacket` | Its client earns the window over 20 ms. | As strict. It still demands 1,500 lost packets, and the same bound on records. |
 | `transmux/lastpicture_test.go` | The feed comes at its own pace, in virtual time, and also without sound. | As strict for a live feed, and one case more. The group is due at the same unit. |
+| `TestNoPlayerOfPartsFreezesInARush` | Its mark and its 20 freezes are gone. Seeds 0 to 2, for seed 1. | Stricter. |
 | `TestARealFailureIsStillMetAfterAFalseAlarm` | It no longer runs for four minutes. | Stricter. |
-| `TestHalfASitesPauseLeavesTheOtherHalfPlaying` | Viewers of healthy relays may skip nothing, down from 20 groups. | Stricter. Its mark stays for the movers. |
+| `TestHalfASitesPauseLeavesTheOtherHalfPlaying` | Viewers of healthy relays may skip nothing, down from 20 groups. | Stricter. Its mark stays for the movers. The bound of 250 breaches is unchanged, and [within the noise between builds](bugs/survivors-of-half-a-site-take-too-many-movers.md). |
 | `world/hls_test.go`, `recent_groups_test.go`, `record/clock_test.go`, `transmux/quirks_test.go`, `feeds/fragments_test.go` | Six marks and three allowances of harm are gone, on the same seeds. | Stricter. |
-| `line_test.go`, `haste_test.go`, `excess_test.go`, `room/backlog_test.go`, `steered_outage_test.go`, `hls/track_test.go` | More cases or demands, beside the old ones. | Stricter. |
+| `line_test.go`, `haste_test.go`, `excess_test.go`, `room/backlog_test.go`, `steered_outage_test.go`, `hls/track_test.go`, `send/neighbours_test.go` | More cases or demands, beside the old ones. | Stricter. |
 | `TestCatalogTextStaysText` | Five lines, for six. | As strict. A tag has gone, and the count is exact. |
 | The drill's judge | A breach of order says where the two groups ended. | As strict. Only the message changed. |
 | The drill's load | It puts off collections while it is held up, and its viewers' timers [wait behind what has been read](load-cost.md). | It excuses nothing. Its viewers are slower to leave a relay while their own process is behind. |
-| `bench/machines` | A process for each core, and audiences. | The same viewers and judge. |
-| Tests and rigs of `grouping`, `record`, `transmux`, `feeds`, `site`, `quic/server`, `quicmux` and `client/storage_test.go` | New arguments, and options that are off for the old tests. | As strict. |
+| `bench/machines`, `bench/figures` | A process for each core, and audiences. A new part. | The same viewers and judge. |
+| `bench/ingest` | A refused feed no longer fails the run. Costs are for each feed that was taken. | It follows the ingest's refusals, and prints their number. Compare runs by the feeds taken. |
+| The world's tunnel | Its outward queue can be set. | As strict. The older tests keep 20 ms. |
+| Tests and rigs of `grouping`, `record`, `transmux`, `feeds`, `hls`, `site`, `quic/server`, `quicmux` and `client/storage_test.go` | New arguments, and options that are off for the old tests. | As strict. |
 | New marks: `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt`, `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture`, `TestStockViewersOutlastTheEmptyingOfASlowRelay` | All three tests are new, and their bugs are listed. | No older test gained a mark. The last bounds its harm. The first two match their message, and bound nothing. |
+| New and marked: `TestHLSPlayersNeedNoEgress` | Its case of a crash is bounded. Its tiny port accepts any harm but to P1 and P5. | **Wider than its bug**, which is listed as freezes, skips, P2 and P4. |
+| New: `TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff` | It demands no breach or skip, and leaves freezes out. | **It has no mark and no bound for them**, though they are a listed bug, so more freezes would pass. |
 
 ## Before c47ae07b
 

@@ -1,4 +1,4 @@
-# A short jump in a feed that has become late costs a group (open)
+# A short jump in a feed that has become late costs a group
 
 **Found by** the random stories of `test/feeds`, in two seeds of 600.
 
@@ -8,4 +8,4 @@
 
 **Weighed, and not built.** Going by the latest arrivals alone would take a loss within a backlog for a jump, and publish that group as whole.
 
-**Test.** `TestAShortJumpInAFeedThatHasBecomeLateCostsNothing` in `test/feeds` is marked as expected to fail.
+**Test.** `TestAShortJumpInAFeedThatHasBecomeLateCostsNothing` in `test/feeds`. It now passes, and its mark is off.
