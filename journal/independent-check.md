@@ -667,6 +667,36 @@ Three of four runs of the wider mode were clean, and so were two upgrades from c
 | `TestAFullSiteTakesItsStockViewersBack` | **Eased** at 78 viewers, from 100 breaches to 140. |
 | `TestStolenTimeCostsSeatsBeforeABurstIsLate` | New. On a slow host it would pass with no seats at all. |
 
+## The check moves into the tree
+
+A model that wrote none of the product checked a710b8a2 and later commits as they landed. The wider mode above had been lost, so it was written again, and the whole check is now [test/recorded](../test/recorded/README.md).
+
+The 36 rules of `chaos` are unchanged, and `wide` adds 16. Every one of them caught a planted breach. One excuse is new, and can't apply without a slate: early frames of a slate that a returning source withdraws, which the manual now admits.
+The new `wide` has no jumbo frames, and its `upgrade` has about 11 viewers of 3 Mbit/s, not 16.
+
+**The first 20 seeds, 98001 to 98020, say nothing.** They ran at load averages of 170 to 400, and the recorder ran late 100 to 390 times in each. Nineteen had breaches, which were not traced. Wide 98101 and upgrade 98201 shared their cores too.
+Wide 98101 cut two groups with no fault. Upgrade 98201 cut one when an ingest was silent for 0.2 s, and one of its relays of c47ae07b failed back late. No seed was run twice.
+
+RESULTS
+
+| Seed | What happened | Whose |
+|---|---|---|
+| Wide 98102, 98108 | **A recording replaced a listed segment** with the other source's copy, which the second recorder had saved later. Nothing was lost. | The product's. c14761ac mends it. |
+| Chaos 98028 | **P5.** Both sources stalled in turn. An edge then reached the main one through a draining relay, though its status listed a working path without it. It stayed there for 8 s, until that relay's exit cut a group and changed the source. Nothing was skipped. | The product's, and open |
+| Wide 98111 | **P4.** A lone source finished, and started again while an edge was cut off. That edge rightly answered 503. But 0.7 s after the heal, it gave a new player the old programme, with `EXT-X-ENDLIST`. | The product's. It has been mended, with a unit test. |
+| Wide 98110, and most runs with an outage | **P5.** A take of the slate withdraws the live group's early frames, and a source's return withdraws the slate's. Viewers of whole groups see nothing. | The product's. The manual now says so. |
+| Wide 98116 | **P5.** Two edges failed back 10 s apart, and a viewer who moved between them changed source three times. | [Known](bugs/edges-fail-back-apart.md) |
+| Wide 98105 | A source was killed while its relay could send nothing, and its route stayed for 13 s, as `stalled`. The rule allows 10 s on TCP. | The product's. No document sets a limit. |
+| Wide 98112 | Viewers left a black source after five groups. The manual says that it usually takes three or four. | The product's |
+| Chaos 98047 | Both gateways of a site drained at once, and the first one's timeout cut a group. | The schedule's: no other path was left. |
+| Wide 98103 | A recording's first group had no sound, and a fresh index began after it. | The check's. It now keeps its playlist, as a player does. |
+
+Trial runs also showed that `--rate` refused the unit that its own message named, and that a joiner with a long budget misses the slate's groups at an edge that had no viewer. `slate-gap` owes a joiner only the groups that begin after it asks.
+
+**Earlier releases' files.** The mesh files, credentials and tokens that 05732aa and c47ae07b make served a viewer unchanged. Of their 135 scenarios, all 128 drills load.
+
+**The README,** in a fresh clone of 249d09e1: the demo, the install and the four terminals worked, and the watcher missed no group. `scripts/test` was not run.
+
 ## Open findings
 
 **At 8af092d, with seed 131, 106 of the 107 scenarios passed, one failed, and none was void.** Each was run once, in a process of its own: the crowds three at a time on 9 cores,

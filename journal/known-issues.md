@@ -44,6 +44,7 @@
 | At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced |
 | On links that lose 0.5% of packets or more, the source can change in mid-group, with no fault or at a failback (P5). Only viewers of early frames see it. | | `TestLostPacketsCutNoGroup` |
 | Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | None: the last row of `one-penalty/recur.go` shows it |
+| A failover can [pick a path through a draining relay](independent-check.md#the-check-moves-into-the-tree), and keep it. When that relay exits, the source changes in mid-group (P5). Only viewers of early frames see it. | | None: seen once, on real processes |
 | At an edge that nobody watched, a viewer whose budget a trailing source only just meets can [change source in mid-group](bugs/failback-to-a-trailing-source-cuts-its-first-group.md#at-a-cold-edge), with no fault (P5). Only viewers of early frames see the cut. | Use the default budget. | `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` |
 | With groups of over 7 s, a failover can bring a passing `unavailable`. From 10 s, so can any group. | Use shorter groups. | `TestALongGroupThatAFailoverDelaysBringsNoSignal` |
 
@@ -179,7 +180,7 @@ Speeds are in multiples of the channel's bitrate.
 | Behind a NAT that [forgets a flow](bugs/a-forgetful-nat-loses-the-spare.md) in under 8 s, a move from a silent relay takes about 0.4 s longer. From 2,000 viewers a relay that limit rises, to 25 s at 6,250. | | `TestAViewerBehindAForgetfulNATMovesAsFastAsAnother` |
 | On busy cores, a viewer with a budget of 3 s can [skip a group and resume after up to 3.5 s](bugs/judge-accepts-a-late-resumption.md) (P2) when a source that leads by 400 ms stalls. | Use the default budget. | Any run of `test/promises`, now and then |
 | When a second fault follows within a second, a viewer can [resume over 3 s after the first](bugs/judge-accepts-a-late-resumption.md) (P2). | | `TestSequences/second-fault`, `TestPromises/three-at-once`, now and then |
-| [Seen once each under random faults](recorded-check.md#twenty-seeds-on-7eec8a9d): resumptions up to 1.3 s late, an edge that stayed on a standby, and a route that outlived its source by over 10 s. | | Not reproduced |
+| [Seen once each under random faults](recorded-check.md#twenty-seeds-on-7eec8a9d): resumptions up to 1.3 s late, an edge that stayed on a standby, and a route that outlived its source by over 10 s. That last [came again](independent-check.md#the-check-moves-into-the-tree), for a source that died while its relay could not send. | | Not reproduced |
 | With a line-up too, single frames of sound once came 1.4 s late as viewers moved to a standby beyond a cut. | | `TestSequences/hands-over-to-a-listed-standby-beyond-a-cut`, now and then |
 
 ## Slow links
@@ -254,7 +255,7 @@ Only `timing: guess` or `--dev` lets these in. [Timing](../docs/timing.md) expla
 | The drill's judge lets a third change of source by, owes nothing to a line that is slower than the bitrate, and forgives a stock viewer a whole burst when its relay dies. The simulator's demands no taken source during a slow link, a starved relay or a drain. | | None |
 | The simulator makes takes that the command refuses, of a source over 1 s behind. Viewers then wait over 3 s, so about one seed in 2,500 of `-takes` fails. | | None |
 | The simulator's judge [leaves the events' bytes out](bugs/four-seeds-of-the-sweep-with-events.md) of a narrow link's load, so it can demand too many groups of a very thin channel. | | `TestALinkThatIsJustTooSlowCarriesMostGroupsBesideEvents` |
-| The recorded check is outside the tree, is looser than P2 after a heal, and had six rules changed after failing runs. It has no loss on TCP, no Firefox, and at most 740 viewers. | | None |
+| [The recorded check](../test/recorded/README.md) is not run by CI, is looser than P2 after a heal, and had six rules changed after failing runs. It has no loss on TCP, no Firefox, and at most 740 viewers. | | None |
 | A drill's one forwarder carries under 900 Mbit/s, so `full-ports.yaml` skips groups on one machine. | Use several machines. | None |
 | On a narrow uplink in a partition, a source shows as stalled on the side that it has left. | | `TestNarrowUplinks` tolerates it. Not marked |
 | Never run: the container, the units [under systemd itself](first-runs.md), RTMP from anything but ffmpeg and GStreamer, hardware encoders, HE-AAC from a real encoder or in a browser, real teletext, Safari, Apple's players, phones, and the player's H.265 decoding. | | None |
