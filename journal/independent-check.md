@@ -677,7 +677,17 @@ The new `wide` has no jumbo frames, and its `upgrade` has about 11 viewers of 3 
 **The first 20 seeds, 98001 to 98020, say nothing.** They ran at load averages of 170 to 400, and the recorder ran late 100 to 390 times in each. Nineteen had breaches, which were not traced. Wide 98101 and upgrade 98201 shared their cores too.
 Wide 98101 cut two groups with no fault. Upgrade 98201 cut one when an ingest was silent for 0.2 s, and one of its relays of c47ae07b failed back late. No seed was run twice.
 
-RESULTS
+| Mode | Seeds | Commits | Clean |
+|---|---|---|---|
+| `chaos` | 98021 to 98055, but 98040 | bec23317 to 845ccdeb | 32 of 34, and the last 13 |
+| `wide` | 98101 to 98119 | 1e459943 to 845ccdeb | 10 of 19, and the last three |
+| `upgrade` | 98202, 98203 | 2497a415, a65d9cc4 | Both |
+| `chaos`, after the last fix | 98081, 98083, 98084 | 8840103f | 2 of 3 |
+| `wide`, the same | 98131 to 98133 | 8840103f | 2 of 3. A stall of the machine excused eight findings in 98133. |
+| `upgrade`, the same | 98204 | 8840103f | **No verdict.** It was stopped for time after both rolls, in its first restart of all the relays. |
+
+The last three rows shared the machine with CI. Chaos 98084 cut one group with no fault, and upgrade 98204 cut two, and had 44 findings excused. The recorder ran late 41 and 122 times, so starved processes are likely, but that was not shown.
+So the last commit has not had 20 seeds, nor a whole upgrade.
 
 | Seed | What happened | Whose |
 |---|---|---|
@@ -685,6 +695,7 @@ RESULTS
 | Chaos 98028 | **P5.** Both sources stalled in turn. An edge then reached the main one through a draining relay, though its status listed a working path without it. It stayed there for 8 s, until that relay's exit cut a group and changed the source. Nothing was skipped. | The product's, and open |
 | Wide 98111 | **P4.** A lone source finished, and started again while an edge was cut off. That edge rightly answered 503. But 0.7 s after the heal, it gave a new player the old programme, with `EXT-X-ENDLIST`. | The product's. It has been mended, with a unit test. |
 | Wide 98110, and most runs with an outage | **P5.** A take of the slate withdraws the live group's early frames, and a source's return withdraws the slate's. Viewers of whole groups see nothing. | The product's. The manual now says so. |
+| Wide 98131 | **P1.** A relay restarted within a group, and then had the other source's copy. A player of parts joined the two. | [Known](bugs/parts-of-two-copies.md), though this player never changed relay |
 | Wide 98116 | **P5.** Two edges failed back 10 s apart, and a viewer who moved between them changed source three times. | [Known](bugs/edges-fail-back-apart.md) |
 | Wide 98105 | A source was killed while its relay could send nothing, and its route stayed for 13 s, as `stalled`. The rule allows 10 s on TCP. | The product's. No document sets a limit. |
 | Wide 98112 | Viewers left a black source after five groups. The manual says that it usually takes three or four. | The product's |
