@@ -679,7 +679,7 @@ Wide 98101 cut two groups with no fault. Upgrade 98201 cut one when an ingest wa
 
 | Mode | Seeds | Commits | Clean |
 |---|---|---|---|
-| `chaos` | 98021 to 98055, but 98040 | bec23317 to 845ccdeb | 32 of 34, and the last 13 |
+| `chaos` | 98021 to 98055, but 98040 | bec23317 to 845ccdeb | 32 of 34, and the last 16 |
 | `wide` | 98101 to 98119 | 1e459943 to 845ccdeb | 10 of 19, and the last three |
 | `upgrade` | 98202, 98203 | 2497a415, a65d9cc4 | Both |
 | `chaos`, after the last fix | 98081, 98083, 98084 | 8840103f | 2 of 3 |
