@@ -208,7 +208,7 @@ Speeds are in multiples of the channel's bitrate.
 | What happens | What to do | Test |
 |---|---|---|
 | With their default timeouts, players [freeze for up to 10 s](hls-viewers.md#what-it-found) when their relay goes silent (P2, P4), and Shaka can stop. | [Use the presets](../docs/hls.md#when-the-players-relay-goes), or put a cache in front. | `TestDrillsWithHLSViewers/edge-silence-defaults` |
-| A player of parts that changes relay within a group can [join two sources' copies](bugs/parts-of-two-copies.md) (P1). | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
+| A player of parts whose relay changes or restarts within a group can [join two sources' copies](bugs/parts-of-two-copies.md) (P1). | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
 | Players of parts [freeze for up to 1.5 s](bugs/shaka-takes-a-gap-for-a-first-part.md) as they leave a relay that is cut off. | Use the presets, or a cache. | `TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff` allows it |
 | Native players, and Shaka at a relay that still has a neighbour, [stay at a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) (P2, P4). | Put a cache in front. | None |
 | After an outage hls.js can [freeze once more](hls-viewers.md#a-reload-that-just-misses-a-segment), for up to 1 s, or if it is steered for as long as its source trails the other. | | `TestDrillsWithHLSViewers/outage` |
