@@ -1,29 +1,98 @@
 # Measurements
 
-The runs behind [the manual's table](../docs/performance.md), and others. Figures are from build a0d9eab6 unless they name another. They were measured over loopback, with encryption on, on an otherwise idle AMD EPYC virtual machine of 32 cores.
+The runs behind [the manual's table](../docs/performance.md), and others. After the first two sections, figures are from build a0d9eab6 unless they name another. They were measured over loopback, with encryption on, on an otherwise idle AMD EPYC virtual machine of 32 cores.
 A range covers three runs, and a missed target is in **bold**. `bench/figures` runs the commands below, several at once on separate cores.
 
 A [hit](../docs/guarantees.md#targets) is the delay that a fault adds to a group, in ms. *Raw lateness* runs from a group's end at the source to its delivery. A viewer *froze* if a group came over 1 s late.
 
+## Build 845ccdeb
+
+`RELAY=BINARY bench/figures targets` ran six times, for c47ae07b and 845ccdeb in turn, with 845ccdeb's load and judge. Each took 216-219 s. Every run is below, in order, and none was void.
+The two capacity drills run together, and then the rest, on separate cores. The host withheld 73, 9 and 16 core-seconds from c47ae07b's runs, and 3, 6 and 13 from the others.
+Changes to admission and to the order of second copies (b3bc6fe5, f5d021dc and 8ecdb548) came later, and are not in these figures.
+
+| `bench/capacity` | TLS, c47ae07b | TLS, 845ccdeb | QUIC, c47ae07b | QUIC, 845ccdeb |
+|---|---|---|---|---|
+| Admitted, with movers; the targets are 2,000 and 1,200 | 954, 869, 922 | **1,007, 1,089, 938** | 454, 472, 529 | **762, 803, 673** |
+| Channels watched, of 200 | 158, 158, 158 | 164, 165, 159 | 105, 115, 122 | 141, 154, 139 |
+| Harm | In the second, 26 froze and 4 groups were skipped | None | None | None |
+| Hit p99, untouched; the target is 100 | 220, 93, 94 | 2, 0, 4 | 295, 136, 130 | 6, **113**, 11 |
+| Planned; 100 | 101, 85, 92 | 5, 0, 1 | 247, 158, 148 | 26, 13, 12 |
+| A crash; 150 | 880, 1,105, 680 | **735, 905, 995** | 425, 525, 790 | **905, 645, 1,080** |
+| Silent; 250 | 101, 87, 92 | 0, 0, 0 | 178, 125, 151 | 13, 42, 0 |
+| The viewer's own relay crashes; 500 | 90, 435, 255 | 0, 430, 214 | 199, 129, 121 | 315, 370, 295 |
+| Raw lateness p50, ms | 92, 113, 106 | 136, 154, 137 | 47, 55, 59 | 114, 113, 105 |
+| Its p99 | 760, 765, 765 | 360, 330, 340 | 700, 580, 580 | 285, 335, 290 |
+| The edge's memory, MB | 816, 816, 784 | 1,051, 974, 1,048 | 470, 630, 637 | 1,096, 1,083, 901 |
+
+| `bench/fanout`, on one core | Beside c47ae07b | Beside 845ccdeb |
+|---|---|---|
+| `tls-ahead`, 500 viewers of 200 channels: viewers per busy core | 1,084, 1,194, 891 | **1,365, 1,408, 1,320** |
+| Groups missing, of 6,000 | 0, 0, 20 | 0, 0, 0 |
+| Lateness p99, ms | 618, 584, 605 | 75, 84, 90 |
+| Memory over viewers, KB | 1,181, 1,157, 1,185 | 1,552, 1,552, 1,545 |
+| `tls`, 1,200 viewers of one track: viewers per busy core | 3,565, 2,904, 2,756 | 3,046, 2,739, 3,189 |
+| Groups missing, of 4,800 | 236, 908, 1,216 | **992, 732**, 0 |
+| KB a viewer | 54, 54, 54 | 56, 56, 51 |
+| `limit`, the bare loop, likewise | 3,595, 4,593, 3,276 | 4,247, 4,033, 3,720 |
+| `tls` over `limit`; the target is 0.85 | 0.99, 0.63, 0.84 | **0.72, 0.68**, 0.86 |
+| `nginx`, likewise | 2,012, 1,509, 1,488 | 1,597, 1,794, 1,536 |
+| `quic`, 300 viewers of one track; the target is 2,100 | 2,016, 1,983, 1,739 | **1,967, 1,999, 1,935** |
+| KB a viewer | 81, 81, 77 | 79, 87, 143 |
+
+Only delivered groups count, and the last three subjects missed none. **Why `tls` missed groups was not traced**, since the logs were not kept. Its viewers are stock ones, which take whole groups.
+Each count is a multiple of the four groups measured, as it would be if admission had refused 59 to 304 viewers. If so, a new relay lets in as few as 950 such viewers on a core.
+
+| The rest | c47ae07b | 845ccdeb |
+|---|---|---|
+| `bench/thin`: µs a group; the target is half | 94, 100, 123 | **96, 99, 91** |
+| KB a viewer | 21.4, 21.7, 21.6 | 22.5, 24.2, 23.8 |
+| HLS players of segments per busy core; the target is 2,300 | 1,971, 1,646, 1,510 | **2,186, 2,070, 2,263** |
+| nginx in front of that relay | 1,514, 1,447, 1,349 | 1,442, 1,565, 1,580 |
+| HLS players of parts per busy core; the target is 1,300 | It has no parts | **1,088, 1,028, 1,018** |
+| Their freezes; those who stopped | | **65, 38, 87; 43, 48, 64** |
+| nginx in front of that relay | | 807, 560, 881 |
+| Its freezes; those who stopped | | 5, 121, 161; 31, 251, 17 |
+
+HLS had 1,200 players on HTTP/1.1, and the relay let all in. On segments none froze or stopped. On parts they were more than the core could serve: it was 98-99% busy.
+Players of parts got 3.0 Mbit/s from the relay, and 2.4, 3.0 and 2.2 from nginx, so two of its figures flatter it.
+
+`bench/moves` is its own relay, so all six of its runs are of 845ccdeb.
+
+| A join | µs; the target is 500 | A spare connection, KB |
+|---|---|---|
+| TLS | **834, 596, 753, 704, 784, 633** | 15.0-15.5 |
+| QUIC | **907, 799, 761, 770, 1,004, 758** | 13.2-13.4 |
+| WebTransport | **789, 1,025, 1,001, 988, 1,160, 970** | 17.1-17.3 |
+
+**Against c47ae07b,** by medians, a core admits 1.09 times as many on TLS, where the ranges overlap, and 1.61 times on QUIC. A busy core serves 1.26 times as many with 200 channels, and 1.33 times as many HLS players. One track and thin groups are within the noise.
+**What got worse:** an edge with 200 channels takes about 30% more memory, and a thin viewer 10%. Median lateness on a full core is higher. On QUIC, with more viewers, so is the hit at a crash.
+
 ## Sizing
 
-For library viewers of aligned 3 Mbit/s channels on TLS, plan on **1,000 viewers per core and 60% of the network's rate**. That leaves room for a tenth more from a failed relay.
+[The manual's rule](../docs/performance.md#sizing) comes from those runs, which had one core. More cores were not measured at their limit.
 
-- Count each watched channel as 2 viewers, and each source that publishes at the relay as 12.
-- Count a WebSocket viewer as 1.5, and a QUIC viewer as 2.
-- Skew, short budgets, stock viewers and sites of under five relays leave less of the network. [Capacity](../docs/capacity.md#when-a-relay-is-full) has the rule.
-- Plan on 45% for channels of 64 kbit/s or less on a large network, or of 32 kbit/s or less without `egress`.
-- Count each channel at its peak bitrate, and HLS players at their best rendition.
-- Add 4 MB of cache for each channel that a relay carries, and 12 MB for each CMAF source that publishes there.
+| Term | Why |
+|---|---|
+| A channel counts as 3 viewers | A viewer of one track takes 0.033% of a core, and 500 of 200 channels take 37%. That leaves 0.10% for a channel. [A profile](roofline-admission.md#where-a-full-cores-time-goes) gives under 5, with the relay's fixed costs. |
+| 1,200 a core | The worst run admitted 938 viewers of 159 channels, which count as 1,415. Without a neighbour's tenth that is 1,286. |
+| QUIC counts as 1.5 | The rule then gives 522 viewers of 139 channels. The worst run admitted 673, or 612 without the tenth. |
+| HLS counts as 1.5, and parts as 2.5 | After a short rush a relay [has admitted](roofline-admission.md#hls-players) 47% of what a busy core serves: 970, or 480 on parts. |
+| 7 MB a channel, and 150 KB a viewer | The dearest run took 1,096 MB for 141 channels and 771 viewers. |
+| WebSocket counts as 1.5, and a source as 20 | These are from [earlier builds](#fan-out). A source took 0.6% of a core. |
 
-These follow from that rule. Only [one core](#capacity) has been measured at its limit with so many channels.
+The rule gives 720 viewers of 160 channels, or 790 with the tenth. [One void run](roofline-admission.md#where-it-stands) of 2152c3c1 admitted only 768, and a host that withholds its cores admits fewer still.
 
-| Viewers | Channels | Cores | Memory | Traffic | Network |
-|---|---|---|---|---|---|
-| 700 | 150 | 1 | 0.8 GB | 2.1 Gbit/s | 3.5 Gbit/s |
-| 2,500 | 250 | 3 | 1.3 GB | 7.5 Gbit/s | 13 Gbit/s |
-| 10,000 | 500 | 11 | 2.8 GB | 30 Gbit/s | 50 Gbit/s |
-| 25,000 | 800 | 27 | 5.2 GB | 75 Gbit/s | 125 Gbit/s |
+## Between a0d9eab6 and 845ccdeb
+
+These are from several builds, and the first section supersedes them.
+
+| What | Target | Result | Command |
+|---|---|---|---|
+| Viewers admitted per core, 200 channels: TLS; QUIC | 2,000; 1,200 | **849-891; 497-544.** On TLS nobody was harmed in six [shortened runs](full-core.md). On a host that withheld a sixth of its time, **two of six breached P2**. | `bench/capacity 1 tls 2500 100`; `1 quic 1500 60` |
+| Viewers per busy core on TLS, 200 channels | Twice c47ae07b | **1,204-1,239**, against 1,032-1,079, on a Xeon | `bench/fanout` |
+| Viewers per busy core, one track of video: TLS; QUIC | None; 2,100 | 2,666-3,121, with **48 groups unserved** in one run; **1,454-1,548**. nginx serves 1,760-1,828. | `bench/fanout --one-channel --subjects SUBJECT` |
+| HLS players per busy core: segments; parts | 2,300; 1,300 | **2,236**-2,429; **967-1,124**. nginx serves 891-1,279; 616-678. A segment costs **1.5** times as much on HTTP/2. | `ALL=1 PLAYERS=1200 bench/hls/run.sh BINARY` |
 
 ## Failover on a small mesh
 
