@@ -123,7 +123,7 @@
 | Without `egress`, HLS players [overfill](bugs/hls-players-overfill-a-port-of-unknown-rate.md) the neighbour of a full edge that dies, or a network of under 5 Mbit/s. Most then freeze or skip (P2, P4). They don't show that `egress` is too high, and those on HTTP/3 show no rate. | Set `egress` to what the network carries. | `TestHLSPlayersNeedNoEgress` |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
-| [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, thousands freeze or skip (P2). At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |
+| [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, about one viewer in a thousand freezes or skips (P2), and a few stock viewers are refused (P4). Such hosts also cause [several moves for each displaced viewer](region.md#what-is-left), and needless changes of source. At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |
 | When a whole dense site is lost and the others take a third more viewers, one or two in a thousand can [resume just after 3 s](bugs/a-lost-sites-crowd-resumes-late.md) (P2). | List several relays of other sites. | `TestASiteThatIsCutOffMovesToTheOthers` |
 | In a full site, over 1,000 newcomers a second per relay can [make viewers skip](bugs/a-flood-of-newcomers-harms-a-weak-relay.md) on a slow machine, and can stop it altogether. | Limit the rate of new connections in front of the site. | `TestTwiceWhatFitsDoesNotDarkenASite` |
 | Refusing a browser or a stock client [costs a whole handshake](bugs/refused-newcomers-make-admitted-viewers-skip.md). On QUIC, 2,000 of them per core make some current viewers freeze or skip, and 6,000 do that to most. | Steer them away from full relays. | `TestAFullRelayPacesItsRefusalsOfOtherClients` |

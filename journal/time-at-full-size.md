@@ -62,3 +62,30 @@ Nine relays in ten now stay at about twice the limit or less, in every phase. Th
 
 **What stands in the way is the hosts.** 21 of the 60 relays lost 40% of their cores or more for at least 10 s. Four machines of the load lost up to 56 to 71%, fell behind, and had 96% of all skips and freezes.
 The 45,000 on other machines would still fail the run. The breaches of P1 that were read are on the worst of the four, and on the wire only. A [likely cause](bugs/group-that-was-reset-finishes-after-the-next.md) has since been found. A load that needs 480 µs a group can't ride that out; see [its cost](load-cost.md).
+
+## The fifth run, of 8840103f
+
+It had [a load that rides out a stall](load-cost.md), [a slow relay that calls its viewers away in time](slow-hosts.md), and [fewer wake-ups](roofline.md). The machines were chosen as in the fourth run, and were no better: again 21 of the 60 relays lost 40% of their cores for 10 s or more.
+
+**It was valid, and it failed:** 1,424 viewers froze and 463 skipped, which is 0.09% and 0.03%. P2 was breached 993 times, P3 once and P4 17 times. P1 and P5 held.
+The judge set aside 0.2% of the viewing time. With that, 3,344 groups of 190 million were skipped, where the fourth run had 1.10 million, and there were 2,339 freezes. It can't be said how much each change gave.
+
+| Phase | Limit | Half; 90%; the last, in ms | Port in use | Cores: the relay; tunnel and kernel; withheld; idle | Why the last six were last |
+|---|---|---|---|---|---|
+| Joins | 465 | 637; 705; 1,057 | 31% | 21; 12; 10; 57% | Slow hosts, which withheld 21 to 57% |
+| No fault | 465 | 618; 651; 1,042 | 58% | 16; 15; 6; 63% | No tail, but for one host that withheld 59% |
+| The hottest source dies | 465 | 601; 652; 687 | 58% | 16; 16; 7; 61% | No tail |
+| 400 sources die, stall and flap | 465 | 624; 687; 1,888 | 58% | 17; 15; 8; 60% | Two slow hosts. The last lost most of its cores for a moment. |
+| An ingress and a transit relay crash | 510 | 590; 708; 1,300 | 58% | 19; 15; 7; 58% | Three relays of 32,000, and two slow hosts |
+| An edge crashes, and two relays pause | 510 | 660; 757; 1,213 | 58% | 19; 15; 7; 58% | Three slow hosts, and two fuller relays |
+| An edge pauses | 510 | 612; 665; 715 | 58% | 18; 15; 7; 60% | No tail: its neighbours had 29,000 each |
+| An edge drains | 510 | 620; 832; 2,452 | 57% | 20; 15; 10; 55% | Four slow hosts, of which the last two lost 55%, and two fuller relays |
+
+A group's raw lateness was 197 ms typically, and 640 ms for the slowest 1%. A join took 13 and 425 ms. Nine relays in ten wait at most 1.6 times the limit, and a group costs a relay about 100 µs.
+
+- **No viewer is counted as frozen or skipping by its own relay's crash, pause or drain,** or by the death or stall of its source. Behind the transit relay that crashed, 34 were. Flapping sources met a slow host.
+- **The harm is at slow hosts.** The edge r2-3 lost 55% of its cores in the last seconds, and had 544 freezes and 328 skips. The edge r0-4 lost over 70% for a moment at 182 s, and 400 of its stock viewers froze. Stock viewers are 2% of the crowd, and had 30% of the harm.
+- **Not traced:** 316,557 needless changes of source.
+- There were 1.08 million moves, for about 185,000 displaced viewers. The aim was 1.5 each, beside those that refill a relay.
+
+A sixth run, on the same machines, never began: by the look of it, its files reached them after its starting time. I had given them back before I saw that.
