@@ -299,7 +299,7 @@ HLS viewers were to be part of the main job. That is not wholly so: the speed of
 
 | Item | Result | Shown by |
 |---|---|---|
-| Viewers in drills | Met. At a region's scale **the first run collapsed**: its scenario asked for 114% of the ports, and [the overload fed itself](bugs/newcomers-take-players-open-files.md). | `TestDrillsWithHLSViewers`, `hls-model.test.ts`, `scale/region-hls` |
+| Viewers in drills | Met. At a region's scale **the first run collapsed**: its scenario asked for 114% of the ports, and [the overload fed itself](bugs/newcomers-take-players-open-files.md). **[So did the second](bugs/a-region-with-hls-players-collapses.md),** at 49%. | `TestDrillsWithHLSViewers`, `hls-model.test.ts`, `scale/region-hls` |
 | One queue, and room | Met. Players hold no seats, and count by their bytes. | `hls/bursts`, `hls/rush`, `TestNoPlayerOfPartsFreezesInARush` |
 | Paced parts | Built, and off by default. **A player that changes relay [can join two copies](bugs/parts-of-two-copies.md)**, as the guarantees say. | `TestDrillsWithPacedParts`, `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` (marked) |
 | The player's own relay | Met for a crash or a drain, and for silence with the presets | `hls-steering.test.ts` in Chromium |

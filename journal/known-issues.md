@@ -223,6 +223,7 @@ Speeds are in multiples of the channel's bitrate.
 | A relay that starts serving a channel [lacks recent groups](bugs/starting-relay-lacks-the-other-sources-past.md) that only the other source has. | | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
 | For 12 s after a track's ingress restarted, or behind a slow link or a relay of c47ae07b that carries it only for moq-lite viewers, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
 | If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
+| With 8,000 HLS players among 25,000 viewers a relay, a region [collapses and stays so](bugs/a-region-with-hls-players-collapses.md) once slow hosts or a crash fill the other relays. | Put a cache in front. | None: seen in `scale/region-hls` |
 | A relay that restarts into an overload can [list a gap for a segment that it had listed](bugs/restarted-relay-lists-a-gap-for-a-segment.md) (P1). | | None: seen in `scale/region-hls` |
 | A recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that begins a channel's recording dates it wrongly. | Run NTP. | None: there is no third clock |
 | After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |

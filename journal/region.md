@@ -75,6 +75,7 @@
 | AT | 74effffd, with a third of the viewers on HLS; the steadiest of AS's machines | **It collapsed during the joins,** and 110,000 played from then on. The scenario asked for 114% of the ports, by my mistake: CMAF's boxes made each group 11.5 KB. But overload must not feed itself, and [it did](bugs/newcomers-take-players-open-files.md). P1 to P4 were breached. The scenario's groups are now 5 KB. |
 | AU | 8840103f, with [a slow relay that calls in time](slow-hosts.md); new machines, chosen by `drill machine` | Valid. **79 froze, 21 skipped, and P2 was breached 54 times.** With nothing set aside, 54 groups were skipped, with 143 freezes. Three edges and 25 other machines lost 40% of their cores for 10 s or more. There were 547,000 moves. |
 | AV | The same, with the relays on the steadiest of AU's machines | Valid. **156 froze, 77 skipped, and P2 was breached 77 times,** 69 of them during the joins. With nothing set aside, 131 and 380. Five edges lost 40% for 10 s or more, so a host's past says little. No third run was made, since it could not make three in a row. |
+| AW | The same build, with a third of the viewers on HLS, and groups of 5 KB in 20 frames; the steadiest of AV's machines | Valid, and **[it collapsed](bugs/a-region-with-hls-players-collapses.md)** at the edge's crash, though it asked for only 49% of the ports. 128,829 froze and 293,777 skipped, and every promise was breached. |
 
 Relays had `--egress 790Mbit` in C, which is the scenario's 750 with headers. That left no lull between bursts. D and E had 1,400, which some machines can't carry, and later runs but N 1,000. From L on the load's machines kept Linux's usual TCP buffers, and from W on the ingress relays had 4 cores. From AC on, transmit queues held 5,000 packets in place of 2,000.
 
@@ -90,6 +91,7 @@ Collections add to it: at 25,000 viewers each takes 2.7 core-seconds and lasts 0
 
 - **Three clean runs in a row.** AP to AR had two. AS, AU and AV had none, on hosts that withheld far more. The build of AP was not run on those, so they don't show whether the later ones are better or worse.
 - **A host that withholds half a relay's cores** freezes some of its stock viewers before the rest have been handed over.
+- **HLS players at this density** [collapse a region](bugs/a-region-with-hls-players-collapses.md).
 - **Too many moves.** Six faults displace about 150,000 viewers, and AU and AV had 547,000 and 584,000.
 - **Recovery from a flood was last shown on six relays**, once.
 - **With `egress` at the scenario's 750 Mbit/s**, whole groups would not fit in a burst. That has not been run since C.
