@@ -687,7 +687,7 @@ Wide 98101 cut two groups with no fault. Upgrade 98201 cut one when an ingest wa
 | `upgrade`, the same | 98204 | 8840103f | **No verdict.** It was stopped for time after both rolls, in its first restart of all the relays. |
 
 The last three rows shared the machine with CI. Chaos 98084 cut one group with no fault, and upgrade 98204 cut two, and had 44 findings excused. The recorder ran late 41 and 122 times, so starved processes are likely, but that was not shown.
-So the last commit has not had 20 seeds, nor a whole upgrade.
+[The repeat](#the-repeat-on-the-final-code) has 25 seeds and a whole upgrade.
 
 | Seed | What happened | Whose |
 |---|---|---|
@@ -707,6 +707,25 @@ Trial runs also showed that `--rate` refused the unit that its own message named
 **Earlier releases' files.** The mesh files, credentials and tokens that 05732aa and c47ae07b make served a viewer unchanged. Of their 135 scenarios, all 128 drills load.
 
 **The README,** in a fresh clone of 249d09e1: the demo, the install and the four terminals worked, and the watcher missed no group. `scripts/test` was not run.
+
+### The repeat, on the final code
+
+Another model that wrote none of the product ran fresh seeds on ab912945, once each, with no rule changed. The recorder ran late at most three times in a run.
+
+| Mode | Seeds | Clean |
+|---|---|---|
+| `chaos` | 99001 to 99025 | 21 of 25. The last five were added because the launch had spoiled three. |
+| `wide` | 99101 to 99112 | 9 of 12. Five of those had the slate's excuse. |
+| `upgrade` | 99201 | **No:** one breach in 36,880 groups |
+| `files` | | It held. |
+
+| Seed | What happened | Whose |
+|---|---|---|
+| Chaos 99025 | **P3.** An SRT standby's feed stalled for 9 s, and resumed with a jump. A preview of it then got two cues that were 13 and 14 s old, with stated ages of about 10 ms. | The product's, it seems. It is new, and was not traced. |
+| Upgrade 99201 | **P5.** In the roll back to c47ae07b, a viewer moved just after its relay had failed back. Its new relay played the standby for one more group, so its source changed three times in 4 s. | Like [a known one](bugs/edges-fail-back-apart.md). Not traced. |
+| Wide 99103, 99111 | **P1.** A relay restarted within a group, and a player of parts joined two sources' copies. | [Known](bugs/parts-of-two-copies.md) |
+| Wide 99103 | **P5.** A take of the slate withdrew the live group's early frames. | The product's, and [in the manual](../docs/slate.md) |
+| Chaos 99001, 99004, 99009, wide 99101 | Six sources died of SIGHUP within 0.1 s, each while the schedule had it paused. Nothing else was breached. | Almost surely the launch's: the shell that had started the runs exited then. Keep it alive. |
 
 ## Open findings
 

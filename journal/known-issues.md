@@ -64,6 +64,7 @@
 | Captions from a source that has no media are `unavailable` after each 6 s of rest, if the video comes from a stock source with no catalog and nobody at that edge watches it. | List the track as events in the line-up. | `TestEventsFromASourceOfTheirOwnMayRest` |
 | A change of teletext that comes just after its group's last picture shows from the next group, up to a second late. | | `TestASubtitleThatComesJustAfterItsGroupsLastPictureIsInThatGroup` |
 | Teletext in [other alphabets than Western ones](bugs/teletext-in-another-alphabet-is-misread.md) is left out with a warning. It is misread if neither its language nor its packets show that. A cue [loses its pre-roll](bugs/cue-loses-its-pre-roll.md), and comes 0.5 s before its picture. | | None: by design |
+| After an SRT standby's feed stalled for 9 s and jumped, a preview of it [got two cues up to 14 s old as fresh](independent-check.md#the-repeat-on-the-final-code) (P3). | | Not reproduced: seen in seed 99025 of `chaos` |
 | Seen once each under random faults: a standby whose input had a gap over a step sent two cues again, and a restarted receiver's sound was `unavailable` for 50 s. | | Not reproduced |
 
 ## Stale groups
