@@ -400,6 +400,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A receiver's gap at a step repeated pictures, where groups have several keyframes](bugs/gap-at-a-step-repeats-pictures.md)
 - [A relay that restarts into an overload lists a gap for a segment that it had listed (open)](bugs/restarted-relay-lists-a-gap-for-a-segment.md)
 - [A region with HLS players collapses (open)](bugs/a-region-with-hls-players-collapses.md)
+- [Viewers behind a twin resume late (open)](bugs/viewers-behind-a-twin-resume-late.md)
 - [Newcomers took HLS players' open files](bugs/newcomers-take-players-open-files.md)
 - [Receivers that were a sample apart repeated a block of sound](bugs/receivers-a-sample-apart-repeat-a-block-of-sound.md)
 - [Shaka takes a cut-off relay's gap for a group's first part](bugs/shaka-takes-a-gap-for-a-first-part.md)

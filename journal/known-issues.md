@@ -180,6 +180,7 @@ Speeds are in multiples of the channel's bitrate.
 | If all of a viewer's listed relays fail and one returns, a viewer from a crowd of thousands can take [a minute or more to find it](bugs/long-list-of-silent-relays-is-searched-late.md#crowds) (P2). With no crowd, about one such outage in 500 takes 3 to 7 s. | | `TestACrowdFindsTheFirstOfManySilentRelaysToWakeWithinThreeSeconds`, for a crowd |
 | Behind a NAT that [forgets a flow](bugs/a-forgetful-nat-loses-the-spare.md) in under 8 s, a move from a silent relay takes about 0.4 s longer. From 2,000 viewers a relay that limit rises, to 25 s at 6,250. | | `TestAViewerBehindAForgetfulNATMovesAsFastAsAnother` |
 | On busy cores, a viewer with a budget of 3 s can [skip a group and resume after up to 3.5 s](bugs/judge-accepts-a-late-resumption.md) (P2) when a source that leads by 400 ms stalls. | Use the default budget. | Any run of `test/promises`, now and then |
+| When the only transit relay fails while another of its name is waiting, viewers can [resume about 0.2 s late](bugs/viewers-behind-a-twin-resume-late.md) (P2). | Give each relay its own name. | `TestTwins/twin-transit`, in about one run of six |
 | When a second fault follows within a second, a viewer can [resume over 3 s after the first](bugs/judge-accepts-a-late-resumption.md) (P2). | | `TestSequences/second-fault`, `TestPromises/three-at-once`, now and then |
 | [Seen once each under random faults](recorded-check.md#twenty-seeds-on-7eec8a9d): resumptions up to 1.3 s late, an edge that stayed on a standby, and a route that outlived its source by over 10 s. That last [came again](independent-check.md#the-check-moves-into-the-tree), for a source that died while its relay could not send. | | Not reproduced |
 | With a line-up too, single frames of sound once came 1.4 s late as viewers moved to a standby beyond a cut. | | `TestSequences/hands-over-to-a-listed-standby-beyond-a-cut`, now and then |
