@@ -42,8 +42,8 @@ const (
 	kindUnsaved
 	kindFailure
 	kindVouched
-	kindNumbered // a take again, from a peer of protocol version 6; the next kind is wire.FirstItemOf7
-	kindDetail
+	_
+	kindDetail // the next kind is wire.FirstItemOf8
 )
 
 const (
@@ -262,7 +262,7 @@ func (r *reader) item() (item, error) {
 		it = r.health()
 	case kindUnseen:
 		it = unseenItem{lifeID(r.fixed()), r.text("length of a relay's name", media.MaxName)}
-	case kindTake, kindNumbered:
+	case kindTake:
 		it = r.takeItem()
 	case kindReceipt:
 		it = r.receipt()

@@ -14,7 +14,7 @@ import (
 // A word travels down its ingress's tree, just ahead of the change of record that it goes with. The words of sources that
 // have gone must outlive their ingress, so each link opens with them too, and a relay floods those that are news to it.
 
-// hasWordsItem comes before the hello. A peer of protocol version 6 sends no words without it.
+// hasWordsItem says nothing. A peer of protocol version 7 sends it before its hello.
 type hasWordsItem struct{}
 
 // wordItem passes a word on. Its times are sent as ages, in whole ms.

@@ -136,11 +136,11 @@ type Report struct {
 	Beat Beat
 	// AsOf is the last time at which the source is known to have had no change after Head. Only on state other than catalogs.
 	AsOf time.Time
-	// Process is that of a state track's source, in this Life; see media.Revision. Not in version 6.
+	// Process is that of a state track's source, in this Life; see media.Revision.
 	Process uint64
-	// Held is how long after Head's first frame lies the latest that the source has made, and held back. Whole ms. Not in version 6.
+	// Held is how long after Head's first frame lies the latest that the source has made, and held back. Whole ms.
 	Held time.Duration
-	// Opening says that Head is the first or second group of this Life. Not in version 6.
+	// Opening says that Head is the first or second group of this Life.
 	Opening bool
 }
 
@@ -155,7 +155,7 @@ type Length struct {
 type FeedTime struct {
 	Stated    bool
 	At, Shift time.Duration
-	// OwnClock: its encoder shares no clock with its partner's, however near their times are. Version 6 lacks it.
+	// OwnClock: its encoder shares no clock with its partner's, however near their times are.
 	OwnClock bool
 }
 

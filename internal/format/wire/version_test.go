@@ -1,34 +1,10 @@
 package wire
 
-import (
-	"bytes"
-	"testing"
-	"time"
-)
+import "testing"
 
-func TestAPeerOfVersion6IsSentNoProcess(t *testing.T) {
-	plain := Progress{ID: 3, Report: Report{State: Live, Head: 9}}
-	stated := plain
-	stated.Process = 7
-	if !bytes.Equal(encode(ForVersion(stated, 6)), encode(plain)) || bytes.Equal(encode(ForVersion(stated, 7)), encode(plain)) {
-		t.Error("only version 7 is to have the process")
-	}
-}
-
-func TestAPeerOfVersion6IsNotToldOfAnOwnClock(t *testing.T) {
-	plain := Progress{ID: 3, Report: Report{State: Live, Head: 9, Feed: FeedTime{Stated: true}}}
-	stated := plain
-	stated.Feed.OwnClock = true
-	if !bytes.Equal(encode(ForVersion(stated, 6)), encode(plain)) || bytes.Equal(encode(ForVersion(stated, 7)), encode(plain)) {
-		t.Error("only version 7 is to have the flag")
-	}
-}
-
-func TestAPeerOfVersion6IsNotToldOfHeldFramesOrAnOpening(t *testing.T) {
-	plain := Progress{ID: 3, Report: Report{State: Live, Head: 9}}
-	stated := plain
-	stated.Held, stated.Opening = time.Second, true
-	if !bytes.Equal(encode(ForVersion(stated, 6)), encode(plain)) || bytes.Equal(encode(ForVersion(stated, 7)), encode(plain)) {
-		t.Error("only version 7 is to hear of them")
+func TestAPeerOfVersion7IsSentNoLaterItem(t *testing.T) {
+	known, later := Advert{Data: []byte{FirstItemOf8 - 1}}, Advert{Data: []byte{FirstItemOf8}}
+	if ForVersion(known, 7) == nil || ForVersion(later, 7) != nil || ForVersion(later, 8) == nil {
+		t.Error("only version 8 is to have the later item, and both the earlier")
 	}
 }

@@ -130,7 +130,7 @@ func TestUnknownVersionIsRefusedClearly(t *testing.T) {
 		config.NextProtos = []string{transport.MeshALPN}
 		control := newLane(tls.Client(conn, config), &clock{epoch: time.Now()})
 		defer closeLanes(control)
-		if err := control.say(wire.Hello{Oldest: 8, Newest: 9, Lanes: 99}); err != nil {
+		if err := control.say(wire.Hello{Oldest: 98, Newest: 99, Lanes: 99}); err != nil {
 			t.Fatal(err)
 		}
 		if hello, err := expect[wire.Hello](control); err != nil || hello.Newest != wire.NewestVersion {
@@ -140,7 +140,7 @@ func TestUnknownVersionIsRefusedClearly(t *testing.T) {
 			t.Errorf("got %v, want a mismatch", err)
 		}
 		a.expect()
-		a.expectLog("speaks 8 to 9", 1)
+		a.expectLog("speaks 98 to 99", 1)
 	})
 }
 
