@@ -54,7 +54,8 @@ type backlog struct {
 	id            wire.FeedID
 	entries       fifo[Entry]
 	frames, bytes int
-	burst         bool
+	burst         bool          // it is in bursts
+	listed        bool          // it is in live, where it must never be twice
 	refused       bool          // its next Abort drops frames
 	life          time.Duration // the longest that one of its frames could wait and still be of use
 }
@@ -155,8 +156,16 @@ func (c *Class) open(id wire.FeedID) *backlog {
 	}
 	b.id, b.refused, b.life = id, false, 0
 	c.feeds[id] = b
-	c.live.push(b)
+	c.makeLive(b)
 	return b
+}
+
+// makeLive gives a feed that is not in bursts its turn among the live ones.
+func (c *Class) makeLive(b *backlog) {
+	if b.burst = false; !b.listed {
+		b.listed = true
+		c.live.push(b)
+	}
 }
 
 // count adds an entry to the totals, or with a sign of -1 takes it off.
@@ -256,7 +265,7 @@ func (c *Class) take(out []wire.Message, now time.Duration, room int, withBursts
 	turn := min(liveTurn, room) // whole even for the last feed in a write, or the same ones would always come short
 	for room > 0 && c.live.len() > 0 {
 		b := c.live.pop()
-		if b.burst {
+		if b.listed = false; b.burst {
 			continue
 		}
 		sent := 0
@@ -273,7 +282,7 @@ func (c *Class) take(out []wire.Message, now time.Duration, room int, withBursts
 			b.burst = true
 			c.bursts.push(b)
 		default:
-			c.live.push(b)
+			c.makeLive(b)
 		}
 	}
 	for withBursts && room > 0 && c.bursts.len() > 0 {
@@ -310,8 +319,7 @@ func (c *Class) promote(now time.Duration) {
 		if i < 0 || entries[i].expires != 0 || now-entries[i].at <= MaxWait || c.piece > 0 || c.cut > 0 && b == c.bursts.first() {
 			return false
 		}
-		b.burst = false
-		c.live.push(b)
+		c.makeLive(b)
 		return true
 	})
 }
