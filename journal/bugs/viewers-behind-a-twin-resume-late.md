@@ -1,9 +1,13 @@
-# Viewers behind a twin resume late (open)
+# Viewers behind a twin resumed late
 
-**How it showed.** `TestTwins/twin-transit` failed in one of two whole runs of CI on 8840103f's code. The edges' last transit relay fails, and its twin of the same name must take over. One viewer resumed 3.12 s after the second of two faults (P2).
+**Found by** CI: `TestTwins/twin-transit` failed in about one run of six. An independent test of the system's limits traced it.
 
-Run side by side, 12 times each, that code failed once and a710b8a2 three times, so it is not new. In the one, 141 findings followed the twin's crash, and those that were read were 0.2 s late. In each of the three, one viewer was late after the last crash.
+**How it showed.** The edges' last transit relay failed, and its twin of the same name had to take over. Viewers resumed after 3.12 to 3.2 s (P2): 5 of 96 times, and 5 of 64.
 
-**Cause.** Not traced, and no fix was tried. An edge's log shows over 2 s between the fault and its next path, which leaves too little of the 3 s.
+**Cause.** A relay that is refused for its name waited 1 to 3 s to dial again, as after any refusal that needs an operator. But this one also ends when the other relay dies, and nothing says so. A wait of over 2 s lost the group.
 
-**Test.** That run now counts a late resumption as a known bug, and is then skipped. This is looser than before, and nobody else has checked it. A skip, a viewer who never resumes, or a breach of another promise still fails it.
+**Fix.** It dials again after 0.15 to 0.45 s. None of 96 takeovers then took over 1.15 s.
+
+**Cost.** While two relays have one name, the refused one costs each neighbour three handshakes a second, where it cost one in 2 s. An alert is raised meanwhile.
+
+**Tests.** `TestARelayThatWasRefusedForItsNameLinksSoonAfterTheOtherGoes` in `internal/session/link`. `TestTwins` no longer excuses a late resumption.

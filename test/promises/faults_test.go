@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
@@ -411,12 +410,6 @@ func play(t *testing.T, name string, l layout, c cast, index int, script func(*w
 	})
 }
 
-// isLateBehindATwin marks an open bug: journal/bugs/viewers-behind-a-twin-resume-late.md.
-// A skip, or a viewer who never resumes, still fails that run.
-func isLateBehindATwin(name string, f Finding) bool {
-	return name == "twin-transit" && f.Promise == "P2" && strings.Contains(f.What, ", but ")
-}
-
 // report fails a run with a breach. One whose only breaches are void has shown nothing, and so fails
 // a full check. The short set shares its machine with other tests, so there it is skipped.
 func report(t testing.TB, name string, r *Record, findings []Finding) {
@@ -434,7 +427,7 @@ func report(t testing.TB, name string, r *Record, findings []Finding) {
 		events += len(w.Events)
 	}
 	for _, f := range findings {
-		if f.Known || isLateBehindATwin(name, f) {
+		if f.Known {
 			if known++; known <= 5 {
 				t.Logf("known, at %.2f: %s: %s", f.At.Seconds(), f.Who, f.What)
 			}

@@ -26,3 +26,19 @@ func TestARelayThatIsRefusedForItsNameIsAConflictUntilItStops(t *testing.T) {
 		})
 	}
 }
+
+// Nothing tells the second that the first has gone, and viewers behind them have 3 s for a group of 2 s.
+func TestARelayThatWasRefusedForItsNameLinksSoonAfterTheOtherGoes(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*time.Second; phase += 200 * time.Millisecond {
+		simulate(t, func(_ *testing.T, n *network) {
+			n.start("m", "m:1")
+			first := n.start("a", "x:1", Peer{Addr: "m:1"})
+			time.Sleep(time.Second)
+			twin := n.start("a", "y:1", Peer{Addr: "m:1"})
+			time.Sleep(2*briefOutage + phase)
+			first.Close()
+			time.Sleep(time.Second)
+			twin.expect("up m 0")
+		})
+	}
+}
