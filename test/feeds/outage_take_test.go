@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // wantTogether fails the test if a picture after a place in the programme has another source's sound in its middle.
@@ -63,23 +64,45 @@ func TestATakenSourceWhoseEncoderRestartsAMomentLaterIsNotTakenForLate(t *testin
 	outages(t, 2680*ms, bothFromTheirStart, false, 2920*ms, 880*ms, 1320*ms, -1320*ms, 1480*ms)
 }
 
-func TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole(t *testing.T) {
-	t.Parallel()
+// restartTogether has two encoders that count from 0 start a picture or three apart, once for each of some times.
+func restartTogether(t *testing.T, stated media.Encoders, judged func(*viewer), later ...time.Duration) {
+	t.Helper()
 	onAir(t, pal, usualStart, func(st *station) {
 		taken := st.take("backup")
 		st.play(6 * s)
 		st.must(<-taken)
-		st.viewer.overlap = map[string]time.Duration{"video": 120 * ms, "audio": 160 * ms} // see the next test
-		for _, later := range []time.Duration{40 * ms, -40 * ms, 80 * ms, -80 * ms, 120 * ms, -120 * ms} {
+		st.state(stated)
+		judged(st.viewer)
+		for _, later := range later {
 			st.outage(10*s, later, bothFromTheirStart)
 		}
 	})
 }
 
+func TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole(t *testing.T) {
+	t.Parallel()
+	restartTogether(t, media.SeparateEncoders, func(v *viewer) { v.overlap = nil }, 40*ms, -40*ms, 80*ms, -80*ms, 120*ms, -120*ms)
+}
+
+// Where the line-up says nothing, they send just what two encoders do that were started on one input, and those must not skip.
+// The mark is only for a repeat of the time between their starts. A longer one fails, and so does a hole.
 func TestEncodersThatRestartTogetherRepeatNoPicture(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, `video has \S+ to \S+ twice`) // they pass for one feed
-	outages(t, 10*s, bothFromTheirStart, false, 40*ms, -40*ms, 80*ms)
+	for _, apart := range []time.Duration{40 * ms, 80 * ms, 120 * ms} {
+		t.Run(apart.String(), func(t *testing.T) {
+			t.Parallel()
+			knownbug.Always(t, `the two passed for one feed`)
+			var seen *viewer
+			restartTogether(t, media.UnstatedEncoders, func(v *viewer) {
+				seen, v.overlap["video"], v.overlap["audio"] = v, apart, v.overlap["audio"]+apart
+			}, apart, -apart)
+			for i, g := range seen.got["video"][1:] {
+				if last := seen.got["video"][i]; g.from <= last.to && !t.Failed() {
+					t.Errorf("the two passed for one feed, and the pictures from %v to %v came twice", g.from, last.to)
+				}
+			}
+		})
+	}
 }
 
 // outage kills both sources, and starts the backup some time later than the main one.
