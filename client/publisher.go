@@ -50,6 +50,8 @@ type Publisher struct {
 	added   broadcast // a track was added
 	serving *uplink   // the one in use, if any
 	partner Partner
+	token   string
+	renewed broadcast     // it has changed
 	closing chan struct{} // closed by Close
 
 	furthest atomic.Pointer[Count]
@@ -75,13 +77,16 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	} else if cfg.Source != strings.TrimSpace(cfg.Source) {
 		err = fmt.Errorf("the source's name %q starts or ends with a space", cfg.Source)
 	}
+	if cfg.Source == Slate && !cfg.Slate {
+		err = fmt.Errorf("the name %q is kept for a channel's slate; give this source another", Slate)
+	}
 	if cfg.Channel == lite.NoticePath {
 		err = fmt.Errorf("the channel name %q is reserved for relays", cfg.Channel)
 	}
 	if err != nil {
 		return nil, err
 	}
-	p := &Publisher{cfg: cfg, process: uint64(seed())<<32 | uint64(seed()), tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
+	p := &Publisher{cfg: cfg, token: cfg.Token, process: uint64(seed())<<32 | uint64(seed()), tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
 	p.keeper = newKeeper(p, relays)
 	go p.keeper.run()

@@ -15,6 +15,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/policy/move"
@@ -250,6 +251,9 @@ func causeOf(err error) move.Cause {
 func checkName(what, name string, limit int) error {
 	if name == "" || len(name) > limit || !utf8.ValidString(name) {
 		return fmt.Errorf("a %s's name must be 1 to %d bytes of UTF-8", what, limit)
+	}
+	if auth.HoldsToken(name) { // names are logged and shown
+		return fmt.Errorf("a %s's name holds a token", what)
 	}
 	return nil
 }

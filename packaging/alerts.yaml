@@ -140,3 +140,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.use }} certificate of {{ $labels.instance }} expires within 14 days"
+      # Scrape the recorders and outputs too, since only they know their own tokens.
+      - alert: HitlessTokenExpiring
+        expr: min by (token, subject) (hitless_token_expiry_timestamp_seconds)
+        labels: {severity: warning}
+        annotations:
+          summary: "The token {{ $labels.token }} ({{ $labels.subject }}) of a source or a service expires at {{ $value | humanizeTimestamp }}"

@@ -135,3 +135,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, reason: unauthorized}
             exp_annotations: {summary: a keeps refusing senders as unauthorized}
+  - name: a token that two relays tell of raises one alert
+    interval: 1m
+    input_series:
+      - {series: 'hitless_token_expiry_timestamp_seconds{instance="a",token="K7",subject="main"}', values: 86400x10}
+      - {series: 'hitless_token_expiry_timestamp_seconds{instance="b",token="K7",subject="main"}', values: 86400x10}
+    alert_rule_test:
+      - alertname: HitlessTokenExpiring
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, token: K7, subject: main}
+            exp_annotations: {summary: "The token K7 (main) of a source or a service expires at 1970-01-02 00:00:00 +0000 UTC"}

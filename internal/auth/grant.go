@@ -14,7 +14,10 @@ import (
 // quotes the token.
 var ErrUnauthorized = errors.New("unauthorized")
 
-var errNoToken = fmt.Errorf("%w: a token is needed (?jwt=)", ErrUnauthorized)
+var (
+	errNoToken = fmt.Errorf("%w: a token is needed (?jwt=)", ErrUnauthorized)
+	errPool    = fmt.Errorf("%w: this relay belongs to a pool, which takes no sources", ErrUnauthorized)
+)
 
 // Grant is what one connection may do. The zero Grant allows nothing.
 //
@@ -27,6 +30,7 @@ type Grant struct {
 	Expires time.Time
 
 	rights           // they count only at or under Root
+	public bool      // some channel under Root was, when it was granted
 	token  *verified // nil without one
 	store  *Store
 }
@@ -37,10 +41,25 @@ func (g Grant) Channel(relative string) string {
 }
 
 // CanPublish reports whether the connection may be a source of a channel.
-func (g Grant) CanPublish(channel string) bool { return g.holds(channel) && g.publish.match(channel) }
+func (g Grant) CanPublish(channel string) bool {
+	return g.holds(channel) && g.publish.match(channel) && g.NoSources() == nil
+}
 
-// CanWatch reports whether the connection may see and subscribe to a channel.
-func (g Grant) CanWatch(channel string) bool { return g.holds(channel) && g.watch.match(channel) }
+// CanWatch reports whether the connection may see and subscribe to a channel. What is public follows every Reload.
+func (g Grant) CanWatch(channel string) bool {
+	return g.holds(channel) && (g.watch.match(channel) || g.store != nil && g.store.current.Load().open.match(channel))
+}
+
+// NoSources returns an error if the relay takes none, whatever the token allows.
+func (g Grant) NoSources() error {
+	if g.store != nil && g.store.current.Load().noSources {
+		return errPool
+	}
+	return nil
+}
+
+// Covers reports whether the grant's token allows all that another's does.
+func (g Grant) Covers(other Grant) bool { return g.contain(other.rights) }
 
 // CanOperate reports whether the connection may take and preview a channel's sources.
 func (g Grant) CanOperate(channel string) bool { return g.holds(channel) && g.operate.match(channel) }
@@ -95,7 +114,7 @@ func (g Grant) Revoked() error {
 func (g Grant) Publishes() bool { return len(g.publish) > 0 }
 
 // Watches reports whether there is any channel that the connection may watch.
-func (g Grant) Watches() bool { return len(g.watch) > 0 }
+func (g Grant) Watches() bool { return len(g.watch) > 0 || g.public }
 
 // Authorize decides what a connection to a URL path may do with a token, which
 // may be empty. Public prefixes are added to what a valid token allows.
@@ -124,7 +143,7 @@ func (s *Store) authorize(path, token string, verify func(*credentials, string) 
 		return g, nil
 	}
 	c := s.current.Load()
-	g.watch = c.open.reaching(g.Root)
+	g.public = len(c.open.reaching(g.Root)) > 0
 	if token == "" {
 		if !g.Watches() {
 			return Grant{}, errNoToken
@@ -139,13 +158,13 @@ func (s *Store) authorize(path, token string, verify func(*credentials, string) 
 		return Grant{}, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
 	g.publish, g.operate = g.token.publish.reaching(g.Root), g.token.operate
-	g.watch = append(g.watch, g.token.watch.reaching(g.Root)...)
+	g.watch = g.token.watch.reaching(g.Root)
 	if expiry := g.token.claims.ExpiresAt; expiry != nil {
 		g.Expires = expiry.Time
 	}
 	if c.noSources && g.Publishes() {
 		if g.publish = nil; !g.Watches() {
-			return Grant{}, fmt.Errorf("%w: this relay belongs to a pool, which takes no sources", ErrUnauthorized)
+			return Grant{}, errPool
 		}
 	}
 	if !g.Publishes() && !g.Watches() {

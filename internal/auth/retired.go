@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/hitless/hitless/internal/core/revocation"
 	"github.com/hitless/hitless/internal/format/textfile"
 )
 
@@ -17,7 +18,8 @@ var errRetired = errors.New("the token is signed by a key that has been retired"
 
 // keyFingerprint is that of a key's public part. Files hold it, so it must never change.
 func keyFingerprint(public string) string {
-	return hex.EncodeToString([]byte(fingerprintOf("key " + public)))
+	id := revocation.Of("key " + public)
+	return hex.EncodeToString(id[:])
 }
 
 // readRetired returns the sorted list in a file of token keys.
@@ -78,12 +80,13 @@ func (m Mesh) NoteRetiredKeys(relays []string) error {
 	return setRetired(path, slices.Compact(slices.Sorted(slices.Values(retired))))
 }
 
-// RetiredKeys returns those of the Store's file, as a list for AlsoRevoke.
-func (s *Store) RetiredKeys() (list string) {
-	for _, key := range s.current.Load().retired {
-		if packed, err := hex.DecodeString(key); err == nil && len(packed) == fingerprintSize {
-			list += string(packed)
+// RetiredKeys returns those that a file of token keys lists.
+func RetiredKeys(path string) (ids []revocation.ID, err error) {
+	listed, err := readRetired(path)
+	for _, key := range listed {
+		if id := new(revocation.ID); id.UnmarshalText([]byte(key)) == nil {
+			ids = append(ids, *id)
 		}
 	}
-	return list
+	return ids, err
 }

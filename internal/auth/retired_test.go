@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+
+	"github.com/hitless/hitless/internal/core/revocation"
 )
 
 // share does what hitless certs does.
@@ -21,7 +24,7 @@ func TestAKeyThatIsDeletedFromTheMeshsFileIsRetiredUntilItIsPutBack(t *testing.T
 	first, restored := token(m, Scope{Publish: []string{""}}), must(Load(options(m, "fra")))
 	grant := must(restored.Authorize("/", first))
 	check(t, m.AddTokenKey())
-	if share(t, m, "lon", "fra"); must(Load(options(m, "lon"))).RetiredKeys() != "" {
+	if share(t, m, "lon", "fra"); len(retiredAt(m, "lon")) > 0 {
 		t.Error("a new key has retired another")
 	}
 	both := must(os.ReadFile(m.Path(TokenKeysFile)))
@@ -29,11 +32,11 @@ func TestAKeyThatIsDeletedFromTheMeshsFileIsRetiredUntilItIsPutBack(t *testing.T
 	share(t, m, "lon", "fra")
 	check(t, m.AddTokenKey())
 	share(t, m, "new") // it has never had the key
-	list := must(Load(options(m, "new"))).RetiredKeys()
-	if list != must(Load(options(m, "lon"))).RetiredKeys() {
+	list := retiredAt(m, "new")
+	if !slices.Equal(list, retiredAt(m, "lon")) {
 		t.Error("two relays list different keys")
 	}
-	restored.AlsoRevoke([]string{list})
+	restored.AlsoRevoke(among(list...))
 	if _, err := restored.Authorize("/", first); !errors.Is(err, errRetired) || !errors.Is(grant.Revoked(), errRetired) {
 		t.Errorf("a relay with old files says %v to a new session, and %v to one that it has", err, grant.Revoked())
 	}
@@ -50,7 +53,7 @@ func TestARelaysOwnKeyIsNeverRetired(t *testing.T) {
 	path := filepath.Join(m.RelayDir("lon"), TokenKeysFile)
 	check(t, WriteFile(path, joinKeys(append(must(tokenKeys.read(path)), must(tokenKeys.read(partner.Path(TokenKeysFile)))...)), 0o600))
 	share(t, m, "lon", "fra")
-	if list := must(Load(options(m, "fra"))).RetiredKeys(); list != "" {
+	if list := retiredAt(m, "fra"); len(list) > 0 {
 		t.Errorf("%x is retired", list)
 	}
 }
@@ -60,4 +63,12 @@ func TestAKeysFingerprintIsTheSameInEveryRelease(t *testing.T) {
 	if got := keys[0].key; got != "ca14f0bd6f358194bf4159a9a9e6b78f" {
 		t.Errorf("got %s", got)
 	}
+}
+
+func retiredAt(m Mesh, relay string) []revocation.ID {
+	return must(RetiredKeys(filepath.Join(m.RelayDir(relay), TokenKeysFile)))
+}
+
+func among(ids ...revocation.ID) func(revocation.ID) bool {
+	return func(id revocation.ID) bool { return slices.Contains(ids, id) }
 }

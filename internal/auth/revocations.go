@@ -1,48 +1,43 @@
 package auth
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
+	"errors"
 	"maps"
 	"slices"
-	"strings"
+
+	"github.com/hitless/hitless/internal/core/revocation"
 )
 
-// Relays tell each other of revoked tokens by fingerprints of their ids, since an entry may hold part of a token.
-const fingerprintSize = 16
+var errRevokedSealer = errors.New("the session is from a relay that has been revoked")
 
-func fingerprintOf(id string) string {
-	sum := sha256.Sum256([]byte(id))
-	return string(sum[:fingerprintSize])
-}
-
-// PackRevoked turns entries like those of Options.Revoked into a list for AlsoRevoke. Their order makes no difference.
-func PackRevoked(entries []string) string {
-	var list strings.Builder
+// RevokedTokens returns the IDs for entries like those of Options.Revoked. Their order makes no difference.
+func RevokedTokens(entries []string) (ids []revocation.ID) {
 	for _, id := range slices.Sorted(maps.Keys(RevokedIDs(entries))) {
-		list.WriteString(fingerprintOf(id))
+		ids = append(ids, revocation.Of(id))
 	}
-	return list.String()
+	return ids
 }
 
-// AlsoRevoke refuses the tokens and keys that other relays have revoked, in place of those of the last call. It outlasts a Reload.
-func (s *Store) AlsoRevoke(lists []string) {
-	revoked := map[string]bool{}
-	for _, list := range lists {
-		for ; len(list) >= fingerprintSize; list = list[fingerprintSize:] {
-			revoked[hex.EncodeToString([]byte(list[:fingerprintSize]))] = true
-		}
-	}
-	s.alsoRevoked.Store(&revoked)
+// RevokedRelay returns the ID for a relay's name.
+func RevokedRelay(name string) revocation.ID { return revocation.Of("\x00relay " + name) }
+
+// AlsoRevoke refuses the tokens, keys and relays for which revoked returns true. It outlasts a Reload.
+func (s *Store) AlsoRevoke(revoked func(revocation.ID) bool) { s.alsoRevoked.Store(&revoked) }
+
+func (s *Store) revokes(id revocation.ID) bool {
+	revoked := s.alsoRevoked.Load()
+	return revoked != nil && (*revoked)(id)
 }
 
 func (s *Store) revokedElsewhere(v *verified) error {
-	switch revoked := s.alsoRevoked.Load(); {
-	case revoked == nil || len(*revoked) == 0:
-	case (*revoked)[v.signer]:
+	var signer revocation.ID
+	switch {
+	case signer.UnmarshalText([]byte(v.signer)) == nil && s.revokes(signer):
 		return errRetired
-	case (*revoked)[hex.EncodeToString([]byte(fingerprintOf(v.id)))]:
+	case s.revokes(revocation.Of(v.id)):
 		return errRevoked
+	case v.sealer != "" && s.revokes(RevokedRelay(v.sealer)):
+		return errRevokedSealer
 	}
 	return nil
 }

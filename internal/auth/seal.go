@@ -39,23 +39,33 @@ func (s *Store) seal(content any, claims jwt.RegisteredClaims) (string, error) {
 
 // Unseal reads what a relay has sealed, if that relay could link to this one.
 func (s *Store) Unseal(text string, content any) error {
-	_, err := s.unseal(text, content)
+	_, _, err := s.unseal(text, content)
 	return err
 }
 
-func (s *Store) unseal(text string, content any) (jwt.RegisteredClaims, error) {
+// UnsealNamed is Unseal for what a pool's relay has no say in.
+func (s *Store) UnsealNamed(text string, content any) error {
+	_, sealer, err := s.unseal(text, content)
+	if named := s.current.Load().relays; err == nil && len(named) > 0 && !slices.Contains(named, sealer) {
+		return fmt.Errorf("relay %q belongs to a pool", sealer)
+	}
+	return err
+}
+
+func (s *Store) unseal(text string, content any) (_ jwt.RegisteredClaims, sealer string, err error) {
 	var claims sealed
-	_, err := jwt.ParseWithClaims(text, &claims, func(*jwt.Token) (any, error) {
+	_, err = jwt.ParseWithClaims(text, &claims, func(*jwt.Token) (any, error) {
 		cert, err := x509.ParseCertificate(claims.Certificate)
 		if err != nil {
 			return nil, err
 		}
+		sealer = cert.Subject.CommonName
 		return cert.PublicKey, s.trustRelay(cert)
 	}, jwt.WithValidMethods([]string{"ES256", "ES384", "ES512", "PS256", "EdDSA"}))
 	if err != nil {
-		return jwt.RegisteredClaims{}, err
+		return jwt.RegisteredClaims{}, "", err
 	}
-	return claims.RegisteredClaims, json.Unmarshal(claims.Content, content)
+	return claims.RegisteredClaims, sealer, json.Unmarshal(claims.Content, content)
 }
 
 // trustRelay returns an error unless a certificate is that of a relay of this mesh.
@@ -67,7 +77,10 @@ func (s *Store) trustRelay(cert *x509.Certificate) error {
 	if err := verifyRelay(cert, c.roots); err != nil {
 		return err
 	}
-	if name := cert.Subject.CommonName; len(c.relays) > 0 && !slices.Contains(c.relays, name) && !c.pools.Have(name) {
+	switch name := cert.Subject.CommonName; {
+	case slices.Contains(c.pools.Revoked, name) || s.revokes(RevokedRelay(name)):
+		return fmt.Errorf("relay %q has been revoked", name)
+	case len(c.relays) > 0 && !slices.Contains(c.relays, name) && !c.pools.Have(name):
 		return fmt.Errorf("relay %q is not in this relay's mesh file", name)
 	}
 	return nil

@@ -47,14 +47,14 @@ func (g Grant) Session(channel string) (string, error) {
 
 func (s *Store) verifySession(c *credentials, text string) (*verified, error) {
 	var content session
-	claims, err := s.unseal(strings.TrimPrefix(text, sessionPrefix), &content)
+	claims, sealer, err := s.unseal(strings.TrimPrefix(text, sessionPrefix), &content)
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return nil, errors.New("the session has expired")
 	case err != nil || content.Channel == "":
 		return nil, errBadSession
 	}
-	v := &verified{rights: rights{watch: patterns{pattern.Pattern{}.Under(content.Channel)}}, claims: claims, id: claims.ID, signer: content.Signer}
+	v := &verified{rights: rights{watch: patterns{pattern.Pattern{}.Under(content.Channel)}}, claims: claims, id: claims.ID, signer: content.Signer, sealer: sealer}
 	if i := slices.IndexFunc(c.keys, func(k tokenKey) bool { return k.fingerprint == v.signer && k.allows(v.rights) }); i >= 0 {
 		v.key = c.keys[i].material
 	}

@@ -79,7 +79,7 @@ func TestASessionEndsWithItsTokensRights(t *testing.T) {
 		{"its id is revoked", func(b *Store) { reload(b, "ticket") }},
 		{"its token is", func(b *Store) { reload(b, token) }},
 		{"a link that holds it is", func(b *Store) { reload(b, "https://b/hls/sport/one/video.list.m3u8?jwt="+session) }},
-		{"another relay revokes it", func(b *Store) { b.AlsoRevoke([]string{PackRevoked([]string{"ticket"})}) }},
+		{"another relay revokes it", func(b *Store) { b.AlsoRevoke(among(RevokedTokens([]string{"ticket"})...)) }},
 		{"its key is deleted", func(b *Store) {
 			others := must(os.ReadFile(newMesh(t).Path(TokenKeysFile)))
 			check(t, os.WriteFile(filepath.Join(m.RelayDir("b"), TokenKeysFile), others, 0o600))

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/pool"
+	"github.com/hitless/hitless/internal/core/revocation"
 	"github.com/hitless/hitless/internal/format/textfile"
 )
 
@@ -69,7 +70,7 @@ func (o Options) Files() []string {
 type Store struct {
 	dev         bool
 	current     atomic.Pointer[credentials]
-	alsoRevoked atomic.Pointer[map[string]bool] // by fingerprint
+	alsoRevoked atomic.Pointer[func(revocation.ID) bool]
 }
 
 // credentials are never changed once built, but for seen.
@@ -219,10 +220,13 @@ func (s *Store) RestartSecret() []byte {
 	return derive(mesh, label)
 }
 
-// Expiry returns when the certificates for peers and for viewers expire.
+// Expiry returns when the certificates for peers and for viewers expire. The second is zero if viewers are shown the first.
 func (s *Store) Expiry() (mesh, public time.Time) {
 	c := s.current.Load()
-	return c.mesh.Leaf.NotAfter, c.public.Leaf.NotAfter
+	if c.public != c.mesh {
+		public = c.public.Leaf.NotAfter
+	}
+	return c.mesh.Leaf.NotAfter, public
 }
 
 // CheckPublicDates returns an error if sources and viewers would refuse the relay's certificate for its dates.

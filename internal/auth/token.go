@@ -173,6 +173,7 @@ type verified struct {
 	id     string
 	key    string // the material of the key that signed it
 	signer string // and its fingerprint
+	sealer string // the relay that gave it, if it is a session
 }
 
 func (c *credentials) verify(token string) (*verified, error) {

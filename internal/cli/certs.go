@@ -119,7 +119,8 @@ func updateRelay(out io.Writer, mesh *config.Mesh, r *config.Relay, renew bool, 
 		hosts = dir.RelayHosts(r.Name)
 	}
 	did := "kept"
-	if host := addressHost(r); renew || dir.CheckRelay(r.Name) != nil || host != "" && !slices.Contains(hosts, host) {
+	lacks := slices.ContainsFunc(addressHosts(mesh, r), func(host string) bool { return !slices.Contains(hosts, host) })
+	if renew || lacks || dir.CheckRelay(r.Name) != nil {
 		if err := issueRelay(mesh, r, hosts); err != nil {
 			return err
 		}
@@ -145,19 +146,22 @@ func ensureAuthority(cmd *cobra.Command, dir auth.Mesh) error {
 }
 
 func issueRelay(mesh *config.Mesh, r *config.Relay, hosts []string) error {
-	if host := addressHost(r); host != "" {
-		hosts = append([]string{host}, hosts...)
-	}
-	return mesh.Dir().IssueRelay(r.Name, hosts)
+	return mesh.Dir().IssueRelay(r.Name, append(addressHosts(mesh, r), hosts...))
 }
 
-// addressHost spells the host of a relay's address as its certificate does.
-func addressHost(r *config.Relay) string {
-	host, _, _ := net.SplitHostPort(r.Address)
-	if ip := net.ParseIP(host); ip != nil {
-		return ip.String()
+// addressHosts returns those at which peers and viewers are told to reach a relay, spelt as its certificate does.
+func addressHosts(mesh *config.Mesh, r *config.Relay) (hosts []string) {
+	s, _ := mesh.Settings(r.Name) // the file has been checked
+	for _, address := range []string{r.Address, strings.ReplaceAll(s.PublicAddress, "{name}", r.Name)} {
+		host, _, _ := net.SplitHostPort(address)
+		if ip := net.ParseIP(host); ip != nil {
+			host = ip.String()
+		}
+		if host != "" && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
 	}
-	return host
+	return hosts
 }
 
 func missing(path string) bool {

@@ -240,3 +240,21 @@ func TestAnInterruptedInitIsFinishedByARerun(t *testing.T) {
 		})
 	}
 }
+
+func TestACertificateHasTheHostThatViewersAreSentTo(t *testing.T) {
+	d := newDesk(t)
+	d.write("mesh.yaml", `relays:
+  a: {address: "a.example:4443", public-address: "tv.example:443"}
+  b: {address: "b.example:4443"}
+  edge-*: {public-address: "{name}.example:4443"}
+links:
+  - {between: [edge-*, a, b], cost: 5}
+  - {between: [a, b], cost: 2}
+`)
+	d.run("certs edge-7", 0, "")
+	for relay, host := range map[string]string{"a": "tv.example", "edge-7": "edge-7.example"} {
+		if hosts := auth.Mesh(".").RelayHosts(relay); !slices.Contains(hosts, host) {
+			t.Errorf("the certificate of %s has %q, and not %s", relay, hosts, host)
+		}
+	}
+}

@@ -55,7 +55,7 @@ The exit code is 1 for a mistake.`,
 				return err
 			}
 			// A relay runs with such a certificate, since its peers don't see it.
-			if _, expiry := store.Expiry(); time.Now().After(expiry) {
+			if _, expiry := store.Expiry(); !expiry.IsZero() && time.Now().After(expiry) {
 				return fmt.Errorf("%s expired at %s, so sources and viewers will refuse it", settings.PublicCert, expiry.Format(time.RFC3339))
 			} else if err := store.CheckPublicDates(); err != nil {
 				return fmt.Errorf("%s: %w", settings.PublicCert, err)

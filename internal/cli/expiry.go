@@ -5,24 +5,22 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/golang-jwt/jwt/v5"
+	"github.com/hitless/hitless/internal/auth"
 )
 
-const tokenNotice = 14 * 24 * time.Hour
-
-// warnOfExpiry logs once a day that a source's token is about to end, until ctx does.
+// warnOfExpiry logs once a day that a service's token is about to end, until ctx does.
 // A pair's tokens tend to be issued together, so both would stop within a minute.
 func warnOfExpiry(ctx context.Context, token string, log *slog.Logger) {
-	var claims jwt.RegisteredClaims
-	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil || claims.ExpiresAt == nil {
+	expiry := auth.ExpiryOf(token)
+	if expiry.At.IsZero() {
 		return
 	}
-	for wait := time.Until(claims.ExpiresAt.Time) - tokenNotice; ; wait = 24 * time.Hour {
+	for wait := time.Until(expiry.At.Add(-auth.LongestNotice)); ; wait = 24 * time.Hour {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):
-			log.Warn("the token expires soon; restart this source with a new one", "expires", claims.ExpiresAt.UTC().Format(time.RFC3339))
+			log.Warn("the token expires soon, and this stops when it does; give it a new one", "expires", expiry.At.UTC().Format(time.RFC3339))
 		}
 	}
 }

@@ -11,19 +11,20 @@ import (
 	"github.com/hitless/hitless/internal/clients/ingest"
 	"github.com/hitless/hitless/internal/clients/play"
 	"github.com/hitless/hitless/internal/clients/tsout"
+	"github.com/hitless/hitless/internal/daemon/admin"
 	"github.com/hitless/hitless/internal/daemon/config"
 	"github.com/hitless/hitless/internal/machine"
 )
 
 // outputFlags adds watch's flags for MPEG-TS. Once the player is set up, its result opens any output, and returns what to run.
-func outputFlags(cmd *cobra.Command, player *play.Player) func() (func(context.Context) error, error) {
+func outputFlags(cmd *cobra.Command, player *play.Player) func(token string) (func(context.Context) error, error) {
 	flags := cmd.Flags()
 	output := flags.String("output", "", "send MPEG-TS to this `place`: srt://HOST:PORT, udp://HOST:PORT or a file that ends in .ts")
 	rate := flags.String("rate", "", "the constant `rate` of --output, such as 8Mbit/s (default: what the channel has needed so far)")
-	admin := flags.String("admin", "", "the `address` for /healthz and /metrics, with --output; keep it private (default: none)")
-	return func() (func(context.Context) error, error) {
+	adminAddress := flags.String("admin", "", "the `address` for /healthz and /metrics, with --output; keep it private (default: none)")
+	return func(token string) (func(context.Context) error, error) {
 		switch {
-		case !flags.Changed("output") && *rate+*admin != "":
+		case !flags.Changed("output") && *rate+*adminAddress != "":
 			return nil, usagef("--rate and --admin need --output")
 		case !flags.Changed("output"):
 			return player.Run, nil
@@ -45,8 +46,8 @@ func outputFlags(cmd *cobra.Command, player *play.Player) func() (func(context.C
 			return nil, usagef("--output: %w", err)
 		}
 		programme := tsout.New(cfg, to)
-		if *admin != "" {
-			if err := serveAdmin(cmd.Context(), *admin, ingest.Admin(programme.Metrics())); err != nil {
+		if *adminAddress != "" {
+			if err := serveAdmin(cmd.Context(), *adminAddress, ingest.Admin(programme.Metrics(), admin.OwnToken(token))); err != nil {
 				to.Close()
 				return nil, fmt.Errorf("--admin: %w", err)
 			}
@@ -55,6 +56,7 @@ func outputFlags(cmd *cobra.Command, player *play.Player) func() (func(context.C
 		player.Sink, player.Tracks, player.Lines, player.Age = programme, nil, false, client.AtOnce
 		return func(ctx context.Context) error {
 			defer to.Close()
+			go warnOfExpiry(ctx, token, player.Log)
 			return programme.Run(ctx, player.Run)
 		}, nil
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/hitless/hitless/internal/clients/ingest"
 	"github.com/hitless/hitless/internal/clients/record"
 	"github.com/hitless/hitless/internal/clients/record/store"
+	"github.com/hitless/hitless/internal/daemon/admin"
 	"github.com/hitless/hitless/internal/daemon/config"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/machine"
@@ -51,7 +52,7 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 	flags.StringVar(&door.address, "listen", "", "the `address` for HLS, which is HTTPS with --config (default: none)")
 	flags.StringVar(&door.file, "config", "", "the mesh `file`; --listen admits the viewers that the relay --name would")
 	flags.StringVar(&door.name, "name", "", "the `relay` in --config whose credentials --listen uses")
-	admin := flags.String("admin", "", "the `address` for /healthz and /metrics; keep it private (default: none)")
+	adminAddress := flags.String("admin", "", "the `address` for /healthz and /metrics; keep it private (default: none)")
 	cmd.MarkFlagsRequiredTogether("config", "name")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		survivePipes()
@@ -90,13 +91,13 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 		if err != nil {
 			return fmt.Errorf("--to %s: %w", *to, err)
 		}
-		if *admin != "" {
-			if err := serveAdmin(ctx, *admin, ingest.Admin(recorder.Metrics())); err != nil {
+		if *adminAddress != "" {
+			if err := serveAdmin(ctx, *adminAddress, ingest.Admin(recorder.Metrics(), admin.OwnToken(mesh.Token))); err != nil {
 				return fmt.Errorf("--admin: %w", err)
 			}
 		}
 		if door.address != "" {
-			if err := door.open(ctx, recorder, log); err != nil {
+			if err := door.open(ctx, recorder, mesh, log); err != nil {
 				return fmt.Errorf("--listen: %w", err)
 			}
 		}
@@ -127,23 +128,8 @@ func (d recorderDoor) check(mesh client.Mesh) error {
 	return nil
 }
 
-func (d recorderDoor) open(ctx context.Context, recording hls.Recording, log *slog.Logger) error {
+func (d recorderDoor) open(ctx context.Context, recording hls.Recording, mesh client.Mesh, log *slog.Logger) error {
 	var handler atomic.Pointer[http.Handler]
-	credentials := new(auth.Store)
-	load := func() (files []string, err error) {
-		mesh, err := config.Load(d.file)
-		if err != nil {
-			return nil, err
-		}
-		settings, err := mesh.Settings(d.name)
-		if err == nil {
-			err = credentials.Reload(settings.Auth())
-		}
-		if err == nil {
-			handler.Store(new(hls.Recorded(recording, credentials.AuthorizeRequest, settings.CookieOrigins, log)))
-		}
-		return append(settings.Auth().Files(), d.file), err
-	}
 	port, err := net.Listen("tcp", d.address)
 	if err != nil {
 		return err
@@ -151,13 +137,14 @@ func (d recorderDoor) open(ctx context.Context, recording hls.Recording, log *sl
 	if d.file == "" {
 		handler.Store(new(hls.Recorded(recording, auth.Dev("record").AuthorizeRequest, nil, log)))
 	} else {
-		files, err := load()
+		credentials, err := followRelay(ctx, d.file, d.name, mesh, log, func(credentials *auth.Store, s config.Settings) {
+			handler.Store(new(hls.Recorded(recording, credentials.AuthorizeRequest, s.CookieOrigins, log)))
+		})
 		if err != nil {
 			port.Close()
 			return err
 		}
 		port = tls.NewListener(port, credentials.ServerTLS())
-		go reloadOnChange(ctx, files, load, log)
 	}
 	server := &http.Server{
 		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*handler.Load()).ServeHTTP(w, r) }),
@@ -167,18 +154,4 @@ func (d recorderDoor) open(ctx context.Context, recording hls.Recording, log *sl
 	context.AfterFunc(ctx, func() { server.Close() })
 	go server.Serve(port) //nolint:errcheck // it ends only when it is closed
 	return nil
-}
-
-func reloadOnChange(ctx context.Context, files []string, load func() ([]string, error), log *slog.Logger) {
-	var watcher config.Watcher
-	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
-		if !watcher.Changed(files) && !watcher.Restless() {
-			continue
-		}
-		if now, err := load(); err != nil {
-			log.Error("keeping the old credentials", "error", err)
-		} else {
-			files = now
-		}
-	}
 }

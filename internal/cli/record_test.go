@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/check/localmesh"
 	"github.com/hitless/hitless/internal/check/meshtest"
@@ -51,7 +52,7 @@ func TestARecorderTakesTheRelaysTokens(t *testing.T) {
 	address, claim, err := localmesh.ReserveAddr()
 	d.check(err)
 	defer claim.Close()
-	d.check(recorderDoor{address, "mesh.yaml", "a"}.open(t.Context(), recorder, log))
+	d.check(recorderDoor{address, "mesh.yaml", "a"}.open(t.Context(), recorder, client.Mesh{}, log))
 
 	roots, err := auth.LoadRoots("relays/a/ca.crt")
 	d.check(err)

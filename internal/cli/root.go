@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/clients/ingest"
 )
 
@@ -86,6 +88,12 @@ func newRoot() *cobra.Command {
 		Version:       buildVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
+		PersistentPreRunE: func(_ *cobra.Command, args []string) error {
+			if slices.ContainsFunc(args, auth.HoldsToken) { // it would be taken for a channel, and logged
+				return errors.New("an argument holds a token, which belongs after --token or in HITLESS_TOKEN")
+			}
+			return nil
+		},
 	}
 	root.AddCommand(commands()...)
 	return root

@@ -37,7 +37,7 @@ With --output it sends one MPEG-TS programme at a constant rate, with every lang
 captions, subtitles and SCTE-35, and pads it while the channel is unavailable.`,
 		Example: `  hitless watch --relay ws://127.0.0.1:4443 news/one
   hitless watch --relay tls://a.example.com:4443 --relay tls://b.example.com:4443 news/one | ffplay -
-  hitless watch --relay ws://127.0.0.1:4443 --output 'srt://:9000?mode=listener' news/one`,
+  hitless watch --relay ws://127.0.0.1:4443 --output 'srt://127.0.0.1:9000?mode=listener' news/one`,
 		Args: oneArg("CHANNEL"),
 	}
 	mesh := clientFlags(cmd)
@@ -88,7 +88,7 @@ captions, subtitles and SCTE-35, and pads it while the channel is unavailable.`,
 		defer w.Close()
 		player.Watcher, player.Channel, player.Log = w, args[0], cfg.Logger
 		player.Out, player.Lines = cmd.OutOrStdout(), player.Lines || isTerminal(cmd.OutOrStdout())
-		run, err := withOutput()
+		run, err := withOutput(cfg.Token)
 		if err != nil {
 			return err
 		}

@@ -40,15 +40,14 @@ type Config struct {
 	// Send queues the router's adverts, and all that a Node sends. It may refuse a Begin or a Frame.
 	Send func(peer string, m wire.Message) bool
 	// Outlet, if set, takes a Node's frames instead. See feed.Config.
-	Outlet    func(peer string) feed.Outlet
-	Memory    *feed.Memory // bounds the caches, if set
-	Directory contract.Directory
-	OnSwitch  func(status.Switch)
-	OnTake    func(route.Take)    // may be nil; the router calls it
-	OnFailure func(route.Failure) // likewise
-	// OnRevocations is route.Config's.
-	OnRevocations func(lists []string)
-	Saves         bool // see route.Config
+	Outlet      func(peer string) feed.Outlet
+	Memory      *feed.Memory // bounds the caches, if set
+	Directory   contract.Directory
+	OnSwitch    func(status.Switch)
+	OnTake      func(route.Take)    // may be nil; the router calls it
+	OnFailure   func(route.Failure) // likewise
+	Revocations route.Revocations   // may be nil
+	Saves       bool                // see route.Config
 }
 
 // Output takes what one shard sends to peers. See feed.Config.

@@ -248,6 +248,24 @@ func TestTheLineupSaysWhichLanguageANameHas(t *testing.T) {
 	s.wantHeard(t, "eng")
 }
 
+func TestAnEditOfTheLineupThatNoSourceFitsTakesTheSoundFromNobody(t *testing.T) {
+	for _, edit := range []lineup.Track{{Name: "audio", Language: "eng"}, {Name: "audio", Role: "commentary"}, {Name: "audio-fra", Language: "spa"}} {
+		m := pair(t)
+		m.speak("in1", "main", 0, "deu", "audio-fra=fra")
+		m.speak("in2", "backup", 100, "deu", "audio-fra=fra")
+		m.run(5 * time.Second)
+		edit.Kind = lineup.Audio
+		m.giveEntry(lineup.Entry{Tracks: []lineup.Track{edit}})
+		for _, wait := range []time.Duration{2 * time.Second, 70 * time.Second} { // a name that nobody backs is freed after a minute
+			m.run(wait)
+			first, second := m.view("audio", media.DefaultBudget), m.view("audio-fra", media.DefaultBudget)
+			m.run(10 * time.Second)
+			first.wantHeard(t, "deu")
+			second.wantHeard(t, "fra")
+		}
+	}
+}
+
 func TestASourceThatStatesNoLanguageStandsInForAny(t *testing.T) {
 	m := pair(t)
 	main := m.speak("in1", "main", 0, "eng")

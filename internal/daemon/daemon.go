@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,14 +22,11 @@ import (
 	"github.com/hitless/hitless/internal/daemon/admin"
 	"github.com/hitless/hitless/internal/daemon/config"
 	"github.com/hitless/hitless/internal/daemon/logqueue"
+	"github.com/hitless/hitless/internal/daemon/trust"
 	"github.com/hitless/hitless/internal/relay"
 	"github.com/hitless/hitless/internal/session/link"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
-
-// pollInterval is how often the files are compared. A change applies at the
-// second look.
-const pollInterval = time.Second
 
 type daemon struct {
 	input config.Input
@@ -37,11 +35,9 @@ type daemon struct {
 	auth  *auth.Store
 	relay *relay.Relay
 
-	// Once the relay runs, only follow uses these.
+	// Once the relay runs, only reloaded uses these.
 	started, settings config.Settings // at the start, and in force
-	mesh              *config.Mesh    // the file in force, if there is one
-	watched           []string        // the files of the latest attempt to load
-	validFrom         time.Time       // of a certificate that the last reload refused as early
+	fresh             bool            // the next reload is a first look at the files, and is logged only if it finds an edit
 
 	drainTimeout atomic.Int64
 
@@ -59,18 +55,17 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	if err != nil {
 		return err
 	}
-	d := &daemon{input: input, started: s, process: admin.Process{Name: s.Name, Version: version, Started: time.Now()}}
+	d := &daemon{input: input, started: s, fresh: true, process: admin.Process{Name: s.Name, Version: version, Started: time.Now()}}
 	var flush func()
 	d.log, flush = logqueue.New(logs, d.logFormat)
 	defer flush()
 	slog.SetDefault(d.log) // libraries warn through the standard logger
-	if s.Dev {
-		d.auth = auth.Dev(s.Name)
-	} else if d.auth, err = auth.Load(s.Auth()); err != nil {
+	keeper, err := trust.Open(trust.Config{Resolve: input.Resolve, Saved: filepath.Join(input.StateDir(s), "revocations-"+s.Name+".json"), InMesh: true, Log: d.log}, s, mesh)
+	if err != nil {
 		return fmt.Errorf("credentials: %w\nRun 'hitless certs' where the mesh was created, and copy relays/%s to %s", err, s.Name, s.Credentials)
 	}
+	d.auth = keeper.Auth
 	d.adopt(s, mesh)
-	d.watch(s)
 
 	adminPort, err := machine.Listen("tcp", s.Admin)
 	if err != nil {
@@ -81,13 +76,16 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	switches := admin.NewSwitches(d.log, history)
 	defer switches.Flush()
 	saved, save := d.openTakes()
-	d.relay, err = relay.Start(relay.Config{
+	cfg := relay.Config{
 		Machine: machine, Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Called: len(d.describe().Callers) > 0, Auth: d.auth,
 		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers,
 		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
-		Log: d.log, OnSwitch: switches.Record, OnTake: history.Took, OnFailure: history.Failed, Save: save, Saved: saved, Charter: d.charter(s, mesh),
-	})
-	if err != nil {
+		Log: d.log, OnSwitch: switches.Record, OnTake: history.Took, OnFailure: history.Failed, Save: save, Saved: saved, Charter: charter(s, mesh),
+	}
+	if !s.Dev {
+		cfg.Revocations, cfg.Pages = keeper.Revocations, map[string]http.Handler{trust.Path: keeper}
+	}
+	if d.relay, err = relay.Start(cfg); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer d.relay.Close()
@@ -111,7 +109,8 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	// Nothing waits for that goroutine, as a read can hang.
 	running, stop := context.WithCancel(context.Background())
 	defer stop()
-	go d.follow(running, hangup)
+	go keeper.Follow(running, hangup, trust.Events{Reloaded: d.reloaded, Revoked: d.closeUntrusted, News: d.relay.Spread})
+	go d.watchExpiries(running)
 	go history.Follow(running, d.relay, d.describe)
 	<-ctx.Done()
 	d.drain(time.Duration(d.drainTimeout.Load()))

@@ -6,26 +6,23 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core"
 	"github.com/hitless/hitless/internal/core/pool"
-	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/revocation"
 )
 
 // Charter is what a secured mesh's file says to all of its relays about whom to trust. The zero value says nothing.
 type Charter struct {
 	Relays  []string
 	Pools   pool.Pools
-	Revoked []string // tokens; see auth.Options
-	Retired string   // keys; see auth.Store.RetiredKeys
+	Revoked []revocation.ID // tokens and keys
 }
 
-// SetCharter has the relay use nothing of any relay that c lacks, and has every relay in reach honour its revocations.
+// SetCharter has the relay use nothing of any relay that c lacks, and tell of the relays whose charters differ.
 func (r *Relay) SetCharter(c Charter) {
 	r.charter.Store(&c)
-	var stated route.Charter
+	var stated string
 	if len(c.Relays) > 0 {
-		stated.Revoked = auth.PackRevoked(c.Revoked) + c.Retired
 		listed := slices.Clone(c.Relays)
 		for _, p := range c.Pools.All {
 			listed = append(listed, p.Pattern)
@@ -33,8 +30,12 @@ func (r *Relay) SetCharter(c Charter) {
 		for _, name := range c.Pools.Revoked {
 			listed = append(listed, "!"+name)
 		}
-		digest := sha256.Sum256(fmt.Appendf(nil, "%q %s", slices.Sorted(slices.Values(listed)), stated.Revoked))
-		stated.Digest = string(digest[:])
+		digest := sha256.New()
+		fmt.Fprintf(digest, "%q ", slices.Sorted(slices.Values(listed)))
+		for _, id := range c.Revoked {
+			digest.Write(id[:])
+		}
+		stated = string(digest.Sum(nil))
 	}
 	r.engine.router.post(func(router *core.Router, now time.Time) {
 		router.Routes.Admit(now, c.Relays)
@@ -53,10 +54,7 @@ func (r *Relay) Dissenters() []string {
 	return readRouter(r.engine.router, func(c *core.Router) []string { return c.Routes.Dissenters() })
 }
 
-// honourRevocations returns the core's OnRevocations.
-func (r *Relay) honourRevocations(s *auth.Store) func([]string) {
-	return func(lists []string) {
-		s.AlsoRevoke(lists)
-		go r.CloseRevoked()
-	}
+// Spread tells the mesh of a change that the relay's files have made to Config.Revocations.
+func (r *Relay) Spread(news []revocation.Entry) {
+	r.engine.router.post(func(router *core.Router, now time.Time) { router.Routes.Spread(now, news) })
 }

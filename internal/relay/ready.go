@@ -23,18 +23,25 @@ func (r *Relay) Ready() bool {
 	return r.caughtUp.Load() && !r.draining.Load()
 }
 
-// withReadiness answers /readyz on the public port, for load balancers that can't reach the admin port.
-func (r *Relay) withReadiness(rest http.Handler) http.Handler {
+// withPages adds some pages to the public port, and /readyz, for load balancers that can't reach the admin port.
+func (r *Relay) withPages(pages map[string]http.Handler, rest http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		if req.URL.Path != "/readyz" {
+		switch page := pages[req.URL.Path]; {
+		case page != nil:
+			page.ServeHTTP(w, req)
+		case req.URL.Path == "/readyz":
+			r.serveReadiness(w)
+		default:
 			rest.ServeHTTP(w, req)
-			return
-		}
-		w.Header().Set("Cache-Control", "no-store")
-		if r.Ready() {
-			fmt.Fprintln(w, "ready")
-		} else {
-			http.Error(w, "not ready", http.StatusServiceUnavailable)
 		}
 	})
+}
+
+func (r *Relay) serveReadiness(w http.ResponseWriter) {
+	w.Header().Set("Cache-Control", "no-store")
+	if r.Ready() {
+		fmt.Fprintln(w, "ready")
+	} else {
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+	}
 }

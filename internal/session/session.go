@@ -42,6 +42,10 @@ type session struct {
 	viewer *viewer.Viewer
 	source *source.Session // nil unless it may publish
 
+	standing atomic.Pointer[auth.Grant] // grant, or that of a later token
+	renewing sync.Mutex
+	renewed  time.Time
+
 	first       chan struct{} // closed once subscription 0 has been served
 	servedFirst sync.Once
 	handlers    atomic.Int32 // of streams, running or waiting
@@ -178,30 +182,8 @@ func (s *session) authorize(target string) bool {
 		go s.warnOfNamesakes(srv.origin)
 		go s.viewer.Publisher.TellCuts(s.conn.Context())
 	}
-	s.closeIfRevoked() // by a reload since it was authorised
-	if grant.Expires.IsZero() {
-		s.after(0, nil)
-	} else {
-		s.after(time.Until(grant.Expires), func() {
-			srv.unauthorized.Add(1)
-			s.dismiss(lite.CodeUnauthorized, "the token has expired")
-		})
-	}
+	s.hold(grant)
 	return true
-}
-
-// closeIfRevoked dismisses a ready session whose token is no longer good.
-func (s *session) closeIfRevoked() {
-	err := s.grant.Revoked()
-	if err == nil {
-		return
-	}
-	srv := s.server
-	srv.unauthorized.Add(1)
-	if s.publishes() || srv.complaints.Allow() {
-		srv.log.With(s.grant.Identity()...).Warn("closing a session", "remote", s.conn.RemoteAddr().String(), "reason", err.Error())
-	}
-	go s.dismiss(lite.CodeUnauthorized, err.Error())
 }
 
 func (s *session) isReady() bool {

@@ -10,9 +10,9 @@ type Takes interface {
 	TakeOf(channel string) status.Take
 	// RestoreTake offers the mesh a take, which a later one outranks.
 	RestoreTake(status.Take)
-	// Seal and Unseal are auth.Store's.
+	// Seal and UnsealNamed are auth.Store's.
 	Seal(content any) (string, error)
-	Unseal(text string, content any) error
+	UnsealNamed(text string, content any) error
 }
 
 // keptTake is the take that a session's publisher has.
@@ -28,7 +28,7 @@ func (s *session) keepTake(sealed string) *keptTake {
 		return k
 	}
 	var take status.Take
-	if err := srv.Takes.Unseal(sealed, &take); err == nil && s.grant.CanPublish(take.Channel) {
+	if err := srv.Takes.UnsealNamed(sealed, &take); err == nil && s.grant.CanPublish(take.Channel) {
 		srv.Takes.RestoreTake(take)
 	} else if srv.complaints.Allow() {
 		srv.log.With(s.grant.Identity()...).Warn("ignoring a take that no relay of this mesh gave to this source", "remote", s.conn.RemoteAddr().String())

@@ -34,7 +34,7 @@ func runSourceService(t *testing.T, settings string) {
 	token := o.run("token", "--publish", "news", "--watch", "news")
 	command := regexp.MustCompile(`(?m)^ExecStart=(.*)$`).FindStringSubmatch(packaged("packaging/hitless-publish@.service"))[1]
 	script := strings.NewReplacer(
-		"$$", "$", "/usr/bin/hitless", meshtest.Binary(t), "0.0.0.0:5000", feed, "/etc/hitless", string(o.dir),
+		"$$", "$", "/usr/bin/hitless", meshtest.Binary(t), "0.0.0.0:5000", feed, "192.0.2.10", "127.0.0.1", "/etc/hitless", string(o.dir),
 		"lon.example.com:4443", o.Relay("in").Addr, "lon2.example.com:4443", o.Relay("edge").Addr, "HITLESS_TOKEN=", "HITLESS_TOKEN="+token,
 	).Replace("set -a\n" + packaged(settings) + "exec " + command)
 	cmd := exec.CommandContext(t.Context(), "sh", "-c", script)

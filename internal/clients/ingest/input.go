@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/url"
 	"sync"
 	"time"
@@ -24,16 +25,19 @@ type port interface {
 
 // Open opens an input's URL, whose forms are in docs/ingest.md. Errors never quote its passphrase or stream id.
 func Open(rawURL string, log *slog.Logger) (*Input, error) {
-	u, query, err := ParseURL(rawURL, "interface", "source")
+	u, query, err := ParseURL(rawURL, "interface", "open", "source")
 	if errors.Is(err, ErrNoURL) {
 		return nil, errors.New("want srt://HOST:PORT, udp://HOST:PORT or -; 'hitless ingest' takes RTMP")
 	} else if err != nil {
 		return nil, err
 	}
 	in := new(Input)
-	if u.Scheme == "srt" {
+	switch {
+	case u.Scheme == "srt":
 		in.port, err = openSRT(u.Host, query, log)
-	} else {
+	case query.Get("source") == "" && !net.ParseIP(u.Hostname()).IsMulticast() && exposed(u.Host, query):
+		return nil, errors.New("anybody who can reach this port could be its sender; give source=IP, or open=1 if that is meant")
+	default:
 		in.port, err = listenUDP(u.Host, query.Get("interface"), query.Get("source"), log)
 	}
 	return in, err

@@ -172,7 +172,17 @@ func (f *keyFile) resolve(o order) (order, error) {
 	case o.channel != "" && o.channel != k.Channel:
 		return o, errors.New("its stream key is for another channel")
 	}
-	o.channel, o.source, o.secret = k.Channel, cmp.Or(k.Source, o.source), k.Token
+	o.channel, o.source, o.key, o.secret = k.Channel, cmp.Or(k.Source, o.source), k.Key, k.Token
 	o.cost, o.finish = cmp.Or(k.Cost, o.cost), k.Finish || o.finish
 	return o, nil
+}
+
+// tokenFor returns the token that a connected sender's key now has, or else the one that it has had.
+func (f *keyFile) tokenFor(o order) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if k, ok := f.keys[o.key]; ok && k.Channel == o.channel {
+		return k.Token
+	}
+	return o.secret
 }

@@ -13,10 +13,11 @@ import (
 // Admin serves /healthz and /metrics.
 func (s *Server) Admin() http.Handler { return Admin(prometheus.CollectorFunc(s.collect)) }
 
-// Admin serves /healthz, and /metrics with a collector's and the process's own.
-func Admin(own prometheus.Collector) http.Handler {
+// Admin serves /healthz, and /metrics with some collectors' and the process's own.
+func Admin(own ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), own)
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(own...)
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 8}))

@@ -17,6 +17,7 @@ import (
 type order struct {
 	channel, source string
 	secret          string // a token or a stream key
+	key             string // the stream key that secret has been found for, if any
 	ousts           string // that of the sender whose place it takes, or else its own
 	cost            *uint32
 	program         int

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -147,11 +148,23 @@ func TestABadInputIsExplainedWithoutItsSecrets(t *testing.T) {
 		"srt://127.0.0.1:9?latency=120000":                     "milliseconds",
 		"srt://127.0.0.1:9?mode=rendezvous":                    "caller or listener",
 		"srt://:9?streamid=#!::s=secret":                       "needs a host",
-		"udp://127.0.0.1:0?pkt_size=1316":                      "interface, source",
+		"udp://127.0.0.1:0?pkt_size=1316":                      "interface, open, source",
+		"srt://:0?mode=listener":                               "give passphrase=, or open=1",
+		"srt://[::]:0?mode=listener&open=0":                    "give passphrase=, or open=1",
+		"udp://0.0.0.0:0":                                      "give source=IP, or open=1",
+		"rtp://:0":                                             "give source=IP, or open=1",
 		"udp://127.0.0.1:0?interface=no-such-interface-exists": "interface=no-such",
 	} {
 		if _, err := Open(input, slog.Default()); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%s gave %v, want %q", input, err, want)
+		}
+	}
+}
+
+func TestAPortIsExposedUnlessItIsOnLoopbackOrSaidToBeOpen(t *testing.T) {
+	for address, want := range map[string]bool{":9": true, "192.0.2.1:9": true, "[::]:9": true, "localhost:9": false, "127.0.0.2:9": false, "[::1]:9": false} {
+		if exposed(address, nil) != want || exposed(address, url.Values{"open": {"1"}}) {
+			t.Errorf("%s: want exposed to be %v, and false with open=1", address, want)
 		}
 	}
 }

@@ -50,7 +50,7 @@ type Config struct {
 
 	// Load returns the cores that the process has used since the last call, and the most that it could have had.
 	Load func() (used, most float64)
-	// Admitted, if set, runs beside each feed until ctx ends.
+	// Admitted, if set, runs beside each feed's token until ctx ends.
 	Admitted func(ctx context.Context, token string, log *slog.Logger)
 }
 
@@ -210,9 +210,7 @@ func (s *Server) turnAway(req request, o order, no *refusal) {
 
 // check completes an order, and has the relays judge it. It returns a publisher that one of them has accepted, and takes its seat.
 func (s *Server) check(ctx context.Context, o *order, from *caller) (_ *client.Publisher, no *refusal) {
-	if err := s.keys.refresh(); err != nil {
-		s.log.Error("keeping the stream keys as they were", "error", err)
-	}
+	s.refreshKeys()
 	var err error
 	if *o, err = s.keys.resolve(*o); err != nil {
 		return nil, refuse(unauthorized, err)
@@ -264,6 +262,43 @@ func (s *Server) check(ctx context.Context, o *order, from *caller) (_ *client.P
 	return nil, no
 }
 
+func (s *Server) refreshKeys() {
+	if err := s.keys.refresh(); err != nil {
+		s.log.Error("keeping the stream keys as they were", "error", err)
+	}
+}
+
+// followToken gives a feed's publisher each later token of its stream key, until ctx ends.
+func (s *Server) followToken(ctx context.Context, o order, p *client.Publisher, log *slog.Logger) {
+	for ctx.Err() == nil {
+		inUse, done := context.WithCancel(ctx)
+		if s.cfg.Admitted != nil {
+			go s.cfg.Admitted(inUse, o.secret, log)
+		}
+		o.secret = s.awaitToken(ctx, o)
+		done()
+		p.SetToken(o.secret)
+	}
+}
+
+// awaitToken returns when a sender's key has another token, or ctx ends.
+func (s *Server) awaitToken(ctx context.Context, o order) string {
+	for {
+		var look <-chan time.Time
+		if o.key != "" {
+			look = time.After(time.Second)
+		}
+		select {
+		case <-ctx.Done():
+			return o.secret
+		case <-look:
+		}
+		if s.refreshKeys(); s.keys.tokenFor(o) != o.secret {
+			return s.keys.tokenFor(o)
+		}
+	}
+}
+
 // leveled is a log whose level can change.
 type leveled struct {
 	slog.Handler
@@ -309,9 +344,7 @@ func (s *Server) publish(ctx context.Context, f *feed, o order, p *client.Publis
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	context.AfterFunc(running, func() { f.stop(errors.New("this ingest is stopping")) })
-	if s.cfg.Admitted != nil {
-		go s.cfg.Admitted(running, o.secret, cfg.Log)
-	}
+	go s.followToken(running, o, p, cfg.Log)
 	err := f.run(context.WithoutCancel(ctx), cfg, s.cfg.Timeout)
 	if o.finish && errors.Is(err, errHungUp) {
 		closing, cancel := context.WithTimeout(ctx, finishTime)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"net/url"
 	"slices"
 	"strconv"
@@ -39,12 +40,19 @@ func ParseURL(rawURL string, udpOptions ...string) (*url.URL, url.Values, error)
 	}
 	known := udpOptions
 	if u.Scheme == "srt" {
-		known = []string{"latency", "mode", "passphrase", "streamid"}
+		known = []string{"latency", "mode", "open", "passphrase", "streamid"}
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Keys(query)), func(key string) bool { return !slices.Contains(known, key) }) {
 		return nil, nil, fmt.Errorf("%s:// takes only the options %s; write & in a value as %%26", u.Scheme, strings.Join(known, ", "))
 	}
 	return u, query, nil
+}
+
+// exposed reports whether other machines can reach a listener, though its URL doesn't say that it is meant to be open.
+// open=1 is off because such a port needs no token. Give it on a network that only trusted machines are on. See journal/access.md.
+func exposed(address string, query url.Values) bool {
+	addr, err := net.ResolveUDPAddr("udp", address)
+	return err == nil && !addr.IP.IsLoopback() && query.Get("open") != "1" // listening reports an error
 }
 
 // An SRTEnd is our end of an srt:// URL, whichever way the feed goes.
@@ -80,6 +88,9 @@ func OpenSRT(address string, query url.Values, peer string, log *slog.Logger) (e
 		}
 		return e, e.cfg.Validate()
 	case "listener":
+		if e.cfg.Passphrase+e.cfg.StreamId == "" && exposed(address, query) {
+			return nil, fmt.Errorf("anybody who can reach this port could be its %s; give passphrase=, or open=1 if that is meant", peer)
+		}
 		e.Listener, err = srt.Listen("srt", address, open)
 		return e, err
 	}

@@ -114,7 +114,31 @@ func newFacts(sources []*Source) *facts {
 		}
 	}
 	f.entry = lineup.Merge(entries)
+	f.entry.Tracks = slices.Clone(f.entry.Tracks)
+	for i, listed := range f.entry.Tracks {
+		if l, stands := f.outlasts(listed); stands {
+			f.entry.Tracks[i].Language, f.entry.Tracks[i].Role = l.Language, l.Role
+		}
+	}
 	return f
+}
+
+// outlasts returns the label under which a name is on the air, if the line-up has since given it one that no source has.
+// An ingress admits no such source, so the edit came later. It takes the sound from nobody until a source follows it.
+func (f *facts) outlasts(listed lineup.Track) (catalog.Label, bool) {
+	for _, s := range f.sources {
+		for _, n := range s.Names[:min(len(s.Names), maxNames)] {
+			if s.Standing != Present || n.Track != listed.Name {
+				continue
+			}
+			onAir := catalog.Label{Language: n.Language, Role: n.Role}
+			edited := catalog.NewLabel(cmp.Or(listed.Language, n.Language), cmp.Or(listed.Role, n.Role))
+			if f.backs(n.Track, onAir) && !f.backs(n.Track, edited) {
+				return onAir, true
+			}
+		}
+	}
+	return catalog.Label{}, false
 }
 
 // backs reports whether a source has sound for a name, or had when it was lost. A lost standby counts for nothing beside a cheaper source.

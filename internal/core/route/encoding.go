@@ -43,7 +43,8 @@ const (
 	kindFailure
 	kindVouched
 	_
-	kindDetail // the next kind is wire.FirstItemOf8
+	kindDetail
+	kindRevocations // wire.FirstItemOf8
 )
 
 const (
@@ -280,6 +281,8 @@ func (r *reader) item() (item, error) {
 		it = unsavedItem(r.receipt())
 	case kindVouched:
 		it = vouchedItem(r.takeItem())
+	case kindRevocations:
+		it = r.revocations()
 	case kindFailure:
 		it = r.failure()
 	default:

@@ -44,12 +44,23 @@ func (t *Table) Admit(now time.Time, relays []string) {
 			}
 		}
 	}
-	t.charters.stale = true
 	t.flush()
 }
 
 func (t *Table) shuns(relay string) bool {
 	return len(t.admitted) > 0 && relay != "" && relay != t.cfg.Name && !t.admitted[relay]
+}
+
+// believes reports whether a peer may say a thing. A shunned one, such as a pool's, has no word on what binds the
+// whole mesh, whichever relay it names. A take in its own name is kept aside, like any shunned relay's.
+func (t *Table) believes(p *peer, it item) bool {
+	switch it := it.(type) {
+	case takeItem:
+		return !t.shuns(p.name) || t.shuns(it.Relay)
+	case vouchedItem, failureItem, revocationsItem:
+		return !t.shuns(p.name)
+	}
+	return true
 }
 
 func (t *Table) setShunned(n *node, shunned bool) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 // admit gives some relays a mesh file that lists others. Each has a name of one letter.
@@ -105,7 +106,7 @@ func TestOnlyTakesFromBeforeARelaysRemovalCount(t *testing.T) {
 func TestRelaysWithOtherChartersAreNamedWhileTheyAreInReach(t *testing.T) {
 	m := start(t, "a-b-o")
 	for relay, digest := range map[string]string{"a": "new", "b": "new", "o": "old"} {
-		m.at(relay).SetCharter(m.Now(), route.Charter{Digest: digest})
+		m.at(relay).SetCharter(m.Now(), digest)
 	}
 	m.Run(time.Second)
 	if a, o := m.at("a").Dissenters(), m.at("o").Dissenters(); !slices.Equal(a, []string{"o"}) || !slices.Equal(o, []string{"a", "b"}) {
@@ -114,5 +115,20 @@ func TestRelaysWithOtherChartersAreNamedWhileTheyAreInReach(t *testing.T) {
 	m.Host("o").Crash()
 	if m.Run(2 * time.Second); len(m.at("a").Dissenters()) > 0 {
 		t.Error("the difference outlives the relay")
+	}
+}
+
+func TestAShunnedPeerHasNoWordOnTakesOrFailures(t *testing.T) {
+	m := start(t, "b-a-x", "main@a", "backup@b")
+	m.admit("ab", "ab")
+	var forged status.Choices
+	forged.Takes = []route.Take{{Channel: "c", Source: "backup", Holder: "an operator", Relay: "a", Version: 1 << 40}}
+	forged.Failures = []route.Failure{{Channel: "d", Source: "main", Place: 1}}
+	for _, listed := range []string{"abx", "bx"} { // with the second, it vouches for the take
+		m.at("x").Restore(m.Now(), forged)
+		m.admit("x", listed)
+		if got := m.at("a").Choices(); len(got.Takes)+len(got.Failures) > 0 {
+			t.Fatalf("the gateway has taken its word for %+v", got)
+		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/check/manual"
 	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
@@ -51,6 +52,7 @@ func (fakeRelay) RouteStats() route.Stats     { return route.Stats{} }
 func (fakeRelay) Dissenters() []string        { return nil }
 func (fakeRelay) Conflicts() []string         { return nil }
 func (fakeRelay) Viewers() viewer.Stats       { return viewer.Stats{} }
+func (fakeRelay) Expiring() []auth.Expiry     { return []auth.Expiry{{ID: "soon"}, {ID: "soon"}} }
 func (fakeRelay) Sessions() session.Stats     { return session.Stats{} }
 func (fakeRelay) Links() []link.Status        { return []link.Status{{Peer: "b", Up: true}, {Peer: "b"}} }
 func (f fakeRelay) Audiences() map[string]status.Audience {

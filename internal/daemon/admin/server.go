@@ -18,6 +18,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/pool"
 	"github.com/hitless/hitless/internal/core/route"
@@ -54,6 +55,8 @@ type Relay interface {
 	Viewers() viewer.Stats
 	Audiences() map[string]status.Audience
 	Sessions() session.Stats
+	// Expiring returns the tokens of sources that are near their end.
+	Expiring() []auth.Expiry
 }
 
 // Process is what the process knows and its relay doesn't.

@@ -200,8 +200,9 @@ func (m *Mesh) lostLaterRevocation(old *Mesh, relay string) string {
 func (m *Mesh) lostRevokedRelay(old *Mesh, relay string) string {
 	was, _ := old.Settings(relay)
 	is, _ := m.Settings(relay)
+	admitted := func(name string) bool { return m.Entry(name) != nil && !slices.Contains(is.Pools.Revoked, name) }
 	open := m.open("defaults", revokedRelaysKey) || m.open("relays", m.Entry(relay).Name, revokedRelaysKey)
-	if i := slices.IndexFunc(was.Pools.Revoked, is.Pools.Have); open && i >= 0 {
+	if i := slices.IndexFunc(was.Pools.Revoked, admitted); open && i >= 0 {
 		return "no longer revokes " + was.Pools.Revoked[i]
 	}
 	return ""

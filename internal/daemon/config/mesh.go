@@ -49,8 +49,9 @@ type Link struct {
 	A, B *Relay
 	Cost uint32
 
-	line int
-	key  string
+	line  int
+	key   string
+	aside bool // its item is there to link a pool to both ends, so it gives way to any other
 }
 
 // entry is a setting that the file gives.
@@ -156,5 +157,7 @@ func (ps Problems) sorted() Problems {
 	return ps
 }
 
-// RevokedEverywhere returns the tokens that the file revokes for every relay.
-func (m *Mesh) RevokedEverywhere() []string { return valuesOf(m.defaults, revokedKey) }
+// RevokedEverywhere returns the tokens and the relays that the file revokes for every relay.
+func (m *Mesh) RevokedEverywhere() (tokens, relays []string) {
+	return valuesOf(m.defaults, revokedKey), valuesOf(m.defaults, revokedRelaysKey)
+}

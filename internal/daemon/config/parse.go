@@ -20,7 +20,8 @@ import (
 type parser struct {
 	mesh     *Mesh
 	problems Problems
-	linked   map[[2]string]int // the line of each link, by its ends in order
+	linked   map[[2]string]Link // by its ends in order
+	revoked  []field            // relays
 }
 
 // field is a value with its place in the file.
@@ -47,7 +48,7 @@ func Parse(path string, data []byte) (*Mesh, error) {
 }
 
 func parse(path string, data []byte) (*Mesh, error) {
-	p := &parser{mesh: &Mesh{Path: path, byName: map[string]*Relay{}}, linked: map[[2]string]int{}}
+	p := &parser{mesh: &Mesh{Path: path, byName: map[string]*Relay{}}, linked: map[[2]string]Link{}}
 	var doc yaml.Node
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
@@ -83,6 +84,11 @@ func parse(path string, data []byte) (*Mesh, error) {
 			channels = f
 		default:
 			p.unknown(f, "defaults", "relays", "links", "channels")
+		}
+	}
+	for _, f := range p.revoked {
+		if p.mesh.Entry(f.Value) == nil {
+			p.warn(f, "no relay or pool has %s, so it is refused anyway; check its spelling", f.Value)
 		}
 	}
 	for _, f := range links {
@@ -173,6 +179,9 @@ func (p *parser) setting(f field, into *[]entry, otherKeys ...string) {
 		if f.name == revokedKey && auth.HoldsBrokenToken(v.Value) {
 			p.warn(v, "this is only a part of a token, which revokes nothing")
 		}
+		if f.name == revokedRelaysKey {
+			p.revoked = append(p.revoked, v)
+		}
 		e.values = append(e.values, v.Value)
 	}
 	p.check(f, e.setting.apply(new(Settings), e.values))
@@ -201,20 +210,28 @@ func (p *parser) link(item field) {
 	if len(ends) < 2 && len(p.problems) == before {
 		p.fail(item, "between needs two or more relays")
 	}
+	pooled := slices.ContainsFunc(ends, (*Relay).IsPool)
 	for i, a := range ends {
 		for _, b := range ends[i+1:] {
-			pair := [2]string{min(a.Name, b.Name), max(a.Name, b.Name)}
-			if a.IsPool() && b.IsPool() {
-				continue
-			} else if line, twice := p.linked[pair]; twice {
-				p.fail(item, "%s and %s are already linked on line %d", a.Name, b.Name, line)
-			} else if a.Address == "" && b.Address == "" {
-				p.fail(item, "neither %s nor %s has an address to dial", a.Name, b.Name)
+			if !a.IsPool() || !b.IsPool() {
+				p.addLink(item, Link{A: a, B: b, Cost: cost, line: item.line, key: item.key, aside: pooled && !a.IsPool() && !b.IsPool()})
 			}
-			p.linked[pair] = item.line
-			p.mesh.Links = append(p.mesh.Links, Link{A: a, B: b, Cost: cost, line: item.line, key: item.key})
 		}
 	}
+}
+
+func (p *parser) addLink(item field, l Link) {
+	switch earlier, twice := p.linked[l.ends()]; {
+	case twice && l.aside:
+		return
+	case twice && earlier.aside:
+		p.mesh.Links = slices.DeleteFunc(p.mesh.Links, func(other Link) bool { return other == earlier })
+	case twice:
+		p.fail(item, "%s and %s are already linked on line %d", l.A.Name, l.B.Name, earlier.line)
+	case l.A.Address == "" && l.B.Address == "":
+		p.fail(item, "neither %s nor %s has an address to dial", l.A.Name, l.B.Name)
+	}
+	p.linked[l.ends()], p.mesh.Links = l, append(p.mesh.Links, l)
 }
 
 // relays returns the relays that some values name.

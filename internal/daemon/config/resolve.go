@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -39,9 +40,12 @@ func NewInput(flags *pflag.FlagSet, getenv func(string) string) Input {
 	return Input{flags, getenv}
 }
 
-// StateDir returns where the relay keeps its takes: in the directory that systemd or the container gives it, or else with its credentials.
-func (in Input) StateDir(s Settings) string {
-	first, _, _ := strings.Cut(in.getenv("STATE_DIRECTORY"), ":") // systemd lists all of a unit's
+// StateDir is the function of that name, for the Input's environment.
+func (in Input) StateDir(s Settings) string { return StateDir(in.getenv, s) }
+
+// StateDir returns where a process keeps takes and revocations: in the directory that systemd or the container gives it, or else with its credentials.
+func StateDir(getenv func(string) string, s Settings) string {
+	first, _, _ := strings.Cut(getenv("STATE_DIRECTORY"), ":") // systemd lists all of a unit's
 	return cmp.Or(first, s.Credentials)
 }
 
@@ -108,7 +112,7 @@ func (in Input) settings(mesh *Mesh) (Settings, error) {
 			}
 		}
 	}
-	if s.Dev {
+	if s.dropRevoked(); s.Dev {
 		return s, errors.Join(bindLoopback("listen", &s.Listen), bindLoopback("admin", &s.Admin))
 	}
 	if s.Credentials == "" {
@@ -201,5 +205,16 @@ func (m *Mesh) Settings(name string) (Settings, error) {
 			s.Peers = append(s.Peers, Peer{Name: other.Name, Addr: other.Address, Cost: l.Cost})
 		}
 	}
+	s.dropRevoked()
 	return s, nil
+}
+
+// dropRevoked treats a revoked relay that has an entry of its own as one that has been removed.
+func (s *Settings) dropRevoked() {
+	for _, name := range s.Pools.Revoked {
+		if len(s.Sites) > 1 { // with none, every relay would be trusted
+			delete(s.Sites, name)
+		}
+		s.Peers = slices.DeleteFunc(s.Peers, func(p Peer) bool { return p.Name == name })
+	}
 }

@@ -134,7 +134,7 @@ var settings = []setting{
 			s.RevokedTokens = append(slices.Clip(s.RevokedTokens), v...)
 			return nil
 		}},
-	{key: revokedRelaysKey, usage: "refuse the relay of this `NAME`, though a pool matches it; repeatable",
+	{key: revokedRelaysKey, usage: "refuse the relay of this `NAME`, though the mesh file lists it or a pool matches it; repeatable",
 		setList: func(s *Settings, v []string) (err error) {
 			for _, name := range v {
 				err = cmp.Or(err, CheckName(name))

@@ -1,4 +1,5 @@
-// Package takefile is the one file that a relay writes: the mesh's takes, and the failures that manual failback follows.
+// Package takefile is the file in which a relay keeps the mesh's takes, and the failures that manual failback follows.
+// The file of revocations has the same form.
 package takefile
 
 import (
@@ -33,9 +34,17 @@ type File struct {
 // Path returns that of a relay's file. Relays may share a directory.
 func Path(dir, relay string) string { return filepath.Join(dir, "takes-"+relay+".json") }
 
-type content struct {
+// Head begins each such file.
+type Head struct {
 	Version     int      `json:"version"`
 	Authorities []string `json:"authorities"`
+}
+
+// Head returns that of a file which is written now.
+func (f File) Head() Head { return Head{version, f.Authorities()} }
+
+type content struct {
+	Head
 	status.Choices
 	// Checksum is of the Choices. One wrong digit in a stamp could otherwise beat every later take, throughout the mesh.
 	Checksum uint32 `json:"checksum"`
@@ -48,42 +57,50 @@ func checksum(all status.Choices) uint32 {
 
 // Load returns what was saved, or nothing if there is no file.
 func (f File) Load() (status.Choices, error) {
-	c, err := f.read()
-	switch {
+	var c content
+	switch err := f.Read(&c, &c.Head, func() bool { return c.Checksum == checksum(c.Choices) }); {
 	case errors.Is(err, fs.ErrNotExist):
 		return status.Choices{}, nil
-	case c.Version > version:
-		err = fmt.Errorf("it has version %d, and this release reads version %d", c.Version, version)
 	case err != nil:
-	case c.Version != version || c.Checksum != checksum(c.Choices):
-		err = errors.New("it is damaged, or has been edited")
-	case !slices.ContainsFunc(f.Authorities(), func(own string) bool { return slices.Contains(c.Authorities, own) }):
-		err = errors.New("it is from a mesh with another certificate authority")
-	default:
-		return c.Choices, nil
+		return status.Choices{}, fmt.Errorf("%s: %w", f.Path, err)
 	}
-	return status.Choices{}, fmt.Errorf("%s: %w", f.Path, err)
+	return c.Choices, nil
 }
 
-func (f File) read() (c content, err error) {
+// Read decodes the file into content, which has head in it, and returns an error unless it is this mesh's and sound.
+func (f File) Read(content any, head *Head, sound func() bool) error {
+	switch err := f.decode(content); {
+	case head.Version > version:
+		return fmt.Errorf("it has version %d, and this release reads version %d", head.Version, version)
+	case err != nil:
+		return err
+	case head.Version != version || !sound():
+		return errors.New("it is damaged, or has been edited")
+	case !slices.ContainsFunc(f.Authorities(), func(own string) bool { return slices.Contains(head.Authorities, own) }):
+		return errors.New("it is from a mesh with another certificate authority")
+	}
+	return nil
+}
+
+func (f File) decode(content any) error {
 	info, err := os.Stat(f.Path)
 	if err != nil {
-		return c, err
+		return err
 	}
 	if !info.Mode().IsRegular() || info.Size() > maxSize {
-		return c, errors.New("it is not a file of takes")
+		return errors.New("it is not a file that a relay wrote")
 	}
 	data, err := os.ReadFile(f.Path)
 	if err != nil {
-		return c, err
+		return err
 	}
-	if err := json.Unmarshal(data, &c); err != nil {
-		return c, fmt.Errorf("it is empty or damaged: %w", err)
+	if err := json.Unmarshal(data, content); err != nil {
+		return fmt.Errorf("it is empty or damaged: %w", err)
 	}
-	return c, nil
+	return nil
 }
 
-// Save replaces the file atomically, and returns once a loss of power would not undo that. It sorts what it is given.
+// Save writes the takes. It sorts what it is given.
 func (f File) Save(all status.Choices) error {
 	slices.SortFunc(all.Takes, func(a, b status.Take) int { return cmp.Compare(a.Channel, b.Channel) })
 	slices.SortStableFunc(all.Failures, func(a, b status.Failure) int { return cmp.Compare(a.Channel, b.Channel) })
@@ -93,7 +110,15 @@ func (f File) Save(all status.Choices) error {
 	if err := json.Unmarshal(data, &read); err != nil {
 		return err
 	}
-	data, _ = json.Marshal(content{version, f.Authorities(), read, checksum(read)})
+	return f.Write(content{f.Head(), read, checksum(read)})
+}
+
+// Write replaces the file atomically, and returns once a loss of power would not undo that.
+func (f File) Write(content any) error {
+	data, err := json.Marshal(content)
+	if err != nil {
+		return err
+	}
 	dir, err := os.Open(filepath.Dir(f.Path))
 	if err != nil {
 		return err

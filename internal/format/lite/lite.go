@@ -55,6 +55,8 @@ const (
 	StreamProbe     = 4
 	StreamGoaway    = 5
 	StreamTrack     = 6
+	// StreamRenewal is ours. A relay that doesn't know it resets the stream.
+	StreamRenewal = 0x484c
 )
 
 // Types of unidirectional stream.

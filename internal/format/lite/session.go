@@ -2,6 +2,7 @@ package lite
 
 import (
 	"slices"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -93,6 +94,27 @@ func (m Goaway) Append(b []byte) []byte {
 func (r *Reader) Goaway() (Goaway, error) {
 	f := r.message()
 	m := Goaway{URI: f.string()}
+	return m, f.done()
+}
+
+// RenewEvery is how often a source may send a Renewal.
+const RenewEvery = 2 * time.Second
+
+// Renewal opens a stream of its own, on which a source shows a later token. The relay finishes the stream if it takes that, and else resets it.
+type Renewal struct {
+	Token string
+}
+
+// Append appends the stream's type and the message.
+func (m Renewal) Append(b []byte) []byte {
+	b = appendUint(b, StreamRenewal)
+	return sized(appendString(b, m.Token), len(b))
+}
+
+// Renewal reads a Renewal.
+func (r *Reader) Renewal() (Renewal, error) {
+	f := r.message()
+	m := Renewal{Token: f.string()}
 	return m, f.done()
 }
 

@@ -188,6 +188,8 @@ func (s *Session) attach(path string) error {
 	switch {
 	case len(channel) > media.MaxPath || channel == "" || path == lite.NoticePath || channel == lite.NoticePath:
 		return fmt.Errorf("%w: a channel's path has 1 to %d bytes, and is not %q", ErrLimit, media.MaxPath, lite.NoticePath)
+	case auth.HoldsToken(channel): // names are logged and shown
+		return fmt.Errorf("%w: the channel's path holds a token, which belongs after ?jwt=", auth.ErrUnauthorized)
 	case !s.Grant.CanPublish(channel):
 		return fmt.Errorf("%w: the token does not allow publishing %q", auth.ErrUnauthorized, channel)
 	}

@@ -9,7 +9,7 @@ export function startNginx(t: TestContext, dir: string, cdn: string, [first, bac
   const recipe = edit(readFileSync(join(import.meta.dirname, "../../../packaging/nginx-hls.conf"), "utf8"))
     .replaceAll("lon1.example.com:4443", first).replaceAll("lon2.example.com:4443", backup)
     .replace(/listen 443 ssl .*\s*ssl_certificate .*\s*ssl_certificate_key .*/, `listen ${cdn};`)
-    .replaceAll(/\/(var\/cache|var\/log|etc)\/nginx/g, dir);
+    .replaceAll(/\/(var\/log|etc)\/nginx|\/var\/cache/g, dir);
   const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${dir};`).join("\n");
   writeFileSync(join(dir, "nginx.conf"), `daemon off; master_process off; pid ${dir}/pid; events {} http { access_log off; ${temporary}\n${recipe} }`);
   start(t, "nginx", "nginx", ["-e", "stderr", "-c", join(dir, "nginx.conf")]);
