@@ -1,0 +1,65 @@
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hitless/hitless/internal/clients/record/store"
+)
+
+// copyOf opens a copy of a folder, since a recorder may write to its store.
+func copyOf(t *testing.T, folder string) store.Store {
+	place := t.TempDir()
+	must(t, os.CopyFS(place, os.DirFS(folder)))
+	s, err := store.Open(place, store.S3{})
+	must(t, err)
+	return s
+}
+
+// testdata/released is what the first release saved and served, as real processes: a programme in English and French with an
+// advert break, an outage, and one in German at another sample rate. It must never be made anew.
+func TestARecordingOfTheFirstReleaseOpensWholeUnderTheSameURLs(t *testing.T) {
+	var served struct {
+		Now       int64
+		Span      string
+		Playlists map[string]string // by link
+		Files     map[string]string // the start of each one's SHA-256
+	}
+	text, err := os.ReadFile("testdata/released/served.json")
+	must(t, err)
+	must(t, json.Unmarshal(text, &served))
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(time.Unix(served.Now, 0).AddDate(50, 0, 0)))
+		r := start(t, copyOf(t, "testdata/released/store"), 0)
+		for link, want := range served.Files {
+			if got := fmt.Sprintf("%x", sha256.Sum256([]byte(r.get(link)))); !strings.HasPrefix(got, want) {
+				t.Errorf("%s has other bytes", link)
+			}
+		}
+		for link, want := range served.Playlists {
+			if got := r.get(link); got != want {
+				t.Errorf("%s is\n%s\nand was\n%s", link, got, want)
+			}
+		}
+		index, offered := r.get("index.m3u8?"+served.Span), []string(nil)
+		for line := range strings.Lines(strings.ReplaceAll(index, `URI="`, "\n")) {
+			if strings.Contains(line, ".list.m3u8") {
+				for _, it := range parse(r.get(strings.Trim(line, "\"\n"))) {
+					offered = append(offered, it.link)
+				}
+			}
+		}
+		for link := range served.Files {
+			if strings.Contains(link, groupSuffix) && !strings.Contains(link, "_t") && !slices.Contains(offered, link) {
+				t.Errorf("no playlist of the index has %s:\n%s", link, index)
+			}
+		}
+	})
+}
