@@ -18,7 +18,8 @@ import (
 
 // An analysis is what a transport stream was found to hold. Times are in seconds, by its PCR.
 type analysis struct {
-	maps   []string // each version of the PMT
+	maps   []string // each version of the PMT, but for the opening
+	signed []byte   // the versions of all
 	rates  []float64
 	frames map[int][]frameSeen
 	cues   []cueSeen
@@ -150,6 +151,9 @@ func analyse(t *testing.T, ts []byte) analysis {
 				var streams []string
 				for _, s := range data.PMT.ElementaryStreams {
 					streams, seen[int(s.ElementaryPID)] = append(streams, fmt.Sprintf("%x:%02x", s.ElementaryPID, byte(s.StreamType))), now
+				}
+				if a.signed = append(a.signed, section[5]>>1&31); len(a.signed) == 2 && a.maps[0] == strings.Join(streams, " ") {
+					a.maps = nil
 				}
 				if a.maps = append(a.maps, strings.Join(streams, " ")); int(data.PMT.PCRPID) != pcrPID {
 					fail("the PMT names PID %#x for the PCR", data.PMT.PCRPID)

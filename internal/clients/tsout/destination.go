@@ -3,22 +3,12 @@ package tsout
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
-	"net/netip"
-	"net/url"
 	"os"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
-
 	"github.com/hitless/hitless/internal/clients/ingest"
-	"github.com/hitless/hitless/internal/transport/socket"
 )
 
 // A Destination takes a programme's datagrams.
@@ -50,7 +40,7 @@ func Open(output, passphrase string, log *slog.Logger) (Destination, error) {
 	case err != nil:
 		return nil, err
 	case u.Scheme == "udp":
-		return openUDP(u.Host, query)
+		return openUDP(u.Host, query, log)
 	}
 	query.Set("passphrase", cmp.Or(query.Get("passphrase"), passphrase))
 	return openSRT(u.Host, query, log)
@@ -84,68 +74,3 @@ func (f file) send(b []byte) error {
 func (file) pace() pace     { return pace{every: 100 * time.Millisecond, burst: 20 * time.Second} }
 func (file) receivers() int { return 1 }
 func (f file) Close()       { f.f.Close() }
-
-// udp's socket is not connected, so a receiver that is down costs no datagram after it returns.
-type udp struct {
-	port socket.Port
-	to   netip.AddrPort
-}
-
-func openUDP(address string, query url.Values) (Destination, error) {
-	to, err := net.ResolveUDPAddr("udp", address)
-	if err != nil {
-		return nil, err
-	}
-	if to.IP == nil || to.IP.IsUnspecified() || to.Port == 0 {
-		return nil, errors.New("udp:// needs the receiver's host and port")
-	}
-	if len(query) > 0 && !to.IP.IsMulticast() {
-		return nil, errors.New("interface= and ttl= are for a multicast group")
-	}
-	ttl, err := strconv.ParseUint(cmp.Or(query.Get("ttl"), "16"), 10, 8)
-	if err != nil {
-		return nil, errors.New("ttl= is from 0 to 255")
-	}
-	var device *net.Interface
-	if name := query.Get("interface"); name != "" {
-		if device, err = net.InterfaceByName(name); err != nil {
-			return nil, fmt.Errorf("interface=%s: %w", name, err)
-		}
-	} else if route, err := net.DialUDP("udp", nil, to); err != nil { // sending would not say so
-		return nil, err
-	} else {
-		route.Close()
-	}
-	network := "udp6"
-	if to.IP.To4() != nil {
-		network = "udp4"
-	}
-	conn, err := net.ListenUDP(network, nil)
-	if err != nil {
-		return nil, err
-	}
-	if v4, v6 := ipv4.NewPacketConn(conn), ipv6.NewPacketConn(conn); to.IP.IsMulticast() && network == "udp4" {
-		err = errors.Join(v4.SetMulticastTTL(int(ttl)), v4.SetMulticastInterface(device))
-	} else if to.IP.IsMulticast() {
-		err = errors.Join(v6.SetMulticastHopLimit(int(ttl)), v6.SetMulticastInterface(device))
-	}
-	if err != nil {
-		conn.Close()
-		return nil, err
-	}
-	port, err := socket.NewPort(conn)
-	return udp{port, netip.AddrPortFrom(to.AddrPort().Addr().Unmap(), to.AddrPort().Port())}, err
-}
-
-func (u udp) send(b []byte) error {
-	const atOnce = 48 // the kernel cuts up at most 64 KiB
-	for run := range slices.Chunk(b, atOnce*datagramSize) {
-		u.port.Send(socket.Datagram{Bytes: run, Remote: u.to}, datagramSize)
-	}
-	return nil
-}
-
-// pace is slow because waking costs more than sending.
-func (udp) pace() pace     { return pace{every: 20 * time.Millisecond, burst: liveBurst} }
-func (udp) receivers() int { return 1 }
-func (u udp) Close()       { u.port.Close() }

@@ -10,7 +10,7 @@ func (p *Programme) Metrics() prometheus.Collector {
 		add := func(name string, kind prometheus.ValueType, help string, value float64, labels prometheus.Labels) {
 			all = append(all, prometheus.MustNewConstMetric(prometheus.NewDesc("hitless_output_"+name, help, nil, labels), kind, value))
 		}
-		add("receivers", gauge, "SRT receivers that are connected; 1 for UDP or a file.", float64(p.to.receivers()), nil)
+		add("receivers", gauge, "SRT receivers that are connected; 1 for a file, or for UDP while it can be sent.", float64(p.to.receivers()), nil)
 		p.mu.Lock()
 		add("buffered_seconds", gauge, "Media that waits to be decoded; 0 in an outage.", float64(max(p.times.end-p.mux.now, 0))/second, nil)
 		add("rate_bits_per_second", gauge, "The programme's constant rate.", float64(p.mux.rate), nil)

@@ -261,3 +261,15 @@ func TestTheManualListsEveryMetric(t *testing.T) {
 		}
 	}
 }
+
+// A receiver takes a map whose version is not the one that it holds.
+func TestAReceiverThatStaysTunedTakesTheMapOfAnOutputThatRestarts(t *testing.T) {
+	versions := func(options string) []byte {
+		c := encode(t, "2", options)
+		return analyse(t, broadcast(t, Config{}, func(s *studio) { s.list(c); s.play(c, epoch, 0, 2) }).ts).signed
+	}
+	before, after := versions(plain), versions(x264+"-c:a mp2")
+	if len(after) != 2 || after[1] == before[len(before)-1] {
+		t.Errorf("the versions were %v, and are %v: want two, and the last new even to a receiver that misses the first", before, after)
+	}
+}

@@ -25,7 +25,12 @@ type tables struct {
 	version               byte
 	changed, announcing   bool // the map; and its new version is in the queue
 	tablesDue, serviceDue int64
+	opensUntil            int64 // see openingLasts; never once that is over
 }
+
+// openingLasts is how long the first map has version 0. A receiver that has stayed tuned since an earlier run takes a map
+// only if its version is new, and cannot hold both that one and the next.
+const openingLasts = 3 * tablesEvery
 
 func (m *multiplex) beginTables() {
 	for i, pid := range []uint16{0, mapPID, servicePID} {
@@ -33,6 +38,7 @@ func (m *multiplex) beginTables() {
 		m.psi[i].sent = m.now - second
 	}
 	m.version, m.changed, m.tablesDue, m.serviceDue = 0, false, m.now, m.now
+	m.opensUntil = m.now + openingLasts
 }
 
 func (m *multiplex) mapWaits() bool { return m.changed || m.announcing }
@@ -43,8 +49,9 @@ func (m *multiplex) queueTables() {
 	if len(pmt.queue) > 0 {
 		return
 	}
-	if m.announcing, m.changed = m.changed, false; m.announcing {
-		m.version++
+	opened := m.opensUntil != never && m.now >= m.opensUntil
+	if m.announcing, m.changed = m.changed || opened, false; m.announcing {
+		m.version, m.opensUntil = m.nextVersion(), never
 	}
 	if m.announcing || m.now >= m.tablesDue {
 		m.tablesDue = m.now + tablesEvery
@@ -55,6 +62,15 @@ func (m *multiplex) queueTables() {
 		m.serviceDue = m.now + serviceEvery
 		sdt.queue = append(sdt.queue, table(sdtID, 0, m.service(), m.now))
 	}
+}
+
+// nextVersion goes on from the opening by the map's content, for a receiver that has missed the opening.
+func (m *multiplex) nextVersion() byte {
+	const versions = 32
+	if m.opensUntil == never {
+		return (m.version + 1) % versions
+	}
+	return byte(1 + mpegts.CRC(m.programmeMap())%(versions-1))
 }
 
 func (m *multiplex) programmeMap() []byte {
