@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { startBrowser } from "./harness/browser.ts";
 import { decode } from "./harness/decode.ts";
 import { freeAddress } from "./harness/mesh.ts";
@@ -206,4 +207,45 @@ test("nginx waits for a relay that is paused if the other is dead", { skip }, as
     const asked = [status("known", `${track}.list.m3u8`), status("known", `${track}.7.m4s`), status(`new-${when}`, `${track}.8.m4s`), status("bad", "index.m3u8")];
     assert.deepEqual(await Promise.all(asked), [200, 200, 200, 401], `${when} the pause`);
   }
+});
+
+test("nginx gives nobody an old playlist while the relay holds a request, and asks once for a crowd", { skip }, async (t) => {
+  const [address, cdn] = [await freeAddress(), await freeAddress()];
+  let [programme, hold, asked] = ["ended", 0, 0];
+  const relay = createServer(({ url = "" }, response) => {
+    if (url.endsWith("/access")) return void response.writeHead(204, { "Hitless-Session": "session" }).end();
+    asked++;
+    setTimeout(() => response.end(programme), hold);
+  });
+  await once(relay.listen(Number(address.split(":")[1]), "127.0.0.1"), "listening");
+  t.after(() => relay.close().closeAllConnections());
+  startNginx(t, mkdtempSync(join(tmpdir(), "hitless-cdn-")), cdn, [address, address], (recipe) => recipe.replaceAll(/proxy_ssl_.*/g, "").replaceAll("https://", "http://"));
+  const get = (): Promise<string> => fetch(`http://${cdn}/good/hls/tv/video.list.m3u8`).then((r) => r.text(), () => "");
+  await until("nginx to start", async () => (await get()) === "ended");
+
+  await sleep(2100);
+  [programme, hold, asked] = ["live", 300, 0];
+  const crowd = Array.from({ length: 40 }, get);
+  assert.deepEqual(await Promise.all(crowd), crowd.map(() => "live"));
+  assert.ok(asked < crowd.length / 4, `the relay was asked ${asked} times`);
+
+  const index = async (method: string): Promise<number> => (await fetch(`http://${cdn}/good/hls/tv/index.m3u8`, { method, redirect: "manual" })).status;
+  assert.deepEqual([await index("GET"), await index("OPTIONS")], [307, 200], "a preflight is the relay's to answer");
+});
+
+test("nginx takes a chain with two intermediates", { skip }, async (t) => {
+  const [address, cdn, dir] = [await freeAddress(), await freeAddress(), mkdtempSync(join(tmpdir(), "hitless-cdn-"))];
+  const names = ["ca", "first", "second", "localhost"];
+  for (const [i, name] of names.entries()) {
+    const issuer = i > 0 ? ` -CA ${names[i - 1] ?? ""}.crt -CAkey ${names[i - 1] ?? ""}.key` : "";
+    execFileSync("openssl", `req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=${name} -keyout ${name}.key -out ${name}.crt${issuer}`.split(" "), { cwd: dir, stdio: "pipe" });
+  }
+  const read = (file: string): string => readFileSync(join(dir, file), "utf8");
+  const relay = https.createServer({ key: read("localhost.key"), cert: ["localhost.crt", "second.crt", "first.crt"].map(read).join("") }, (_, response) => response.end());
+  await once(relay.listen(Number(address.split(":")[1]), "127.0.0.1"), "listening");
+  t.after(() => relay.close().closeAllConnections());
+  startNginx(t, dir, cdn, [address, address]);
+  const status = (): Promise<number> => fetch(`http://${cdn}/good/hls/tv/video.list.m3u8`).then((r) => r.status, () => 0);
+  await until("nginx to start", async () => (await status()) > 0);
+  assert.equal(await status(), 200);
 });
