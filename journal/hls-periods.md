@@ -24,4 +24,4 @@ A pair can state 2 s and 2.002 s for one count. So periods within 1% differ only
 
 - A player from before waits for a whole segment of its own length, where it got each shorter group at once.
 - Where neither period is a multiple of the other, most of its segments begin without a keyframe. It then loses up to a group of picture if it changes rendition.
-- Any viewer can name a period, so a channel is cut for at most four besides those that its relay saw. A fifth gets 503.
+- Any viewer can name a period, so a channel was cut for at most four besides those that its relay saw, and a fifth got 503. [That let one viewer take all the memory](bugs/periods-in-urls-take-all-of-hls-memory.md), and editions now hold no media.

@@ -108,6 +108,15 @@ func Fragment(number uint32, samples ...Sample) ([]byte, error) {
 
 // AppendFragment appends what Fragment builds. It runs for every frame, and go-mp4's reflection took a third of a publisher's time.
 func AppendFragment(b []byte, number uint32, samples ...Sample) ([]byte, error) {
+	return appendFragment(b, number, samples, true)
+}
+
+// FragmentHead returns all of a Fragment that comes before the samples' data.
+func FragmentHead(number uint32, samples ...Sample) ([]byte, error) {
+	return appendFragment(nil, number, samples, false)
+}
+
+func appendFragment(b []byte, number uint32, samples []Sample, withData bool) ([]byte, error) {
 	const (
 		boxHead, baseIsMoof, version1 = 8, 0x020000, 1 << 24
 		mfhd, tfhd, tfdt, trunFixed   = 16, 16, 20, 20
@@ -123,7 +132,7 @@ func AppendFragment(b []byte, number uint32, samples ...Sample) ([]byte, error) 
 	if moof+boxHead+size > math.MaxInt32 {
 		return nil, fmt.Errorf("an MP4 fragment cannot hold %d bytes", size)
 	}
-	b = slices.Grow(b, moof+boxHead+size)
+	b = slices.Grow(b, moof+boxHead+size*int(pick(withData, 1, 0)))
 	put := func(fields ...uint32) {
 		for _, field := range fields {
 			b = binary.BigEndian.AppendUint32(b, field)
@@ -147,7 +156,9 @@ func AppendFragment(b []byte, number uint32, samples ...Sample) ([]byte, error) 
 			put(uint32(s.Offset))
 		}
 	}
-	open("mdat", boxHead+size)
+	if open("mdat", boxHead+size); !withData {
+		return b, nil
+	}
 	for _, s := range samples {
 		b = append(b, s.Data...)
 	}

@@ -69,7 +69,7 @@ func (h *Handler) absentSound(b bound, e *entry, c *catalog.Catalog, n name, l l
 	var f file
 	switch n.kind {
 	case listSuffix:
-		l.variant, l.lostSound = n.variant, n.track
+		l.variant, l.lostSound, l.language = n.variant, n.track, ""
 		f, err = picture.listFile(b, l, n.awaited, func() { h.prepareForLoss(e, c, picture) })
 	case initSuffix:
 		f = file{contentType: mp4Type, body: quiet.Container.Init, etag: etag(quiet.Container.Init)}
@@ -88,6 +88,15 @@ func (v variant) asAbsent(pictures []*segment) (listed []*segment) {
 		s.header, listed = quiet, append(listed, s)
 	}
 	return listed
+}
+
+// headerOf returns the header that a playlist with these links gives a segment.
+func (l links) headerOf(s *segment) *header {
+	if l.lostSound == "" {
+		return s.header
+	}
+	quiet, _ := l.absentHeader() // absentSound has checked it
+	return quiet
 }
 
 // silenceIn returns silence with some header for the time of s, or nil. Its frames are counted from timestamp 0, so segments adjoin.

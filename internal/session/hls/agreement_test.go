@@ -147,19 +147,6 @@ func TestAGroupThatCameTooLateToBeListedIsServed(t *testing.T) {
 	})
 }
 
-func TestMadeUpPeriodsTakeNoEditionFromOtherPlayers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := lateStart(t)
-		list := r.join(t, "video")
-		for i, length := range []time.Duration{minPeriod, 333 * time.Millisecond, time.Second, 4 * time.Second, 5 * time.Second} {
-			w := r.get("video.list.m3u8?from=" + variant{run: 9, period: length}.String())
-			equal(t, w.Code == http.StatusOK, i < maxRecut)
-		}
-		expect(t, r.get(list), http.StatusOK)
-		equal(t, r.join(t, "video"), list+"&joined=106") // those requests have waited into an outage
-	})
-}
-
 func TestAPlayerThatJoinsAfterAnOutageFindsNoGapUntilTheNext(t *testing.T) {
 	watched(t, func(t *testing.T, r *relay) {
 		time.Sleep(period)

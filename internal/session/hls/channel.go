@@ -125,10 +125,35 @@ func (c *channel) deliver(t *track, g *media.Group) {
 		for _, e := range slices.Concat(c.past, c.recut) {
 			e.carryOn(t)
 		}
-		for c.account(); c.memory.held.Load() > c.memory.limit && t.evict(); {
-			c.account()
-		}
+		t.shed()
 	})
+}
+
+func (t *track) shed() {
+	for t.channel.account(); t.mustGiveUp() && t.evict(); {
+		t.channel.account()
+	}
+}
+
+// mustGiveUp reports whether the oldest segment has to go, for want of memory. A track that began while there was room gives up only
+// what has left its playlist, unless memory is far past the limit, as when many bitrates have risen.
+func (t *track) mustGiveUp() bool {
+	held, limit := t.channel.memory.held.Load(), t.channel.memory.limit
+	if held <= limit || t.empty() {
+		return false
+	}
+	t.overdrawn = t.overdrawn || time.Since(t.tapped) < 2*budget
+	return t.overdrawn || t.segments[0].number < t.first || held > limit+limit/4
+}
+
+// sizeBeyond returns the bytes from before what a track holds, which may be nil. Later ones are that track's own.
+func (q *sequel) sizeBeyond(t *track) (size int) {
+	for _, s := range q.segments {
+		if t == nil || t.empty() || s.born.Before(t.segments[0].born) {
+			size += s.size
+		}
+	}
+	return size
 }
 
 // update makes a change, and wakes the requests that wait for one.
@@ -150,8 +175,8 @@ func (c *channel) account() {
 	c.forgetPast()
 	size := 0
 	for _, e := range slices.Concat(c.past, c.recut) {
-		for _, q := range e.sequels {
-			size += q.size
+		for name, q := range e.sequels {
+			size += q.sizeBeyond(c.track(name))
 		}
 	}
 	for _, t := range c.tracks {

@@ -39,7 +39,7 @@ func (c *channel) copyIn(s *segment, ordinal int) copyName {
 	if ordinal <= 1 || s.gap() || c.hasListedURL(s) {
 		return 0
 	}
-	return copyOf(s.etag())
+	return copyOf(s.content.etag())
 }
 
 var errOtherCopy = refusal{http.StatusNotFound, "this relay has that segment from another source, whose part would not follow on"}

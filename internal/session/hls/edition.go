@@ -15,7 +15,7 @@ import (
 
 var errCannotGoOn = refusal{http.StatusGone, "the channel is live, but its source has changed so that this relay cannot go on with this playlist: load the index again"}
 
-// maxPast bounds a channel's past editions, each of which may hold a copy of the media.
+// maxPast bounds a channel's past editions, which only its sources' changes begin.
 const maxPast = 8
 
 // edition is the playlists of players who joined before such a change.
@@ -25,6 +25,7 @@ type edition struct {
 	cues    cues
 	closed  bool // the programme was over
 	ended   bool // for that reason, or since no player could go on
+	forURLs bool // this relay never had its players' period or clock; see recutFor
 	asked   time.Time
 
 	origin time.Time     // when its timestamps were 0, if this relay saw them,
@@ -135,6 +136,9 @@ func (c *channel) forgetPast() {
 	c.past, c.recut = slices.DeleteFunc(c.past, idle), slices.DeleteFunc(c.recut, idle)
 }
 
+// isRefused may be called on nil.
+func (e *edition) isRefused() bool { return e != nil && e.ended && !e.closed }
+
 // window returns a track's, or nil.
 func (e *edition) window(track string) *window {
 	if e.sequels[track] == nil {
@@ -145,7 +149,8 @@ func (e *edition) window(track string) *window {
 
 // windowFor returns the window that a URL asks for, which may be empty, and its edition unless that is the present one.
 func (t *track) windowFor(v variant) (*window, *edition) {
-	if e := t.channel.pastFor(v); e != nil {
+	e := t.channel.pastFor(v)
+	if e != nil {
 		if e.window(t.name) == nil && !e.ended && !t.empty() && e.period > 0 && t.channel.period > 0 {
 			e.begin(t)
 		}
@@ -154,7 +159,7 @@ func (t *track) windowFor(v variant) (*window, *edition) {
 		}
 	}
 	if t.channel.departs(v.period) || t.channel.hasLeftUnixTime(v) {
-		return &window{}, nil
+		return &window{}, e
 	}
 	return &t.window, nil
 }

@@ -70,6 +70,7 @@ func New(edge Edge, authorize Authorize, gate Gate) *Handler {
 type file struct {
 	contentType string
 	body        []byte
+	more        [][]byte      // of the body
 	playlist    *template     // in place of a body,
 	token       string        // and what fills it
 	etag        string        // of media
@@ -82,6 +83,14 @@ type file struct {
 	surplus     bool          // of a playlist: its players have had it often enough, so it takes no room
 	awaited     int           // of a playlist: the bytes that its player would fetch next, but for a gap
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
+}
+
+func (f file) size() int {
+	size := len(f.body)
+	for _, piece := range f.more {
+		size += len(piece)
+	}
+	return size
 }
 
 // Drain returns once balancers have stopped sending requests, or have had time enough to, or ctx is done.
@@ -160,7 +169,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	transport.Allow(r)
 	asked := time.Now()
 	h.asked.Store(&asked)
-	h.stalls.note(n.channel, r, query)
+	h.noteStall(n.channel, r, query)
 	if n.kind == accessFile {
 		p.confirm(w)
 		return nil
@@ -168,7 +177,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	n.channel = media.Preview(n.channel, p.source)
 	if n.kind == indexFile {
 		p.ffmpeg, p.lacksAC3 = isFFmpeg(r), isChromeOrFirefox(r.UserAgent())
-		p.native = isNative(r)
+		p.native, p.gstreamer = isNative(r), isGStreamer(r)
 		vary(w.Header(), "User-Agent")
 		if n.delay == "" && h.table.edge.OwnEntry(media.ChannelOf(n.channel)).LowDelay {
 			n.delay = low
@@ -216,6 +225,8 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	case unknown && p.waits == always:
 		f = unknownOutage(n, p.links)
+	case errors.Is(err, errGap) && isGStreamer(r): // it asks for gaps too, and aborts if they are refused
+		f = emptyFile(n)
 	case err != nil:
 		return err
 	case f.outageTag != "" && p.waits == never && h.newlyAlone(n.channel): // the gap was listed while it waited
@@ -257,6 +268,8 @@ func isFFmpeg(r *http.Request) bool {
 	return strings.HasPrefix(r.UserAgent(), "Lavf/") || strings.Contains(r.UserAgent(), "mpv")
 }
 
+func isGStreamer(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "GStreamer") }
+
 // isNative recognises the players of Apple and Android, and a browser's own, which gives the browser's name.
 func isNative(r *http.Request) bool {
 	element := r.Header.Get("Sec-Fetch-Dest")
@@ -287,7 +300,7 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int
 			f.body = f.playlist.text(f.token)
 		}
 	}
-	size = len(f.body)
+	size = f.size()
 	w.Header().Set("Content-Type", f.contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(size))
 	if r.Method == http.MethodHead {

@@ -36,7 +36,7 @@ func (m *meter) add(s *segment, period time.Duration) {
 		m.framerate = float64(len(samples)) / s.duration.Seconds()
 	}
 	rate, usual := float64(8*s.size)/s.duration.Seconds(), m.usual(s.header)
-	still := len(s.body) > 1 && float64(len(s.body[0])) > stillShare*float64(s.size)
+	still := !s.gap() && len(s.content.frames) > 1 && float64(len(s.content.frames[0])) > stillShare*float64(s.size)
 	if m.peak = max(m.peak, rate); rate <= blankShare*usual || still && rate < usual {
 		return
 	}

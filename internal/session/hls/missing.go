@@ -56,6 +56,20 @@ func (t *track) keepPace(now time.Time) {
 	}
 }
 
+// awaitStandIn waits for something while the track has stopped and another plays on. A playlist may have hinted at the next stand-in.
+func (t *track) awaitStandIn(b bound, ready func() bool) {
+	c := t.channel
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	playing := func(other *track) bool { return !other.stopped() && !other.empty() && other.newest().own() }
+	for t.stopped() && !t.empty() && slices.ContainsFunc(c.tracks, playing) && !b.passed() {
+		if t.keepPace(time.Now()); ready() {
+			return
+		}
+		c.await(b.within(lookAgain))
+	}
+}
+
 // overdue returns how long ago the group that follows the playlist should have come. It goes by the last that
 // did come, so a source that has slipped doesn't find each of its numbers already taken by a gap.
 func (t *track) overdue(now time.Time) time.Duration {
@@ -123,7 +137,7 @@ func (t *track) missing(before *segment, duration time.Duration) *segment {
 	s.start = peer.start + s.born.Sub(peer.born)
 	if t.video {
 		if inStep && peer.header.replaces(s.header) {
-			s.header, s.delay, s.body, s.bytes, s.cut, s.size, s.etag, s.standIn = peer.header, peer.delay, peer.body, peer.bytes, peer.cut, peer.size, peer.etag, true
+			s.header, s.delay, s.content, s.size, s.standIn = peer.header, peer.delay, peer.content, peer.size, true
 		}
 		return s
 	}

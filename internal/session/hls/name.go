@@ -47,6 +47,7 @@ type variant struct {
 	absent bool
 	// timescale is that of the sound when the player joined. ffmpeg ignores later headers, so for it that must not change.
 	// Other players are given none: a segment's URL then depends on its source, and hls.js stops if a number's URL changes.
+	// For subtitles, any asks for times that are not cut to 33 bits.
 	timescale uint32
 }
 
@@ -223,6 +224,7 @@ type links struct {
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
 	folders, folder string
 	ffmpeg          bool // the index is for that player,
+	gstreamer       bool // or for that one,
 	lacksAC3        bool // or for a browser with no such decoder,
 	native          bool // or for a device's own player
 }
@@ -254,8 +256,11 @@ func (l links) playlist(track string) string {
 	return l.to(track, l.suffix(listSuffix))
 }
 
+// wholeTimes reports whether an index is for a player that can't match times of 33 bits to the picture's. Its links state a timescale.
+func (l links) wholeTimes() bool { return l.ffmpeg || l.gstreamer }
+
 func (l links) list(r rendition) string {
-	if l.floor, l.silent, l.codec = r.floor, r.silent, r.soundCodec; l.ffmpeg {
+	if l.floor, l.silent, l.codec = r.floor, r.silent, r.soundCodec; l.wholeTimes() {
 		l.timescale = r.timescale
 	}
 	link := withQuery(withQuery(l.playlist(r.track), "from", l.String()), languageParam, r.label.Code())
@@ -308,7 +313,7 @@ func (l links) part(track string, s *segment, ordinal int, c copyName) string {
 	if !s.copied && s.counted > 0 && s.number < media.Seq(earlyTimes/s.counted) {
 		from.period = s.counted
 	}
-	if path.timescale == s.header.mp4.Timescale {
+	if path.timescale == s.header.mp4.Timescale && l.subtitles == "" {
 		path.timescale = 0
 	}
 	if path != (variant{}) {

@@ -57,7 +57,7 @@ func TestAChannelWithOnlyAC3HasAVariantForPlayersThatLackIt(t *testing.T) {
 			chrome: true, "Mozilla/5.0 (X11; Linux x86_64; rv:157.0) Gecko/20100101 Firefox/157.0": true,
 			chrome + " Edg/156.0.0.0": false, "AppleCoreMedia/1.0.0": false, "Lavf/59.27.100": false,
 		} {
-			if index := r.get(indexFile, "User-Agent", agent).Body.String(); strings.Contains(index, `CODECS="avc1.64001f"`) != lacks {
+			if index := r.get(indexFile, "User-Agent", agent).Body.String(); strings.Contains(index, `CODECS="avc1.64001f"`) != lacks || strings.Contains(index, "ac-3") == lacks {
 				t.Errorf("%s gets:\n%s", agent, index)
 			}
 		}

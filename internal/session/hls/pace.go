@@ -33,6 +33,8 @@ const (
 
 	// longestBlock ends a blocked reload, answered or not, before the 1.6 s after which hls.js leaves the relay.
 	longestBlock = 1200 * time.Millisecond
+	// lookAgain is how often a request that waits looks for a gap or a stand-in, which nothing announces.
+	lookAgain = 250 * time.Millisecond
 	// trimmedBy is taken off each duration in the playlist that a player starts a relay with. hls.js freezes for 2 s if its buffer
 	// ends even 1 µs before the segment that it has played. Shaka loses pictures once durations are 1 ms from the dates in all.
 	trimmedBy = 20 * time.Microsecond
@@ -85,8 +87,7 @@ func (w *window) due(now time.Time) (listed int, next time.Time) {
 
 // lists reports whether a window has what a reload waits for. If not, it returns when to look again.
 func (w *window) lists(a awaited, now time.Time) (ok bool, again time.Time) {
-	const lookEvery = 250 * time.Millisecond // for a gap or a stand-in, which nothing announces
-	if !a.blocks && !w.empty() {             // hls.js keeps the trim only if the playlist slides with its next part
+	if !a.blocks && !w.empty() { // hls.js keeps the trim only if the playlist slides with its next part
 		a.number, a.part = w.newest().number, 1
 		// After a reload that waited in vain hls.js asks without blocking, and would then ask again only after a second.
 		if s := w.newest(); !s.gap() && now.Sub(s.pacedFrom()) > s.duration+partStep {
@@ -101,11 +102,31 @@ func (w *window) lists(a awaited, now time.Time) (ok bool, again time.Time) {
 	} else if !next.IsZero() {
 		return false, next
 	}
-	return false, now.Add(max(lookEvery, w.newest().finished().Add(w.period).Sub(now)+lookEvery))
+	return false, now.Add(max(lookAgain, w.newest().finished().Add(w.period).Sub(now)+lookAgain))
+}
+
+// listsWhole is lists for a playlist with low delay and no parts. Its player has no more in hand than one of parts,
+// so a reload that does not block still waits for a group that is nearly due.
+func (w *window) listsWhole(a awaited, now time.Time) (ok bool, again time.Time) {
+	s := w.newest()
+	if !a.blocks {
+		a.number = s.number
+		if !s.gap() && s.came.Add(w.period).Sub(now) < min(longestBlock-lookAgain, w.period/2) {
+			a.number++
+		}
+	}
+	return a.number <= s.number, now.Add(lookAgain)
+}
+
+// endsAt returns when a playlist of parts may say that the programme is over. hls.js asks for no more parts of a segment after that.
+func (w *window) endsAt() time.Time {
+	const timeToFetch = partStep // beyond the last part's own length, and within a blocked reload of it
+	s := w.newest()
+	return s.pacedFrom().Add(s.duration + timeToFetch)
 }
 
 // block holds a reload until its playlist has what it waits for, and reports whether that came.
-func (t *track) block(b bound, v variant, a awaited) bool {
+func (t *track) block(b bound, l links, a awaited) bool {
 	if time.Until(b.by) < longestBlock { // a cache is trying
 		b.by = b.by.Add(-promptly / 10)
 	}
@@ -116,10 +137,17 @@ func (t *track) block(b bound, v variant, a awaited) bool {
 	for {
 		now := time.Now()
 		t.keepPace(now)
-		w, _ := t.windowFor(v)
+		w, _ := t.windowFor(l.variant)
 		came, again := w.lists(a, now)
-		if came = came || c.over(); came || b.passed() {
+		whole := !w.empty() && !l.inParts(l.headerOf(w.newest()))
+		if whole {
+			came, again = w.listsWhole(a, now)
+		}
+		if came = came || c.over() && (w.empty() || whole || !now.Before(w.endsAt())); came || b.passed() {
 			return came
+		}
+		if c.over() && w.endsAt().Before(again) {
+			again = w.endsAt()
 		}
 		c.await(b.until(again))
 	}
@@ -155,6 +183,10 @@ func (t *track) appendReports(b []byte, l links) []byte {
 	for _, other := range t.channel.tracks {
 		if other != t && !other.empty() {
 			number := other.newest().number
+			if !l.inParts(other.newest().header) {
+				b = fmt.Appendf(b, "#EXT-X-RENDITION-REPORT:URI=\"%s\",LAST-MSN=%d\n", l.playlist(other.name), number)
+				continue
+			}
 			listed, _ := other.due(time.Now())
 			if listed == 0 {
 				number, listed = number-1, len(other.segments[len(other.segments)-2].parts())

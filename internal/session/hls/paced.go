@@ -12,18 +12,24 @@ func (h *Handler) writePaced(w http.ResponseWriter, r *http.Request, f file) err
 	if f.playlist != nil { // a player that waited for it would ask for its media late too
 		return transport.WriteBody(w, r, f.body)
 	}
-	for asked, rest := time.Now(), f.body; len(rest) > 0; {
-		granted := h.gate.PlayersTurn(r.Context(), asked, len(rest))
+	for asked, left := time.Now(), f.size(); left > 0; {
+		granted := h.gate.PlayersTurn(r.Context(), asked, left)
 		if granted == 0 {
 			return r.Context().Err()
 		}
 		if path := transport.PathOf(r); path != nil {
 			h.gate.ProbePlayer(path, granted, time.Since(transport.ServedSince(r.Context())) < time.Second)
 		}
-		if err := transport.WriteBody(w, r, rest[:granted]); err != nil {
-			return err
+		for left -= granted; granted > 0; {
+			for len(f.body) == 0 {
+				f.body, f.more = f.more[0], f.more[1:]
+			}
+			n := min(granted, len(f.body))
+			if err := transport.WriteBody(w, r, f.body[:n]); err != nil {
+				return err
+			}
+			f.body, granted = f.body[n:], granted-n
 		}
-		rest = rest[granted:]
 	}
 	return nil
 }

@@ -16,8 +16,11 @@ const (
 	packedType   = "audio/mpeg"
 )
 
-// packs reports whether the links lead to packed audio. Those for ffmpeg do not, since it can't match times of 33 bits to the picture's.
+// packs reports whether the links lead to packed audio. Some do not; see wholeTimes.
 func (l links) packs(h *header) bool { return h.mpegAudio() != nil && l.timescale == 0 }
+
+// inParts reports whether segments with a header are listed in parts. hls.js appends every part of packed audio at its segment's start.
+func (l links) inParts(h *header) bool { return l.low && (l.subtitles != "" || !l.packs(h)) }
 
 // mpegAudio returns the codec if it is MP2 or MP3, and otherwise nil.
 func (h *header) mpegAudio() *codecs.MPEG1Audio {
@@ -26,8 +29,10 @@ func (h *header) mpegAudio() *codecs.MPEG1Audio {
 }
 
 // mpegTime returns when the segment is first shown, as an MPEG-TS timestamp.
-func (s *segment) mpegTime() uint64 {
-	return uint64((&fmp4.Track{Timescale: catalog.VideoTimescale}).Ticks(s.shown())) & (1<<33 - 1)
+func (s *segment) mpegTime() uint64 { return s.wholeTime() & (1<<33 - 1) }
+
+func (s *segment) wholeTime() uint64 {
+	return uint64((&fmp4.Track{Timescale: catalog.VideoTimescale}).Ticks(s.shown()))
 }
 
 func (s *segment) packed() ([]byte, error) {

@@ -2,8 +2,6 @@ package hls
 
 import (
 	"slices"
-	"strconv"
-	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -20,14 +18,9 @@ const (
 // part is a stretch of a segment.
 type part struct {
 	from        time.Duration // after the segment's start
-	body        []byte
+	body        []byte        // some of the content's frames, or else
+	samples     []fmp4.Sample // some of its samples
 	independent bool
-}
-
-// cut holds a body's parts, from when they are first asked for.
-type cut struct {
-	once  sync.Once
-	parts []part
 }
 
 // parts returns at least one. Those of a gap have no body.
@@ -39,63 +32,65 @@ func (s *segment) parts() []part {
 		}
 		return parts
 	}
-	s.cut.once.Do(func() { s.cut.parts = s.cutParts() })
-	return s.cut.parts
+	c := s.content
+	c.cutting.Do(func() { c.cut = c.cutParts() })
+	return c.cut
 }
 
-// cutParts shares the segment's bytes where its frames are short fragments, as a group's are. Otherwise it copies the samples.
-func (s *segment) cutParts() (parts []part) {
-	track := s.header.mp4
-	head, err := fmp4.ParseFragments(s.body[0], track)
-	if err != nil || len(head) == 0 {
-		return []part{{body: s.bytes}}
-	}
-	sound := s.header.Height == 0
-	if times := s.frameTimes(); len(head) == 1 && times != nil {
-		rest := s.bytes
+// cutParts cuts between frames where those are short fragments, as a group's are, and otherwise between samples.
+func (c *content) cutParts() (parts []part) {
+	if times, key := c.frameTimes(); times != nil {
+		rest := c.bytes
 		for from, to := range steps(times) {
 			size := 0
-			for _, frame := range s.body[from:to] {
+			for _, frame := range c.frames[from:to] {
 				size += len(frame)
 			}
-			parts, rest = append(parts, part{times[from], rest[:size], sound || from == 0 && head[0].Key}), rest[size:]
+			parts, rest = append(parts, part{from: times[from], body: rest[:size], independent: c.header.Height == 0 || from == 0 && key}), rest[size:]
 		}
 		return parts
 	}
-	samples, err := s.samples()
-	times := make([]time.Duration, 0, len(samples)+1)
+	samples, err := c.samples()
+	if err != nil || len(samples) == 0 {
+		return []part{{body: c.bytes}}
+	}
+	track, last, times := c.header.mp4, samples[len(samples)-1], make([]time.Duration, 0, len(samples)+1)
 	for _, sample := range samples {
 		times = append(times, track.Time(sample.DTS-samples[0].DTS))
 	}
-	if times = append(times, s.duration); err != nil || !slices.IsSorted(times) {
-		return []part{{body: s.bytes}}
+	if times = append(times, track.Time(last.DTS+int64(last.Duration)-samples[0].DTS)); !slices.IsSorted(times) {
+		return []part{{body: c.bytes, samples: c.borrowed}}
 	}
 	for from, to := range steps(times) {
-		fragment, err := fmp4.Fragment(uint32(s.number), samples[from:to]...)
-		if err != nil {
-			return []part{{body: s.bytes}}
-		}
-		parts = append(parts, part{times[from], fragment, samples[from].Key})
+		parts = append(parts, part{from: times[from], samples: samples[from:to], independent: samples[from].Key})
 	}
 	return parts
 }
 
-// frameTimes returns when each piece of the body begins, and then when the last ends. It returns nil unless each would fit in a part.
-func (s *segment) frameTimes() (times []time.Duration) {
-	first, _ := fmp4.DecodeTimeOf(s.body[0])
-	for _, frame := range s.body {
+// frameTimes returns when each frame begins and then when the last ends, and whether the first is a keyframe.
+// It returns nil unless each would fit in a part.
+func (c *content) frameTimes() (times []time.Duration, key bool) {
+	track := c.header.mp4
+	head, err1 := fmp4.ParseFragments(c.frames[0], track)
+	tail, err2 := fmp4.ParseFragments(c.frames[len(c.frames)-1], track)
+	if err1 != nil || err2 != nil || len(head) != 1 || len(tail) == 0 {
+		return nil, false
+	}
+	first, _ := fmp4.DecodeTimeOf(c.frames[0])
+	for _, frame := range c.frames {
 		ticks, stated := fmp4.DecodeTimeOf(frame)
-		if times = append(times, s.header.mp4.Time(ticks-first)); !stated {
-			return nil
+		if times = append(times, track.Time(ticks-first)); !stated {
+			return nil, false
 		}
 	}
-	times = append(times, s.duration)
+	last := tail[len(tail)-1]
+	times = append(times, track.Time(last.DTS+int64(last.Duration)-head[0].DTS))
 	for i, end := range times[1:] {
 		if end < times[i] || end-times[i] > partTarget {
-			return nil
+			return nil, false
 		}
 	}
-	return times
+	return times, head[0].Key
 }
 
 // steps yields the bounds of parts, given the starts of some frames and the end of the last.
@@ -127,7 +122,7 @@ func (s *segment) endOf(parts []part, i int) time.Duration {
 	return max(s.duration, parts[i].from+time.Millisecond)
 }
 
-// part returns one as a segment, counted from 1, or nil. Its entity tag is that of s with its number.
+// part returns one as a segment, counted from 1, or nil.
 func (s *segment) part(ordinal int) *segment {
 	parts := s.parts()
 	if ordinal > len(parts) {
@@ -135,7 +130,10 @@ func (s *segment) part(ordinal int) *segment {
 	}
 	p := parts[ordinal-1]
 	out := &segment{number: s.number, header: s.header, layout: s.layout, delay: s.delay, start: s.start + p.from, duration: s.endOf(parts, ordinal-1) - p.from}
-	out.setBody(p.body)
-	out.etag = func() string { return `"` + strconv.Itoa(ordinal) + "-" + s.etag()[1:] }
+	if p.samples != nil {
+		out.borrow(p.samples, nil)
+	} else {
+		out.setBody(p.body)
+	}
 	return out
 }

@@ -220,7 +220,7 @@ func TestPartsKeepToTheirTargetAndLoseNoSample(t *testing.T) {
 				g.Frames = append(g.Frames, media.AppendFrame(nil, 0, must(fmp4.Fragment(1, samples[len(samples)-1]))))
 			}
 			framed := must(newSegment(g, must(newHeader(testCatalog().Video.Renditions["video"]))))
-			for _, s := range []*segment{framed, must(framed.with(samples))} {
+			for _, s := range []*segment{framed, framed.with(samples)} {
 				var got []fmp4.Sample
 				for i, p := range s.parts() {
 					part := s.part(i + 1)

@@ -135,7 +135,7 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 	var f file
 	switch n.kind {
 	case indexFile:
-		p.ffmpeg, p.lacksAC3 = isFFmpeg(r), isChromeOrFirefox(r.UserAgent())
+		p.ffmpeg, p.gstreamer, p.lacksAC3 = isFFmpeg(r), isGStreamer(r), isChromeOrFirefox(r.UserAgent())
 		vary(w.Header(), "User-Agent")
 		fallthrough
 	case listSuffix:
@@ -266,11 +266,11 @@ func (h *recorded) list(ctx context.Context, n name, span Span, l links) (file, 
 	if !listing.Slides { // or else Shaka takes it to slide, and skips its first seconds
 		b = append(b, "#EXT-X-PLAYLIST-TYPE:EVENT\n"...)
 	}
-	b, mapped, present := slices.Grow(b, len(entries)*(180+len(l.token))), "", [][]byte{nil}
+	b, mapped, present := slices.Grow(b, len(entries)*(180+len(l.token))), "", new(content)
 	for i, e := range entries {
-		s.number, s.duration, s.body = e.Number, e.Duration, nil
+		s.number, s.duration, s.content = e.Number, e.Duration, nil
 		if head := headers[e.Header]; head != nil {
-			s.header, s.body = head, present
+			s.header, s.content = head, present
 		}
 		for range e.Run - entries[max(i-1, 0)].Run {
 			b, mapped = append(b, "#EXT-X-DISCONTINUITY\n"...), ""
@@ -307,13 +307,13 @@ func (h *recorded) media(ctx context.Context, n name, query url.Values) (f file,
 		return f, err
 	}
 	s := &segment{start: stored.Start, duration: stored.Duration, delay: stored.Delay}
-	s.setBody(stored.Data)
-	f.body, f.etag = s.bytes, strconv.Quote(query.Get(copyParam))
+	f.body, f.etag = stored.Data, strconv.Quote(query.Get(copyParam))
 	switch {
 	case n.subtitles != "":
-		f.contentType, f.body = subtitleType, s.webVTT(n.subtitles, s.body)
+		f.contentType, f.body = subtitleType, s.webVTT(n, [][]byte{stored.Data})
 	case n.packed:
 		if s.header, err = h.header(n, n.number, stored.Header); err == nil {
+			s.setBody(stored.Data)
 			f.contentType = packedType
 			f.body, err = s.packed()
 		}

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,8 +12,12 @@ import (
 // A publisher numbers a group by its timestamp over its period. A player's URL states the period that it joined with, so after a
 // change any relay can cut and join the present groups into that player's segments, whether or not it saw the change.
 
-// maxRecut bounds the periods that one channel is cut into for URLs alone. Each holds a copy of the media.
-const maxRecut = 4
+const (
+	// maxRecut bounds the editions that a channel keeps for URLs alone. One that gives up its place is made again, the same, when it is asked for.
+	maxRecut = 8
+	// mostPieces bounds the segments that a URL has one group cut into.
+	mostPieces = 64
+)
 
 // count is how a group was numbered.
 type count struct {
@@ -44,7 +49,9 @@ func (c count) departs(period time.Duration) bool {
 func otherPeriod(a, b time.Duration) bool { return min(a, b) > 0 && (a-b).Abs() > b/100 }
 
 // inUnixTime reports whether the timestamps are so large that they count from 1970, as a slate's do before any source has come.
-func (c count) inUnixTime() bool { return c.start > 20*365*24*time.Hour }
+func (c count) inUnixTime() bool { return c.start > unixTimes }
+
+const unixTimes = 20 * 365 * 24 * time.Hour
 
 // count returns one of the groups that the player of a URL has passed, if that states a period.
 func (v variant) count() count {
@@ -59,7 +66,8 @@ func (c *channel) hasLeftUnixTime(v variant) bool {
 	return v.count().inUnixTime() && c.period > 0 && !c.inUnixTime()
 }
 
-// recutFor returns the edition for players of another period or clock than the present one, or nil if there is no room for it.
+// recutFor returns the edition for players of another period or clock than the present one. It lists only
+// media that the tracks hold anyway, and is refused if that is too little for a playlist.
 func (c *channel) recutFor(v variant) *edition {
 	serves := func(e *edition) bool {
 		return e.period == v.period && (c.inUnixTime() || e.inUnixTime() == v.count().inUnixTime())
@@ -72,15 +80,37 @@ func (c *channel) recutFor(v variant) *edition {
 	if i := slices.IndexFunc(c.recut, serves); i >= 0 {
 		return c.recut[i]
 	}
-	if len(c.recut) == maxRecut {
-		return nil
+	if (runUp+1)*v.period > heldOf(c.period) || v.period*mostPieces < c.period {
+		return &edition{ended: true}
 	}
-	e := &edition{identity: identity{count: count{period: v.period}}, sequels: map[string]*sequel{}, asked: time.Now()}
+	if len(c.recut) == maxRecut {
+		idlest := slices.MinFunc(c.recut, func(a, b *edition) int { return a.asked.Compare(b.asked) })
+		c.recut = slices.DeleteFunc(c.recut, func(e *edition) bool { return e == idlest })
+	}
+	e := &edition{identity: identity{count: count{period: v.period}}, sequels: map[string]*sequel{}, asked: time.Now(), forURLs: true}
 	if c.hasLeftUnixTime(v) {
+		v.floor = media.Seq(unixTimes/v.period) + 1 // any in Unix time would do, and no player's may count for the others
 		e.count, e.dated, e.grid = v.count(), time.Unix(0, 0), targetFor(v.period)
 	}
 	c.recut = append(c.recut, e)
 	return e
+}
+
+// heldOf returns how much a track holds of groups of some period.
+func heldOf(period time.Duration) time.Duration {
+	w := window{target: targetFor(period), period: period}
+	return time.Duration(2*w.length()+1) * period
+}
+
+// keepWithin drops what the track itself no longer holds, or would not if it had been running for long enough.
+func (q *sequel) keepWithin(t *track) {
+	from := t.segments[0].born
+	if len(t.segments) >= t.entries {
+		from = t.newest().finished().Add(-heldOf(t.period))
+	}
+	for len(q.segments) > 1 && from.Sub(q.segments[0].born) > t.period/2 {
+		q.evict()
+	}
 }
 
 // begin starts the sequel of a track that the edition has no segment of.
@@ -124,7 +154,7 @@ func (c *cutter) take(s *segment, shift time.Duration) (done []*segment, err err
 		case piece.gap():
 			continue
 		case open.header.id == piece.header.id:
-			piece.prepend(open)
+			err = cmp.Or(err, piece.borrowBefore(open))
 		}
 		c.open = piece
 	}

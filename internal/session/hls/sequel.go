@@ -7,7 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// sequel is a track's playlist in a past edition. It goes on with copies of the present segments, whose timestamps and
+// sequel is a track's playlist in a past edition. It goes on with the present segments' media, whose timestamps and
 // numbers follow its own by the clock. So it needs no discontinuity, which ffmpeg ignores and relays would count differently.
 type sequel struct {
 	window
@@ -30,6 +30,9 @@ func (e *edition) refit() {
 // carryOn lists what the track has gained since the last call.
 func (e *edition) carryOn(t *track) {
 	q := e.sequels[t.name]
+	if q != nil && e.forURLs && !t.empty() {
+		defer q.keepWithin(t)
+	}
 	for i, s := range t.segments {
 		switch {
 		case q == nil || e.ended:

@@ -22,11 +22,7 @@ func (s *segment) silence(from, to time.Duration) *segment {
 	if len(samples) == 0 {
 		return nil
 	}
-	quiet, err := s.with(samples)
-	if err != nil {
-		return nil
-	}
-	return quiet
+	return s.with(samples)
 }
 
 // mpegRates are the sample rates of MPEG audio, in the order of their codes.

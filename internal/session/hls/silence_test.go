@@ -24,7 +24,7 @@ func TestSilenceDecodesInEveryLayout(t *testing.T) {
 			movie := ffmpegtest.Output(t, "-f lavfi -i sine=r=48000:d=0.1 "+options+" -f mp4 -movflags empty_moov -use_editlist 0 -")
 			init := must(fmp4.Init(must(fmp4.ParseInit(movie))[0]))
 			quiet := (&segment{header: must(describe(init))}).silence(period, 2*period)
-			equal(t, ffmpegtest.Decode(t, slices.Concat(init, quiet.body[0]))[0], frames)
+			equal(t, ffmpegtest.Decode(t, slices.Concat(init, quiet.content.asFrames()[0]))[0], frames)
 		})
 	}
 }

@@ -5,10 +5,11 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"strings"
 	"sync"
 )
 
-// maxStalled is more channels than a mesh carries. A token for many could otherwise name any number.
+// maxStalled is more channels than a mesh carries at once.
 const maxStalled = 20_000
 
 // stalls counts, by channel, the times that players said they had run out of media.
@@ -20,7 +21,8 @@ type stalls struct {
 // starvation matches the key bs in Common Media Client Data (CTA-5004), outside any quoted value.
 var starvation = regexp.MustCompile(`^(?:(?:[^"]|"(?:[^"\\]|\\.)*")*,)? ?bs(?:=\?1)?(?:,|$)`)
 
-func (s *stalls) note(channel string, r *http.Request, query url.Values) {
+// noteStall counts a request's report, unless it names a channel that this relay does not know.
+func (h *Handler) noteStall(channel string, r *http.Request, query url.Values) {
 	data := query.Get("CMCD")
 	if data == "" {
 		data = r.Header.Get("Cmcd-Status")
@@ -28,12 +30,26 @@ func (s *stalls) note(channel string, r *http.Request, query url.Values) {
 	if data == "" || !starvation.MatchString(data) {
 		return
 	}
+	known := h.table.edge.Live(channel) || h.table.find(channel) != nil
+	s := &h.stalls
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.counts == nil || len(s.counts) >= maxStalled {
+	if !known && s.counts[channel] == 0 {
+		return
+	}
+	if s.counts == nil {
 		s.counts = map[string]uint64{}
 	}
-	s.counts[channel]++
+	if len(s.counts) >= maxStalled && s.counts[channel] == 0 {
+		for other := range s.counts { // any one makes room, if it has left the mesh
+			if h.table.edge.Live(other) {
+				return
+			}
+			delete(s.counts, other)
+			break
+		}
+	}
+	s.counts[strings.Clone(channel)]++
 }
 
 // Stalls returns how often the players of each channel have reported a freeze.

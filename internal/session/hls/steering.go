@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -170,5 +171,23 @@ func appendSteering(b []byte, pathways []pathway) []byte {
 		ids = append(ids, p.id)
 	}
 	manifest, _ := json.Marshal(map[string]any{"VERSION": 1, "TTL": 300, "PATHWAY-PRIORITY": ids}) // these cannot fail
-	return fmt.Appendf(b, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"data:application/json;base64,%s\",PATHWAY-ID=\"%s\"\n", base64.StdEncoding.EncodeToString(manifest), ids[0])
+	return fmt.Appendf(b, "#EXT-X-CONTENT-STEERING:SERVER-URI=\"data:application/json;base64,%s\",PATHWAY-ID=\"%s\"\n", base64.StdEncoding.EncodeToString(manifest), lastResorts(pathways))
+}
+
+// lastResorts returns the steering tag's pathway, which is usually the first. Shaka bars every host whose name is within a URL that
+// has failed. If that leaves none it tries those that the tag lists, so any neighbour that it could bar wrongly is put there.
+// hls.js finds no pathway of such a name, and starts with the first. See journal/bugs/shaka-bars-a-neighbour-with-a-shorter-name.md.
+func lastResorts(pathways []pathway) string {
+	folders := strings.Fields(pathways[0].folders)
+	var ids []string
+	for _, p := range pathways[1:len(folders)] {
+		u, err := url.Parse(p.folder)
+		within := func(other string) bool {
+			return other != p.folder && strings.Contains(strings.ToLower(other), strings.ToLower(u.Hostname()))
+		}
+		if err == nil && !p.native && slices.ContainsFunc(folders, within) {
+			ids = append(ids, p.id)
+		}
+	}
+	return strings.Join(append(ids, pathways[0].id), ",")
 }

@@ -48,7 +48,8 @@ func (p pathway) appendSubtitles(b []byte, video []rendition) (_ []byte, attribu
 	if i < 0 || p.ffmpeg { // which reads none
 		return b, ""
 	}
-	l, group := p.links, strings.TrimSuffix("subtitles-"+p.id, "-")
+	l, group, picture := p.links, strings.TrimSuffix("subtitles-"+p.id, "-"), video[i]
+	picture.timescale = catalog.VideoTimescale
 	for _, l.subtitles = range video[i].Subtitles[:min(len(video[i].Subtitles), maxSubtitles)] {
 		if !isSubtitleName(l.subtitles) {
 			continue
@@ -56,10 +57,13 @@ func (p pathway) appendSubtitles(b []byte, video []rendition) (_ []byte, attribu
 		code, role, _ := strings.Cut(l.subtitles, "-")
 		tag, _ := language.Parse(code)
 		b = fmt.Appendf(b, `#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="%s",NAME="%s",AUTOSELECT=YES,LANGUAGE="%s"`, group, l.subtitles, tag)
+		if p.id != "" { // Shaka finds the pathway of subtitles only here
+			b = fmt.Appendf(b, `,PATHWAY-ID="%s"`, p.id)
+		}
 		if role == catalog.HearingImpaired {
 			b = append(b, `,CHARACTERISTICS="public.accessibility.transcribes-spoken-dialog,public.accessibility.describes-music-and-sound"`...)
 		}
-		b, attribute = fmt.Appendf(b, ",URI=\"%s\"\n", l.list(video[i])), `,SUBTITLES="`+group+`"`
+		b, attribute = fmt.Appendf(b, ",URI=\"%s\"\n", l.list(picture)), `,SUBTITLES="`+group+`"`
 	}
 	return b, attribute
 }
@@ -71,9 +75,13 @@ func vttText(text string) string {
 }
 
 // webVTT returns one stream's subtitles for the time of a segment or a part, given the frames of its group.
-func (s *segment) webVTT(name string, frames [][]byte) []byte {
+func (s *segment) webVTT(n name, frames [][]byte) []byte {
 	const maxBytes = 64 << 10
-	b := fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:%d,LOCAL:00:00:00.000\n", s.mpegTime())
+	begins := s.mpegTime()
+	if n.timescale > 0 {
+		begins = s.wholeTime()
+	}
+	b := fmt.Appendf(nil, "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:%d,LOCAL:00:00:00.000\n", begins)
 	var showing fmp4.Subtitle
 	change := func(next fmp4.Subtitle) {
 		next.At = min(max(next.At-s.shown(), showing.At), s.duration)
@@ -85,7 +93,7 @@ func (s *segment) webVTT(name string, frames [][]byte) []byte {
 	}
 	for _, frame := range frames {
 		for _, subtitle := range fmp4.SubtitlesOf(frame) {
-			if subtitle.Name == name {
+			if subtitle.Name == n.subtitles {
 				change(subtitle)
 			}
 		}

@@ -10,18 +10,19 @@ import (
 func TestASegmentsSubtitlesAreWrittenFromItsOwnFrames(t *testing.T) {
 	const ms, start = time.Millisecond, 100_000 * time.Second // past a wrap
 	s := &segment{start: start, delay: 80 * ms, duration: 2 * time.Second}
+	var frames [][]byte
 	for _, subtitle := range []fmp4.Subtitle{
 		{Name: "eng", At: start - 3*time.Second, Text: "From before"},
 		{Name: "deu", At: start + 300*ms, Text: "Anders"},
 		{Name: "eng", At: start + 580*ms},
 		{Name: "eng", At: start + 1080*ms, Text: "a --> <b>\n\n& c"},
 	} {
-		s.body = append(s.body, fmp4.WithSubtitle(nil, subtitle))
+		frames = append(frames, fmp4.WithSubtitle(nil, subtitle))
 	}
 	const want = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:410072608,LOCAL:00:00:00.000\n" +
 		"\n00:00:00.000 --> 00:00:00.500\nFrom before\n" +
 		"\n00:00:01.000 --> 00:00:02.000\na --&gt; &lt;b&gt;\n&amp; c\n"
-	if got := string(s.webVTT("eng", s.body)); got != want {
+	if got := string(s.webVTT(name{subtitles: "eng"}, frames)); got != want {
 		t.Errorf("got:\n%s", got)
 	}
 }

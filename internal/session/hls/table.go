@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -102,6 +103,7 @@ func (t *table) enter(n name, a attempt) (*entry, error) {
 		if !t.edge.Live(n.channel) {
 			return nil, errUnknown
 		}
+		n.channel = strings.Clone(n.channel) // which would keep the whole of a request's line
 		e = &entry{channel: &channel{memory: &t.memory, pausedSince: t.edge.PausedSince, changed: make(chan struct{})}, path: n.channel, taps: map[string]*tap{}}
 		if err := t.start(e, catalog.Track, e.deliverCatalog, e.signalCatalog); err != nil {
 			return nil, err
@@ -126,6 +128,7 @@ func (t *table) track(e *entry, name string) (*track, error) {
 	}
 	if tr == nil {
 		var err error
+		name = strings.Clone(name)
 		listed := t.edge.Entry(e.path)
 		if tr, err = newTrack(e.channel, c, listed, name); err != nil {
 			return nil, err
@@ -156,7 +159,7 @@ func newTrack(c *channel, list *catalog.Catalog, entry lineup.Entry, name string
 	if name == catalog.CueTrack || name == "" || len(name) > media.MaxName {
 		return nil, refusal{http.StatusNotImplemented, "the catalog has a track whose name is reserved or too long"}
 	}
-	t := &track{channel: c, name: name, since: time.Now(), reach: time.Now().Add(-budget)}
+	t := &track{channel: c, name: name, tapped: time.Now(), since: time.Now(), reach: time.Now().Add(-budget)}
 	r, ok := describeIn(list, name)
 	_, t.video = list.Video.Renditions[name]
 	var err error

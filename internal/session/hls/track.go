@@ -22,7 +22,9 @@ type track struct {
 	status
 	meter meter
 
-	since     time.Time // when it was first asked for, in this edition
+	tapped    time.Time // when it was first asked for,
+	since     time.Time // and in this edition
+	overdrawn bool      // memory ran out while it was filling
 	reach     time.Time // the tap brings every group that was born since
 	signalled time.Time // when its condition last changed
 	public    time.Time // when its playlist was last given out without the token that a player had
