@@ -5,6 +5,7 @@ A slot is 2 s of a feed, counted from the epoch. What a viewer is owed follows f
 import bisect, collections, json, math, re
 
 PERIOD, SLACK, TICK = 2000, 60, 100
+DELAYS = {'srt': 170, 'udp': 50, 'pipe': 50, 'rtmp': 50}  # from the encoder to the publisher
 CUES = ('captions', 'scte35')
 RULES = {
     'order': 'P1: group numbers only rise',
@@ -54,6 +55,8 @@ class Check:
     rules = RULES
 
     def __init__(self, events):
+        global PERIOD
+        PERIOD = next(e.get('period', 2000) for e in events if e['t'] == 'world')
         self.epoch = next(e['epoch'] for e in events if e['t'] == 'world')
         self.end = next((e['at'] for e in events if e['t'] == 'end'), events[-1]['at']) - self.epoch
         self.events = sorted(({**e, 'at': e['at'] - self.epoch} for e in events if e['at'] - self.epoch <= self.end), key=lambda e: e['at'])
@@ -71,20 +74,19 @@ class Check:
             if e['what'] == 'define':
                 self.sources[e['ch']][e['name']] = e
         self.channels = {ch: sources for ch, sources in self.sources.items() if not ch.startswith('~')}  # the others are slates and recorders
-        self.found, self.excused, self.judged, self.memo = [], [], collections.Counter(), {}
+        self.found, self.judged, self.memo = [], collections.Counter(), {}
+        self.played = {}
         self.replay()
         for w, events in self.subs.items():
             self.subscription(w, events)
         self.operators()
 
     def judge(self, rule, ok, at, who, text, since=None, known=None):
-        """A timing rule gives since, and is not held against the product if the machine itself stood still."""
+        """Nothing is excused. A timing rule gives since, and the reader is told how late the recorder ran from then on."""
         self.judged[rule] += 1
-        if ok:
-            return
-        if since is not None and sum(h['ms'] for h in self.by['hiccup'] if since - 1000 < h['at'] and h['at'] - h['ms'] < at) > 400:
-            known = 'the machine stood still'
-        (self.excused if known else self.found).append((rule, at / 1000, who, text + (f' [{known}]' if known else '')))
+        if not ok:
+            late = sum(h['ms'] for h in self.by['hiccup'] if (at if since is None else since) - 1000 < h['at'] and h['at'] - h['ms'] < at and ('of' not in h or '#n.' in who))
+            self.found.append((rule, at / 1000, who, f'{text}' + f' [{known}]' * bool(known) + f' [recorder {late:.0f} ms late]' * bool(late)))
 
     def replay(self):
         """Works out, for each tick, which relays ran, which wires were cut, and which sources were sending."""
@@ -112,17 +114,18 @@ class Check:
                         flags[key] = {'down', 'lost'}
                 elif t == 'connected':
                     flags[key] -= {'unconnected'}
-                    warm[key] = e['at'] + 4500
+                    warm[key] = e['at'] + self.warm(2 * PERIOD + 500)
                 elif t == 'disconnected':
                     flags[key] |= {'unconnected'}
                 elif t == 'source' and what != 'define':
                     kind = self.sources[key[0]][key[1]]['kind']
                     if what == 'start':
-                        flags[key] = {'unconnected'} if kind == 'srt' else flags[key] & {'stall'} if kind == 'udp' else set()
-                    flags[key] |= {'kill': {'down', 'lost'}, 'finish': {'down', 'lost' if kind == 'srt' else 'finished'}}.get(what) or {what} & {'pause', 'stall', 'nofeed'}
+                        flags[key] = {'unconnected'} if kind in ('srt', 'rtmp') else flags[key] & {'stall'} if kind == 'udp' else set()
+                    flags[key] |= {'kill': {'down', 'lost'}, 'finish': {'down', 'lost' if kind in ('srt', 'rtmp') else 'finished'}}.get(what) or {what} & {'pause', 'stall', 'nofeed'}
                     flags[key] -= {{'resume': 'pause', 'unstall': 'stall', 'feed': 'nofeed'}.get(what)}
+                    flags[key] |= {'unconnected'} if what == 'nofeed' and kind in ('srt', 'rtmp') else set()
                     # A source needs a keyframe to begin, and one of MPEG-TS needs two.
-                    warm[key] = e['at'] + (2300 if kind in ('lib', 'synthetic') else 4500)
+                    warm[key] = e['at'] + self.warm(PERIOD + 300 if kind in ('lib', 'synthetic') else 2 * PERIOD + 500)
             side = {r: r for r in self.relays if up.get(r)}
             for _ in self.relays:
                 for a, b, _ in self.links:
@@ -133,6 +136,9 @@ class Check:
                     side[p] = min([side[r] for r in neighbours if r in side and frozenset((p, r)) not in cuts] or [p])
             self.states.append((side, cuts, {k: frozenset(f or ['warming'] * (tick * TICK < warm.get(k, 0))) for k, f in flags.items()}, dict(up)))
         self.intact = [not cuts and all(r in side for r in self.relays) for side, cuts, _, _ in self.states]
+
+    def warm(self, ms):
+        return ms
 
     def ticks(self, a, b):
         return slice(max(0, int(a / TICK)), max(1, int(b / TICK) + 2))
@@ -162,7 +168,7 @@ class Check:
 
     def attached(self, v, a, b):
         """A viewer that knows one relay is owed nothing while it can't reach that, or while TCP backs off afterwards."""
-        return v['Kind'] == 'lib' or all(v['relays'][0] in s[0] and frozenset((v['machine'], v['relays'][0])) not in s[1] for s in self.span(a, b))
+        return v['Kind'] == 'lib' and len(v['relays']) > 1 or all(v['relays'][0] in s[0] and frozenset((v['machine'], v['relays'][0])) not in s[1] for s in self.span(a, b))
 
     def within(self, times, ch, a, b):
         return [t for t, c in times if c in (None, ch) and a <= t <= b]
@@ -267,12 +273,13 @@ class Check:
                 self.judge('twice', first > played[-1]['to'] - 2 * bool(g.get('bare') or played[-1].get('bare')) or v['Kind'] == 'stock' and g['seq'] <= played[-1]['seq'], g['at'], who,
                            f"group {g['seq']} starts at frame {first}, and group {played[-1]['seq']} went to {played[-1]['to']}")
             if not hls:
-                age = g['at'] - slot * PERIOD - min(s['skew'] + {'srt': 170, 'udp': 50, 'pipe': 50}.get(s['kind'], 0) for s in sources if s['name'] == v.get('Preview', s['name']))
+                age = g['at'] - slot * PERIOD - min(s['skew'] + DELAYS.get(s['kind'], 0) for s in sources if s['name'] == v.get('Preview', s['name']))
                 held = v['Kind'] == 'stock' and any(v['relays'][0] not in s[0] or frozenset((v['machine'], v['relays'][0])) in s[1] for s in self.span(g['at'] - age, g['at']))
                 self.judge('stale', age <= budget + SLACK, g['at'], who, f"group {g['seq']} is {age:.0f} ms old", g['at'] - 500, held and "known: a stock viewer's line collapsed")
                 if 'age' in g:
                     self.judge('age', g['age'] >= age - 500, g['at'], who, f"group {g['seq']} is {age:.0f} ms old, and said to be {g['age']:.0f}", g['at'] - 500)
             played.append({**g, 'slot': slot, 'to': last})
+        self.played[events[0]['w']] = (v, ch, track, who, played, events, stop)
         if v.get('Nap'):
             return
         heard = [events[0]['at']] + [e['at'] for e in events if e['t'] in ('group', 'signal', 'list') and e['at'] < stop] + [stop]
@@ -293,7 +300,7 @@ class Check:
                 late = next((t for t in starts if t + 3000 + SLACK < b['at'] and self.steady(v, ch, t - 3000, t + 3000) and not self.within(self.faults, ch, t + 1, t + 3000)), None)
                 self.judge('resume', late is None, b['at'], who, f"no group from {a['at'] / 1000:.1f} to {b['at'] / 1000:.1f}, though one was owed by {(late or 0) / 1000 + 3:.1f}", a['at'])
             if a['slot'] is not None and b['slot'] is not None:
-                lost, t0, t1 = b['slot'] - a['slot'] - 1, (a['slot'] + 1) * PERIOD, b['slot'] * PERIOD + 2000
+                lost, t0, t1 = b['slot'] - a['slot'] - 1, (a['slot'] + 1) * PERIOD, (b['slot'] + 1) * PERIOD
                 if self.steady(v, ch, t0 - 3000, t1) and (v['Kind'] == 'lib' or self.steady(v, ch, a['at'] - 12000, t1)):
                     faults = len({round(t / 200) for t in self.within(self.faults, ch, t0 - 1000, t1)}) or lost > 0 and int(bool(self.troubled(ch, t0 - 1000, t1)))
                     self.judge('skip' if faults else 'planned', lost <= faults, b['at'], who, f"{lost} skipped after slot {a['slot']} (group {a['seq']}, then {b['seq']}), with {faults} faults", t0)
@@ -324,7 +331,7 @@ class Check:
 
     def state(self, v, ch, track, who, events, groups, stop):
         if {s['kind'] for s in self.sources[ch].values()} != {'lib'}:
-            marks = [(g['at'], 0) for g in groups if '"video"' in g['text'] and '"audio"' in g['text']]
+            marks = [(g['at'], 0) for g in groups if '"audio"' in g['text'] and ('"video"' in g['text'] or ch == 'radio')]
         else:
             marks = [(g['at'], int(m[1]) - 1000) for g in groups if (m := re.search(r'"bitrate":(\d+)', g['text']))]
         changes = [(events[0]['at'], 0)] + [(max(e['at'], events[0]['at']), e['version']) for e in self.by['catalog'] if e['ch'] == ch]
@@ -383,7 +390,7 @@ class Check:
                 if calm and len(live) == len(sources):
                     self.judge('risk', not risks - {'shared_path'} - ({'no_standby'} if len(live) == 1 else set()), at, who, f'{sorted(risks)}, though all is well', at - 8000)
                 elif dead and self.whole_mesh(at - 12000, at) and all('lost' in recent[0][2][ch, n] for n in dead):
-                    self.judge('risk', risks & ({'off_air'} if len(dead) == len(sources) else {'off_air', 'no_standby'}), at, who, f'{sorted(risks)}, with {dead} dead')
+                    self.judge('risk', len(sources) - len(dead) > 1 or risks & ({'off_air'} if len(dead) == len(sources) else {'off_air', 'no_standby'}), at, who, f'{sorted(risks)}, with {dead} dead')
                 takes = [t for t in self.by['take'] if t['ch'] == ch and t['began'] - self.epoch < at]
                 sure = not takes or takes[-1]['code'] == 0 and takes[-1]['at'] < at - 2000 and self.whole_mesh(takes[-1]['began'] - self.epoch - 3000, takes[-1]['at'])
                 taken = takes[-1]['source'] if takes else ''
@@ -391,8 +398,8 @@ class Check:
                     self.judge('take', c['take'] == taken, at, who, f"the take is {c['take']!r}, not {taken!r}")
                 active = {r[0] for r in c['routes'] if r[1] == 'active'}
                 # The wait for a failback doubles with each recent failure.
-                if calm and sure and active and len(live) == 2 and (taken or len(self.within(self.faults, ch, 0, at)) < 2) and not self.within(self.changes, ch, at - 25000, at):
-                    self.judge('cheapest', (taken or 'main') in active, at, who, f"it plays {active}, not {taken or 'main'}", at - 25000)
+                if calm and sure and active and len(live) == len(sources) > 1 and (taken or ch != 'manual' and len(self.within(self.faults, ch, 0, at)) < 2) and not self.within(self.changes, ch, at - 25000, at):
+                    self.judge('cheapest', (best := taken or ('backup' if ch == 'prefer' else 'main')) in active, at, who, f'it plays {active}, not {best}', at - 25000)
         for w, events in self.subs.items():
             ch, v = events[0]['ch'], self.viewers[w.split('#')[0]]
             if events[0]['track'] != 'video':
@@ -409,20 +416,3 @@ class Check:
                     self.judge('mid-group', again in (None, was) or self.troubled(ch, e['at'] - 5000, e['at']) or self.within(self.changes, ch, e['at'] - 2500, e['at']), e['at'], f'{ch} {w}',
                                f"group {e['seq']} was cut with no fault", e['at'] - 3000,
                                (was or '').startswith('slate|') and "the manual says that a source's return withdraws the slate's early frames")
-
-
-def report(folder, rules=None, each=4, judge=Check):
-    c = judge(load(folder))
-    found = [f for f in c.found if not rules or f[0] in rules]
-    for label, items in (('BREACH', found), ('excused', c.excused if not rules else [])):
-        kinds = collections.defaultdict(list)
-        for f in sorted(items, key=lambda f: f[1]):
-            kinds[f[0], f[2].replace('/', ' ').split()[0]].append(f)
-        for (rule, ch), some in sorted(kinds.items()):
-            print(f'{label} {rule} on {ch}, {len(some)} times ({c.rules[rule]})')
-            for _, at, who, text in list({int(f[1] / 4): f for f in reversed(some)}.values())[::-1][:each if label == 'BREACH' else 1]:
-                print(f'  {at:6.1f} s  {who}: {text}')
-    print(f"{len(c.by['group'])} groups, {len(c.subs)} subscriptions, {len(c.faults)} faults, {len(found)} breaches, {len(c.excused)} excused")
-    answers = sorted(e['at'] + c.epoch - e['began'] for e in c.by['status'] if e['code'] == 200) or [0]
-    print(f"the recorder ran late {len(c.by['hiccup'])} times, and nine in ten polls of a relay took under {answers[len(answers) * 9 // 10]:.0f} ms")
-    return 2 if not c.by['group'] else int(bool(found))

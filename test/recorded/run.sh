@@ -3,6 +3,8 @@
 #
 #   run.sh chaos SEED...     a secured mesh under load and random faults, and the check of its record
 #   run.sh wide SEED...      the same, with slates, blank sources, parts, a pool, outputs and recorders
+#   run.sh MODE SEED...      more, feeds, apart, tongues or studio; see README.md
+#   run.sh case NAME...      small cases of cases.py, each with one trigger, which CONTROL=1 leaves out
 #   run.sh upgrade SEED...   from the last release to this one and back, under load
 #   run.sh files             earlier releases' mesh files, credentials and scenarios still work
 #   run.sh check DIR         judge a kept record again
@@ -10,12 +12,13 @@
 #
 # KEEP=DIR keeps each run's record and logs in DIR/MODE-SEED, and JOBS=N runs so many at once.
 # MIX is single, double, planned, times, endings or calm; by default the seed picks it. HITLESS is the program, if not the tree's.
+# PERIOD is a group's length in ms. HOP=1 adds viewers of the browser library that keep moving, to feeds.
 # It exits with 0 if all held, 1 on a breach, and 2 if it can't run. All traffic stays in its own namespaces.
 set -u
 here=$(cd "$(dirname "$0")" && pwd)
 root=$here/../..
-# The release that a mesh must upgrade from, and the one before it.
-released=c47ae07b oldest=05732aa0
+# The release that a mesh must upgrade from, and the first whose files must still open.
+released=2bde6d45 oldest=05732aa0
 mode=${1:-}
 export PYTHONDONTWRITEBYTECODE=1
 
@@ -23,8 +26,9 @@ case $mode/$# in
 check/*) exec python3 "$here/judge.py" "${@:2}" ;;
 plant/2) exec python3 "$here/plant.py" "$2" ;;
 files/1) set -- files all ;;
-chaos/* | wide/* | upgrade/*) (($# > 1)) || set -- "$mode" "$RANDOM" ;;
-*) sed -n '2,13s/^# \?//p' "$0"; exit 2 ;;
+case/[2-9] | case/??) mode=cases ;;
+chaos/* | wide/* | more/* | feeds/* | apart/* | tongues/* | studio/* | upgrade/*) (($# > 1)) || set -- "$mode" "$RANDOM" ;;
+*) sed -n '2,16s/^# \?//p' "$0"; exit 2 ;;
 esac
 for tool in go python3 ffmpeg unshare nsenter setpriv ip; do
 	type $tool >/dev/null || exit 2
@@ -46,6 +50,10 @@ go build -C "$root" -o "$RIG" ./test/recorded/rig || exit 2
 if [[ $mode == upgrade || $mode == files ]]; then
 	release $released && release $oldest && cp -r "$here/rig" "$work/$released/cmd/rig" && go build -C "$work/$released" -o rig ./cmd/rig || exit 2
 	export OLD_HITLESS=$work/$released/hitless OLD_RIG=$work/$released/rig OLDEST_HITLESS=$work/$oldest/hitless
+fi
+if [[ $mode == more || $mode == cases || -n ${HOP:-} ]]; then
+	export NODE=$root/node_modules/.bin/node BROWSER=$work/browser.mjs
+	"$root/scripts/npm-install" && "$root/node_modules/.bin/esbuild" "$here/browser.ts" --bundle --platform=node --format=esm --log-level=warning --outfile="$BROWSER" || exit 2
 fi
 export HITLESS RIG
 

@@ -31,12 +31,15 @@ var src struct {
 	Ch, Source, Token, CA, Out, StreamID, GOP string // Out is "" for the library, or pipe:FD, udp:ADDR or srt:ADDR
 	Relays                                    []string
 	Cost, Life, Catalog, FirstCue, LastCue    int
+	Late                                      float64 // its lag at the start
 	Epoch, Skew, Period                       float64
 	PTS                                       int64 // of the epoch
 	Tracks                                    []trackJob
 	Splices                                   [][2]int64 // from this slot on, add this to timestamps
 	Black                                     string     // the pictures of the slots in Blanks
 	Blanks                                    [][2]int
+	From                                      int      // if not 0, the encoder's first picture, which sets its keyframes
+	Moves                                     [][2]int // at this picture the keyframes begin anew, and this is added to timestamps
 	Cues                                      bool
 	CueAt                                     []int // if given, the only cues
 
@@ -52,10 +55,14 @@ var src struct {
 func startSource(job []byte) func([]string) {
 	must(json.Unmarshal(job, &src))
 	src.stalled, src.spoil, src.next = map[string]bool{}, map[string]bool{}, map[string]float64{}
+	src.lag = src.Late
 	catalog := func(int) {}
-	if src.Out == "" {
+	switch {
+	case src.Out == "":
 		catalog = library()
-	} else {
+	case src.Out[:4] == "rtmp":
+		go rtmpEncoder()
+	default:
 		go encoder()
 	}
 	return func(w []string) {
@@ -83,6 +90,9 @@ func startSource(job []byte) func([]string) {
 		case "blank":
 			until, _ := strconv.Atoi(w[2])
 			src.Blanks = append(src.Blanks, [2]int{int(n), until})
+		case "move":
+			by, _ := strconv.Atoi(w[2])
+			src.Moves = append(src.Moves, [2]int{int(n), by})
 		case "splice":
 			by, _ := strconv.ParseInt(w[2], 10, 64)
 			src.Splices = append(src.Splices, [2]int64{int64(n), by})
@@ -93,9 +103,9 @@ func startSource(job []byte) func([]string) {
 // run makes the frames of one track in real time. A frame leaves at the start of the time that it covers.
 func run(t trackJob, emit func(slot, idx int, opens, closes, spoil bool) bool, drop func()) {
 	start := src.Epoch + src.Skew
-	slotOf := func(idx int) int { return int(math.Floor((float64(idx)*t.Dur + 0.01) / src.Period)) }
+	slotOf := func(idx int) int { return int(math.Floor((float64(idx)*t.Dur + 0.01 - phase()) / src.Period)) }
 	live := func() int { return int(math.Ceil((now() - start) / t.Dur)) }
-	idx, jumps, whole, t0 := max(live(), 0), 0, false, 0.0
+	idx, jumps, whole, t0 := max(live(), int(math.Ceil(float64(src.From)*40/t.Dur))), 0, false, 0.0
 	defer func() { src.Lock(); delete(src.next, t.Name); src.Unlock() }()
 	for {
 		src.Lock()
@@ -140,6 +150,22 @@ func run(t trackJob, emit func(slot, idx int, opens, closes, spoil bool) bool, d
 			idx++
 		}
 	}
+}
+
+// phase is how long after a slot's start its keyframe comes.
+func phase() float64 { return math.Mod(float64(src.From)*40, src.Period) }
+
+// sinceKey counts the pictures since the keyframes last began anew.
+func sinceKey(idx int) int {
+	src.Lock()
+	defer src.Unlock()
+	from := src.From
+	for _, m := range src.Moves {
+		if from < m[0] && m[0] <= idx {
+			from = m[0]
+		}
+	}
+	return idx - from
 }
 
 const base = 1000 // a library source's number for slot 0
@@ -341,6 +367,11 @@ func encoder() {
 				pts += s[1]
 			}
 		}
+		for _, m := range src.Moves {
+			if m[0] > src.From && at+0.01 >= float64(m[0])*40 {
+				pts += int64(m[1])
+			}
+		}
 		return pts & (1<<33 - 1)
 	}
 	var all sync.WaitGroup
@@ -349,7 +380,8 @@ func encoder() {
 			run(t, func(slot, idx int, opens, _, spoil bool) bool {
 				body, stream := label(src.Ch, what(t), src.Life, idx, t.Size), byte(0xc0)
 				if t.Lang == "" {
-					pic := pictures[idx%len(pictures)]
+					pic := pictures[sinceKey(idx)%len(pictures)]
+					opens = sinceKey(idx)%len(pictures) == 0
 					if isBlack(slot) {
 						pic = black[idx%len(black)]
 					}
@@ -370,7 +402,7 @@ func encoder() {
 				defer mu.Unlock()
 				var ts []byte
 				if i == 0 {
-					if pcr = (pts - 9000) & (1<<33 - 1); idx%5 == 0 {
+					if pcr = (pts - 9000) & (1<<33 - 1); (idx-src.From)%5 == 0 {
 						ts = append(section(0, 0, 0xb0, []byte{0, 1, 0xc1, 0, 0, 0, 1, 0xf0, 0}), section(0x1000, 2, 0xb0, pmt)...)
 					}
 					if src.Cues && idx%25 == 0 && isCue(idx/25) { // a splice_insert, 3 s ahead
