@@ -16,6 +16,8 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/check/world/network"
 	daemon "github.com/hitless/hitless/internal/relay"
 	"github.com/hitless/hitless/internal/session/link"
@@ -59,7 +61,10 @@ func onTransports(t *testing.T, all bool, test func(*zone)) {
 func inZone(t *testing.T, scheme string, test func(*zone)) {
 	t.Helper()
 	if testing.Short() {
-		t.Skip("under the race detector whole relays take minutes, and their timers can crash Go's runtime in a bubble")
+		t.Skip("whole relays take minutes under the race detector, so scripts/test runs these apart")
+	}
+	if meshtest.Racing() { // a fault of Go's, with timers in a bubble
+		knownbug.Sometimes(t, `(?s)fatal error.*runtime\.\(\*timer\)\.maybeRunChan|SIGSEGV.*runtime\.\(\*timer\)\.maybeRunChan`)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		running, stop := context.WithCancel(context.Background())

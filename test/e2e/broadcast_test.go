@@ -49,8 +49,9 @@ func TestViewersOfABroadcastLoseNothingButItsOutage(t *testing.T) {
 	defer stop()
 	got := map[string]*showing{"library": {sources: map[int]string{}}, "HLS": {}}
 	mesh := o.reach(token, "c", "d")
-	voidAfter := meshtest.WatchStalls(t)
+	stalled, sent := meshtest.WatchStalls(t), map[int]time.Time{}
 	o.broadcast(f, func(picture int) bool {
+		sent[picture] = time.Now()
 		switch picture {
 		case viewersCome:
 			running.Go(func() { got["library"].byLibrary(ctx, f, mesh) })
@@ -94,7 +95,12 @@ func TestViewersOfABroadcastLoseNothingButItsOutage(t *testing.T) {
 		}
 	}
 	if slices.Sort(untaken); len(untaken) > 0 && !t.Failed() {
-		voidAfter(100 * time.Millisecond) // an edge rightly leaves a taken source that falls silent
+		// An edge rightly leaves a taken source that falls silent, and returns within two groups.
+		if !slices.ContainsFunc(untaken, func(n int) bool {
+			return !stalled(100*time.Millisecond, sent[n].Add(-4*time.Second), sent[n].Add(3*time.Second))
+		}) {
+			t.Skipf("void: the machine stalled near each group that is not the taken source's, at pictures %v", untaken)
+		}
 		t.Errorf("the take was not obeyed in the groups that begin with pictures %v", untaken)
 	}
 }

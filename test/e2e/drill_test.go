@@ -136,20 +136,9 @@ func TestDrillSteersHLSViewersFromARelayThatCrashes(t *testing.T) {
 	moved := slices.ContainsFunc(report.HLS.Strikes, func(s judge.Strike) bool { return s.Fault == "crash" && s.Samples > 0 })
 	// Shaka draws its wait at random. TestNoShakaFreezesAtItsRelaysCrash has the known bug.
 	harmed := slices.ContainsFunc(report.HLS.Strikes, func(s judge.Strike) bool { return s.Player == "hls.js" && s.Froze+s.Skipped > 0 })
-	if !harmed && onlyHLSViewersSkipped(report) {
-		t.Skip("known bug: Shaka skipped a group, as in TestNoShakaSkipsAtANeighbourThatLackedItsChannel")
-	}
 	if requireHeld(t, report); report.Viewers != 128 || !moved || harmed || report.HLS.Skipped > 0 {
 		t.Errorf("want all 128 viewers, some on HLS at the relay that crashed, no skip, and no freeze in hls.js:\n%v", report)
 	}
-}
-
-// onlyHLSViewersSkipped reports whether a few did, and nothing else went wrong.
-func onlyHLSViewersSkipped(r *judge.Report) bool {
-	return r.HLS.Skipped > 0 && r.HLS.Skipped <= 4 && r.Skipped <= r.HLS.Skipped && len(r.Failures) == 0 &&
-		!slices.ContainsFunc(r.Promises, func(p judge.Promise) bool {
-			return slices.ContainsFunc(p.Breaches, func(b judge.Breach) bool { return p.Name != "P2" || !strings.Contains(b.Who, "(shaka,") })
-		})
 }
 
 // runInParts runs a drill's parts with nothing in common but their arguments, as on separate machines.

@@ -399,14 +399,21 @@ func TestSingleFaults(t *testing.T) {
 func play(t *testing.T, name string, l layout, c cast, index int, script func(*world)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		if c.knownBug != "" {
-			knownbug.Sometimes(t, c.knownBug)
+		const onlyKnown = "every breach is of the known bug"
+		if c.knownBug != nil {
+			knownbug.Sometimes(t, onlyKnown)
 		}
 		if c.viewers == nil {
 			c.viewers = viewers
 		}
 		r := record(t, l, c, *seed<<8+uint64(index), func(w *world) { script(w); sleep(w.ctx, 12*sec) })
-		report(t, name, r, Judge(r))
+		findings := Judge(r)
+		if c.knownBug != nil && !t.Failed() && !slices.ContainsFunc(findings, func(f Finding) bool {
+			return f.Promise != "target" && !f.Void && !f.Known && !c.knownBug(f)
+		}) {
+			t.Log(onlyKnown)
+		}
+		report(t, name, r, findings)
 	})
 }
 

@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// With starved hiccups near one moment, the machine is short of CPU. Most of its lateness is then too brief to be recorded.
-const starved = 3
-
 // hiccupsFelt counts and sums those that held the recorder up during s. After each it needs as long again to catch up.
 func (r *Record) hiccupsFelt(s Span) (count int, felt Time) {
 	counted := -Forever // hiccups of different readers overlap
@@ -32,17 +29,16 @@ func (r *Record) explains(delay Time, s Span) bool {
 // findLate is find for something that was due at a time, and was late by so much.
 func (c *hearing) findLate(promise string, at, by Time, format string, args ...any) (void bool) {
 	c.find(promise, at, format, args...)
-	near, _ := c.r.hiccupsFelt(Span{at - defaultBudget, at + margin})
-	void = near >= starved || c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)}) || c.misdated(at)
-	c.findings[len(c.findings)-1].Void = void
+	void = c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)}) || c.misdated(at, by)
+	c.findings[len(c.findings)-1].By, c.findings[len(c.findings)-1].Void = by, void
 	return void
 }
 
-// misdated reports whether hiccups can have used up a short budget's slack. They stall the sources,
+// misdated reports whether hiccups can have used up a short budget's slack, and are as long as the lateness. They stall the sources,
 // and one with no clock keeps the error in its dates for as long as it lives.
-func (c *hearing) misdated(at Time) bool {
+func (c *hearing) misdated(at, by Time) bool {
 	return c.w.Budget < defaultBudget && slices.ContainsFunc(c.lives(), func(l *Life) bool {
-		return l.NoClock && l.From < at && at < l.To+patience && c.r.explains(c.w.Budget-period, Span{l.From, min(at, l.To)})
+		return l.NoClock && l.From < at && at < l.To+patience && c.r.explains(max(c.w.Budget-period, by), Span{l.From, min(at, l.To)})
 	})
 }
 

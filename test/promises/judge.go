@@ -36,6 +36,7 @@ type Finding struct {
 	At      Time
 	Who     string
 	What    string
+	By      Time // how late, if it is about time
 	Void    bool // it is about time, and the recorder itself ran late just then
 	Known   bool // it is a late resumption that journal/known-issues.md lists
 }

@@ -56,6 +56,17 @@ func TestAShortHiccupDoesNotExcuseTwoSkippedGroups(t *testing.T) {
 	}
 }
 
+func TestManyShortHiccupsDoNotExcuseALongDelay(t *testing.T) {
+	r, w := healthy()
+	w.Events[5].At = 12*sec + margin + sec*9/10
+	for i := range Time(5) {
+		r.Hiccups = append(r.Hiccups, Span{11*sec + i*sec/5, 11*sec + i*sec/5 + sec/20})
+	}
+	if !isBreached(r) {
+		t.Error("five hiccups of 50 ms void a delay of 0.9 s")
+	}
+}
+
 func TestAHiccupExcusesTwiceItsLength(t *testing.T) {
 	for over, want := range map[Time]bool{sec * 39 / 100: false, sec * 41 / 100: true} {
 		r, w := healthy()

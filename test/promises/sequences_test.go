@@ -1,6 +1,9 @@
 package promises
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 var (
 	libraryChannels = channelsWhere(func(c channel) bool { return c.library })
@@ -179,8 +182,10 @@ func handOverBeyondACut(w *world) {
 	w.at(36)
 }
 
-// soundIsLateBeyondACut matches a run in which single frames of sound come late as viewers move to the standby's side, and no other promise breaks.
-const soundIsLateBeyondACut = `P2 at 2[89]\..*/audio .* came at 29\.(?s:.*)findings map\[P2:\d\d?( (target|void):\d+)*\]`
+// soundIsLateBeyondACut matches single frames of sound that come late as viewers move to the standby's side.
+func soundIsLateBeyondACut(f Finding) bool {
+	return f.Promise == "P2" && f.At >= 28*sec && f.At < 30*sec && strings.Contains(f.Who, "/audio ") && strings.Contains(f.What, " came at 29.") && f.By < sec/2
+}
 
 func (w *world) all(do func(string), relays ...string) {
 	for _, relay := range relays {

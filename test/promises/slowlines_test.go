@@ -1,6 +1,9 @@
 package promises
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // The scripts strike at even seconds, which is 50, 150 and 400 ms into these channels' groups. With the
 // standby's lag, a slow line then has too little of P2's 3 s left for a group that starts when it is whole.
@@ -12,8 +15,10 @@ var slowChannels = []channel{
 
 const slowSkew = 450 * time.Millisecond
 
-// stockResumesLate matches a run whose only breaches are that stock viewers on slow lines, who have no head start, resume late.
-const stockResumesLate = `(?m)^=== RUN.*\n(?:=== .*\n)*(?:.*: (?:P2 at [0-9.]+: stock-slow-.*nothing that ended after the fault had come|target at .*)\n)+.* findings map\[P2:\d+( target:\d+)?\]`
+// stockResumesLate matches a stock viewer on a slow line, who has no head start, and resumes late by less than a group takes on that line.
+func stockResumesLate(f Finding) bool {
+	return f.Promise == "P2" && strings.HasPrefix(f.Who, "stock-slow-") && strings.HasSuffix(f.What, "nothing that ended after the fault had come") && f.By < sec
+}
 
 var slowViewers = []viewer{
 	{name: "stock-slow-ws", stock: true, slow: true, scheme: "ws"},
@@ -31,7 +36,7 @@ var slowViewers = []viewer{
 var slowScenarios = []struct {
 	name     string
 	script   func(*world)
-	knownBug string
+	knownBug func(Finding) bool
 }{
 	{"slow-lines-source-crashes", func(w *world) { w.at(16).strike(kill, "main") }, stockResumesLate},
 	{"slow-lines-source-stalls", func(w *world) { w.at(16).strike(stall, "main") }, stockResumesLate},
@@ -39,5 +44,5 @@ var slowScenarios = []struct {
 		w.at(16).strike(stall, "main")
 		w.at(18.2).strike(kill, "backup")
 		w.ease(backlog, "main")
-	}, ""},
+	}, nil},
 }

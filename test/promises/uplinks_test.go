@@ -206,4 +206,6 @@ func TestANarrowUplinkBehindASlowLink(t *testing.T) {
 	}
 }
 
-const onlyHealth = `is stalled, though(?s:.*)findings map\[health:\d+( (target|void):\d+)*\]`
+func onlyHealth(f Finding) bool {
+	return f.Promise == "health" && strings.Contains(f.What, "is stalled, though")
+}

@@ -52,7 +52,7 @@ type cast struct {
 	old      []string            // relays that start as the older release
 	later    []string            // relays that are down until the script starts them
 	listed   bool                // the relays have a line-up with the sources and the tracks' names
-	knownBug string              // what the run may fail with; see knownbug.Sometimes
+	knownBug func(Finding) bool  // reports whether a breach is one that the run may have, now and then
 }
 
 // world is one run: a mesh with every kind of channel and viewer.

@@ -34,7 +34,7 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 	const pkg = "github.com/hitless/hitless/cmd/hitless"
 	run := []string{"run"}
-	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if Racing() {
 		run = append(run, "-race")
 	}
 	if out, err := exec.Command("go", append(run, pkg, "--version")...).CombinedOutput(); err != nil {
@@ -46,3 +46,9 @@ var build = sync.OnceValues(func() (string, error) {
 	}
 	return strings.TrimSpace(string(out)), nil
 })
+
+// Racing reports whether the test has the race detector.
+func Racing() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}

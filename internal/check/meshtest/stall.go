@@ -1,27 +1,31 @@
 package meshtest
 
 import (
-	"sync/atomic"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 )
 
-// WatchStalls times the test's own timers. The function that it returns skips the test as void if the machine
-// has held one up for so long. Call that only for a failure which such a stall would explain.
-func WatchStalls(t testing.TB) (voidAfter func(time.Duration)) {
+// WatchStalls times the test's own timers. The function that it returns reports whether the
+// machine has held one up for so long, at some moment between two times.
+func WatchStalls(t testing.TB) (stalled func(enough time.Duration, from, until time.Time) bool) {
 	const tick = 10 * time.Millisecond
-	var longest atomic.Int64
+	var mu sync.Mutex
+	var stalls [][2]time.Time
 	go func() {
 		for t.Context().Err() == nil {
-			before := time.Now()
-			time.Sleep(tick)
-			longest.Store(max(longest.Load(), int64(time.Since(before)-tick)))
+			due := time.Now().Add(tick)
+			if time.Sleep(tick); time.Since(due) > tick {
+				mu.Lock()
+				stalls = append(stalls, [2]time.Time{due, time.Now()})
+				mu.Unlock()
+			}
 		}
 	}()
-	return func(enough time.Duration) {
-		t.Helper()
-		if stall := time.Duration(longest.Load()); stall >= enough {
-			t.Skipf("void: the recorder's timers ran %v late", stall.Round(time.Millisecond))
-		}
+	return func(enough time.Duration, from, until time.Time) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.ContainsFunc(stalls, func(s [2]time.Time) bool { return s[1].Sub(s[0]) >= enough && s[1].After(from) && s[0].Before(until) })
 	}
 }

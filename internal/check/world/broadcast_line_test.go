@@ -38,5 +38,5 @@ mesh:
 channels: [{name: tv, bitrate: 3Mbit, sources: [{at: [in-a]}, {at: [in-b], cost: 100}]}]
 viewers: [{name: v, count: 8, at: [a], join: 5s..9s, delivery: stream, quic: 50%, line: {rate: 12500kbit, rtt: 80ms, loss: 1%}}]
 faults: [{do: stall, sources: {}, at: 24s, position: 75%}]
-`)}, 4, `(?s)1 viewers skipped.*TLS 1; changed source 1`, whole)
+`)}, 4, "", whole)
 }

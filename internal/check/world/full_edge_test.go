@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -50,6 +51,12 @@ func TestAFullEdgeOutlastsAStallAtTheEndOfALeadingStandbysGroup(t *testing.T) {
 	}
 	paused := crowd{seconds: 26, skewMS: -244, viewers: []string{newsViewers + "count: 90, join: 1s..8s"}, faults: []string{"do: pause, relays: [a], at: 16s, position: 83%"}}
 	sweep(t, "its relay pauses", paused.run(t), 1, "", servesUnharmed(55, 14))
+}
+
+func TestAFullCoreOutlastsTheStallOfEverySourceAtItsWorstSeed(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, withinKnownHarm)
+	harmsNobody(harm{skipped: 10, glitches: 10})(t, run(t, world.Run{Scenario: "testdata/full-core.yaml", Seed: 901}))
 }
 
 func TestAFullCoreOutlastsTheStallOfEverySource(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -67,9 +68,9 @@ func TestDrillsWithPacedParts(t *testing.T) {
 // They have about as much in hand as the relay needs to find that it is cut off, so some freeze for a moment.
 func TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff(t *testing.T) {
 	t.Parallel()
+	knownbug.Always(t, withinKnownHarm)
 	r := run(t, world.Run{Scenario: variantOf(t, "hls/edge-cut-off.yaml", " hls: ", " parts: true, hls: "), Seed: 1})
-	h := harmOf(r)
-	harm{breaches: h.breaches, skipped: h.skipped}.expectNone(t, r, harm{})
+	harmOf(r).expectNone(t, r, harm{glitches: 18})
 }
 
 func TestNoPlayerOfPartsFreezesAtABusyEdge(t *testing.T) {
@@ -117,7 +118,7 @@ func TestHLSPlayersDoNotOverfillAPortOfUnknownRate(t *testing.T) {
 
 func TestHLSPlayersNeedNoEgress(t *testing.T) {
 	t.Parallel()
-	sweep(t, "crash", world.Run{Scenario: "testdata/hls-full-site-crash.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 600, p4: 200}, 300, 1500}))
-	// A port that is overfull for good is late with groups too, which no bound allows.
-	sweep(t, "tiny-port", world.Run{Scenario: "testdata/hls-tiny-port.yaml"}, 1, `breaches \{p1:0 .* p5:0\}`, harmsNobody(harm{}))
+	sweep(t, "crash", world.Run{Scenario: "testdata/hls-full-site-crash.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 250, p4: 60}, 100, 650}))
+	// A port that is overfull for good is late with some groups too.
+	sweep(t, "tiny-port", world.Run{Scenario: "testdata/hls-tiny-port.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 180, p3: 6, p4: 35}, 70, 310}))
 }

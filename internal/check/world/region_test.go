@@ -23,7 +23,7 @@ func TestRegion(t *testing.T) {
 func TestRecoveryFromOverload(t *testing.T) {
 	t.Parallel()
 	const begins, ends = 54, 68 // seconds, in both scenarios
-	for name, known := range map[string]breaches{"half-pause": {p2: 100}, "twice-too-many": {}} {
+	for name, known := range map[string]breaches{"half-pause": {p2: 25}, "twice-too-many": {}} {
 		mark := withinKnownHarm
 		if known == (breaches{}) {
 			mark = ""

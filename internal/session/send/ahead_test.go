@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/viewer"
+	"github.com/hitless/hitless/internal/transport"
 )
 
 const ms = time.Millisecond
@@ -195,6 +196,30 @@ func TestASecondCopyDoesNotMakeAHeldEndStale(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers(t *testing.T) {
+	hubtest.Run(t, viewer.Options{Egress: 1e12}, func(r *hubtest.Rig) {
+		r.Runnable.Store(100)
+		r.TurnTime.Store(int64(300 * time.Microsecond))
+		sink := r.Sink("video")
+		var all []*hubtest.Client
+		for range 40 {
+			c := r.Connect(0, false)
+			c.Over = transport.QUIC
+			c.Watch("video", lite.Terms{})
+			all = append(all, c)
+		}
+		tls := r.Connect(0, false)
+		tls.Watch("video", lite.Terms{})
+		hubtest.Play(sink, 0, 1)
+		hubtest.Sleep(time.Second)
+		for i, c := range append(all, tls) {
+			if late := c.Lateness(0); len(late) != 2 || slices.Max(late) > 50*ms {
+				r.Errorf("viewer %d, of whom the last is on TLS, had its groups after %v", i, late)
+			}
+		}
+	})
 }
 
 // Every source dies 50 ms before the end of group 4. One channel's standby leads, by less than that or by more.
