@@ -29,16 +29,17 @@ func (r *Record) explains(delay Time, s Span) bool {
 // findLate is find for something that was due at a time, and was late by so much.
 func (c *hearing) findLate(promise string, at, by Time, format string, args ...any) (void bool) {
 	c.find(promise, at, format, args...)
-	void = c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)}) || c.misdated(at, by)
-	c.findings[len(c.findings)-1].By, c.findings[len(c.findings)-1].Void = by, void
+	void = c.r.explains(by, Span{at - defaultBudget, at + max(by, margin)})
+	f := &c.findings[len(c.findings)-1]
+	f.By, f.Void, f.Known = by, void, !void && promise != "P3" && promise != "P1" && c.misdated(at)
 	return void
 }
 
-// misdated reports whether hiccups can have used up a short budget's slack, and are as long as the lateness. They stall the sources,
-// and one with no clock keeps the error in its dates for as long as it lives.
-func (c *hearing) misdated(at, by Time) bool {
+// misdated reports whether a known bug can have cost the viewer its groups: hiccups stall the sources, and one with
+// no clock keeps the error in its dates for as long as it lives. That matters once it exceeds a short budget's slack.
+func (c *hearing) misdated(at Time) bool {
 	return c.w.Budget < defaultBudget && slices.ContainsFunc(c.lives(), func(l *Life) bool {
-		return l.NoClock && l.From < at && at < l.To+patience && c.r.explains(max(c.w.Budget-period, by), Span{l.From, min(at, l.To)})
+		return l.NoClock && l.From < at && at < l.To+patience && c.r.explains(c.w.Budget-period, Span{l.From, min(at, l.To)})
 	})
 }
 

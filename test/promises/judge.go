@@ -38,7 +38,7 @@ type Finding struct {
 	What    string
 	By      Time // how late, if it is about time
 	Void    bool // it is about time, and the recorder itself ran late just then
-	Known   bool // it is a late resumption that journal/known-issues.md lists
+	Known   bool // it is a late resumption, or a clockless source's loss, that journal/known-issues.md lists
 }
 
 // Judge checks a record against every promise.
@@ -286,7 +286,7 @@ func (c *hearing) resumptions() {
 		}
 		if next.At > clock.To {
 			c.findLate("P2", clock.To, overdue(next, slot, clock.To), "slot %d ended at %.2f, but nothing that ended after the fault had come", slot, c.owed[slot].Seconds())
-			c.findings[len(c.findings)-1].Known = c.isKnown(clock, slot, next)
+			c.findings[len(c.findings)-1].Known = c.isKnown(clock, slot, next) || c.findings[len(c.findings)-1].Known
 		}
 	}
 }

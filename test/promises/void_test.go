@@ -30,11 +30,11 @@ func TestAHiccupExcusesOnlyWhatHappensNearIt(t *testing.T) {
 	}
 }
 
-func TestAnEarlierHiccupExcusesOnlyAShortBudgetOnASourceWithNoClock(t *testing.T) {
+func TestAnEarlierHiccupVoidsNothingAndIsAKnownBugOnlyForAShortBudgetWithNoClock(t *testing.T) {
 	for name, c := range map[string]struct {
 		noClock        bool
 		budget, hiccup Time
-		breached       bool
+		unknown        bool
 	}{
 		"misdated":       {true, 3 * sec, sec / 2, false},
 		"a brief hiccup": {true, 3 * sec, sec / 5, true},
@@ -44,7 +44,8 @@ func TestAnEarlierHiccupExcusesOnlyAShortBudgetOnASourceWithNoClock(t *testing.T
 		r, w := healthy()
 		w.Events, w.Budget = slices.Delete(w.Events, 8, 11), c.budget
 		r.Lives[0].NoClock, r.Hiccups = c.noClock, []Span{{3 * sec, 3*sec + c.hiccup}}
-		if isBreached(r) != c.breached {
+		unknown := slices.ContainsFunc(Judge(r), func(f Finding) bool { return f.Promise != "target" && !f.Known })
+		if !isBreached(r) || unknown != c.unknown {
 			t.Errorf("%s: %v", name, Judge(r))
 		}
 	}
