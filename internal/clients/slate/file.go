@@ -148,7 +148,7 @@ func (f *File) ownCatalog(period time.Duration) (*catalog.Catalog, error) {
 	c := new(catalog.Catalog)
 	sound, err := usualSound()
 	if len(f.sounds) > 0 {
-		sound = f.sounds[0].track
+		sound = f.sounds[0].track.Unlabelled() // or viewers would keep to its language when the programme has another
 	}
 	if err == nil {
 		_, err = c.Add(sound, period)

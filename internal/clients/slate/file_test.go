@@ -51,7 +51,7 @@ func play(t *testing.T, path string, period time.Duration, c *catalog.Catalog) (
 	g := grid{seq: 7000, at: 5000 * time.Second, period: period}
 	for seq := g.seq; seq < g.seq+10; seq++ {
 		for i, m := range []material{picture, sound} {
-			samples := m.fill(nil, g, seq)
+			samples := m.fill(nil, g.span(seq))
 			first, last := samples[0], samples[len(samples)-1]
 			if start, end := m.mp4.Time(first.DTS), m.mp4.Time(last.DTS)+last.Length(); (start-g.start(seq)).Abs() > first.Length() || (end-g.start(seq+1)).Abs() > last.Length() || !first.Opens() {
 				t.Fatalf("group %d of track %d runs from %v to %v, or cannot be joined", seq, i, start, end)
@@ -73,11 +73,13 @@ func TestFilesAsPeopleSaveThemDecodeOnTheChannelsTimes(t *testing.T) {
 		args   string
 		period time.Duration
 		frames int  // in a group
+		block  int  // samples of sound in one, if not 1,024
 		partly bool // the log says that not all of it is shown
 	}{
 		"defaults.mp4":      {args: both + "-t 12", frames: 60, partly: true},
 		"fitted.mp4":        {args: both + "-t 6 -g 60 -sc_threshold 0 -movflags faststart", frames: 60},
 		"odd-length.mov":    {args: both + "-t 5.3 -g 15", frames: 60},
+		"dolby.mov":         {args: both + "-t 4 -g 60 -sc_threshold 0 -c:a ac3", frames: 60, block: 1536},
 		"mute.mp4":          {args: picture30 + "-t 0.5", frames: 60},
 		"one-picture.mp4":   {args: picture30 + "-frames:v 1", frames: 4},
 		"fragmented.mp4":    {args: both + "-t 4 -g 30 -movflags empty_moov+frag_keyframe", frames: 60},
@@ -93,7 +95,7 @@ func TestFilesAsPeopleSaveThemDecodeOnTheChannelsTimes(t *testing.T) {
 			period := cmp.Or(c.period, 2*time.Second)
 			movie, log := play(t, save(t, name, c.args), period, nil)
 			frames := ffmpegtest.Decode(t, movie)
-			if blocks := int(10 * period.Seconds() * 48000 / 1024); frames[0] > 10*c.frames || frames[0] < 10*c.frames*19/20 || frames[1] < blocks-1 || frames[1] > blocks+1 {
+			if blocks := int(10 * period.Seconds() * 48000 / float64(cmp.Or(c.block, 1024))); frames[0] > 10*c.frames || frames[0] < 10*c.frames*19/20 || frames[1] < blocks-1 || frames[1] > blocks+1 {
 				t.Errorf("ten groups have %v frames", frames)
 			}
 			if strings.Contains(log, "only part") != c.partly {
@@ -125,7 +127,10 @@ func TestSoundInAnotherFormatIsSilenceUnderTheChannelsHeader(t *testing.T) {
 	t.Parallel()
 	log := slog.New(slog.DiscardHandler)
 	programme, _ := Open(save(t, "real.mp4", both+"-t 1 -metadata:s:a language=deu"), 0, log)
-	channel, _ := programme.ownCatalog(2 * time.Second)
+	channel := new(catalog.Catalog)
+	for _, s := range slices.Concat(programme.pictures, programme.sounds) {
+		_, _ = channel.Add(s.track, 2*time.Second)
+	}
 	for args, silent := range map[string]bool{"-ar 44100": true, "-ar 48000": false} {
 		movie, logged := play(t, save(t, "slate.mp4", both+"-t 2 "+args), 2*time.Second, channel)
 		sound, _ := ffmpegtest.Filter(t, movie, "-i - -map 0:a -f s16le -")

@@ -41,15 +41,34 @@ func (g grid) following(t client.Timeline, now time.Time) grid {
 	return next
 }
 
-// leadsTo reports whether groups can go on from g to another. An encoder that restarts is put on the next boundary, up to a group ahead.
+// leadsTo reports whether groups can go on from g to another. An encoder that restarts is put on the next boundary, up to a group ahead,
+// and a scene cut moves the boundaries by less than a group.
 func (g grid) leadsTo(next grid, now time.Time) bool {
 	seq, step := g.seqAt(g.timestamp(now)), next.timestamp(now)-g.timestamp(now)
-	return next.period == g.period && step >= -mostStep && step <= g.period+mostStep && (next.start(seq)-g.start(seq)).Abs() <= mostStep
+	return next.period == g.period && step >= -mostStep && step <= g.period+mostStep && (next.start(seq)-g.start(seq)).Abs() <= max(g.period, mostStep)
 }
 
 func (g grid) timestamp(now time.Time) time.Duration { return g.reached + now.Sub(g.when) }
 
 func (g grid) start(seq uint64) time.Duration { return g.at + time.Duration(seq-g.seq)*g.period }
+
+// A span is the timestamps that one group covers, as its pictures are decoded.
+type span struct {
+	seq      uint64
+	from, to time.Duration
+	reorder  time.Duration // as in grid
+}
+
+func (g grid) span(seq uint64) span { return span{seq, g.start(seq), g.start(seq + 1), g.reorder} }
+
+// after returns the span of a group that may follow last. If the boundaries have moved since, it is that much longer or shorter, and leaves no hole.
+func (g grid) after(last span, seq uint64) span {
+	next := g.span(seq)
+	if length := next.to - last.to; last.to > 0 && seq == last.seq+1 && length >= g.period/8 && length <= 2*g.period {
+		next.from = last.to
+	}
+	return next
+}
 
 // seqAt returns the group that has a timestamp, but none earlier than the one before the grid's own.
 func (g grid) seqAt(timestamp time.Duration) uint64 {

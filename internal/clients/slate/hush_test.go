@@ -30,7 +30,7 @@ func TestAGroupThatViewersMayHaveHadLiveIsSilentInEveryCodec(t *testing.T) {
 			}
 			g := grid{period: period}
 			decode := func(asked time.Duration) []byte {
-				sound := track{material: m, asked: asked, samples: m.fill(nil, g, 0)}
+				sound := track{material: m, asked: asked, samples: m.fill(nil, g.span(0))}
 				sound.hush(g)
 				movie, _ := fmp4.Init(m.mp4)
 				movie, _ = fmp4.AppendFragment(movie, 1, sound.samples...)

@@ -15,12 +15,18 @@ import (
 // mostRepeats is how often a very short file may come in one group. Its pictures are held for longer instead, since keyframes are large.
 const mostRepeats = 4
 
+// mostDrift is how far a group's sound may begin from its picture.
+const mostDrift = 60 * time.Millisecond
+
 // loop is a file's picture, cut into groups of one length.
 type loop struct {
 	groups [][]picture
 	delay  int // the most places by which a picture is decoded after its turn
 	// whole: the groups have nearly all of the file, so its sound can keep in step with them.
 	whole bool
+	// sounds are the times in the file at which each group's sound then begins. It plays on, but for jumps that keep it within mostDrift.
+	sounds []time.Duration
+	jumps  bool
 }
 
 // picture is a sample, and its place among those of its group as they are shown.
@@ -41,10 +47,12 @@ func (f *File) loop(s *stream, period time.Duration) *loop {
 	key := loopKey{s, period}
 	if f.loops[key] == nil {
 		l, shown := cut(s, period)
+		cure := fmt.Sprintf("ffmpeg -force_key_frames 'expr:gte(t,n_forced*%v)' -forced-idr 1", period.Seconds())
 		if f.loops[key] = l; !l.whole && shown < len(s.samples) {
 			f.log.Warn("the slate's keyframes do not come at each group, so only part of its picture is shown; that matters only if it moves",
-				"group", period, "shown", fmt.Sprintf("%d%%", 100*shown/len(s.samples)),
-				"cure", fmt.Sprintf("ffmpeg -force_key_frames 'expr:gte(t,n_forced*%v)' -forced-idr 1", period.Seconds()))
+				"group", period, "shown", fmt.Sprintf("%d%%", 100*shown/len(s.samples)), "cure", cure)
+		} else if l.whole && l.jumps && len(f.sounds) > 0 {
+			f.log.Warn("the slate's keyframes are not quite a group apart, so its sound jumps to keep in step with its picture", "group", period, "cure", cure)
 		}
 	}
 	return f.loops[key]
@@ -67,6 +75,7 @@ func cut(s *stream, period time.Duration) (l *loop, shown int) {
 		}
 		group, delay := s.pictures(start, end)
 		l.groups, l.delay = append(l.groups, group), max(l.delay, delay)
+		l.addSound(s.samples[start].PTS(), period)
 		shown += min(end, total) - start
 		for start = end; start < total && !opens(start); {
 			start++
@@ -74,6 +83,18 @@ func cut(s *stream, period time.Duration) (l *loop, shown int) {
 	}
 	l.whole = shown >= total*9/10 && total >= usual
 	return l, shown
+}
+
+// addSound places the sound of a group whose first picture has some time in the file.
+func (l *loop) addSound(picture, period time.Duration) {
+	if n := len(l.sounds); n > 0 {
+		if onward := l.sounds[n-1] + period; (picture-onward).Abs() <= mostDrift || picture < l.sounds[n-1] { // times may start again
+			picture = onward
+		} else {
+			l.jumps = true
+		}
+	}
+	l.sounds = append(l.sounds, picture)
 }
 
 // pictures returns the samples from start to end, which go on from the file's beginning, and the most that one comes after its turn.

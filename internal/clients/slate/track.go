@@ -27,7 +27,7 @@ type material struct {
 	mp4    *fmp4.Track
 	header []byte
 	// fill appends the samples of a group.
-	fill  func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample
+	fill  func(samples []fmp4.Sample, g span) []fmp4.Sample
 	sound bool
 }
 
@@ -38,9 +38,9 @@ func (f *File) pictureFor(r catalog.Rendition, period time.Duration) (m material
 		return m, fmt.Errorf("the file has no picture in %s; encode it in that", r.Format())
 	}
 	s, l := f.pictures[i], f.loop(f.pictures[i], period)
-	return material{mp4: s.track, header: s.Container.Init, fill: func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
-		pictures := l.groups[seq%uint64(len(l.groups))]
-		start, length := s.track.Ticks(g.start(seq)), s.track.Ticks(g.start(seq+1))-s.track.Ticks(g.start(seq))
+	return material{mp4: s.track, header: s.Container.Init, fill: func(samples []fmp4.Sample, g span) []fmp4.Sample {
+		pictures := l.groups[g.seq%uint64(len(l.groups))]
+		start, length := s.track.Ticks(g.from), s.track.Ticks(g.to)-s.track.Ticks(g.from)
 		// Players stop at a hole in either the times of decoding or those of showing, so both go on from the channel's. If the
 		// file reorders its pictures further than the channel does, the first few are decoded in a hurry and the last at leisure.
 		count, reorder := int64(len(pictures)), s.track.Ticks(g.reorder)
@@ -75,20 +75,24 @@ func (f *File) soundFor(r catalog.Rendition, period time.Duration) (m material, 
 	} else if len(f.sounds) > 0 {
 		err = fmt.Errorf("the file's sound is %s and the track's is %s, so it is silent; encode it alike", f.sounds[0].format, r.Format())
 	}
-	// It starts again with the picture if all of that is shown, and else plays on by itself.
-	groupTicks, length := mp4.Ticks(period), max(int64(len(blocks)), 1)*step
-	if len(f.pictures) > 0 {
+	// It keeps to the picture if all of that is shown, and else plays on by itself.
+	length := max(int64(len(blocks)), 1) * step
+	var places []time.Duration
+	if len(f.pictures) > 0 && len(blocks) > 0 {
 		if l := f.loop(f.pictures[0], period); l.whole {
-			length = int64(len(l.groups)) * groupTicks
+			places = l.sounds
 		}
 	}
-	return material{mp4: mp4, header: r.Container.Init, sound: true, fill: func(samples []fmp4.Sample, g grid, seq uint64) []fmp4.Sample {
-		from, to := mp4.Ticks(g.start(seq)+g.reorder), mp4.Ticks(g.start(seq+1)+g.reorder)
-		place := int64(seq%uint64(length))*groupTicks%length - from
+	return material{mp4: mp4, header: r.Container.Init, sound: true, fill: func(samples []fmp4.Sample, g span) []fmp4.Sample {
+		from, to := mp4.Ticks(g.from+g.reorder), mp4.Ticks(g.to+g.reorder)
+		place := int64(g.seq%uint64(length)) * mp4.Ticks(period) % length
+		if places != nil {
+			place = mp4.Ticks(places[g.seq%uint64(len(places))] - blocks[0].PTS())
+		}
 		for at := (from + step - 1) / step * step; at < to; at += step {
-			data := silence
-			if i := (place + at) % length / step; len(blocks) > 0 && (i < int64(len(blocks)) || silence == nil) {
-				data = blocks[i%int64(len(blocks))].Data
+			data, into := silence, place+at-from
+			if len(blocks) > 0 && (places == nil || silence == nil || into >= 0 && into < length) {
+				data = blocks[max(into, 0)%length/step].Data
 			}
 			samples = append(samples, fmp4.Sample{Track: mp4, DTS: at, Duration: uint32(step), Key: true, Data: data})
 		}
@@ -109,6 +113,7 @@ type track struct {
 
 	asked    time.Duration // the timestamp at which no relay last wanted it
 	seq      uint64        // the next to begin, or the one that is open
+	span     span          // of the latest to begin
 	samples  []fmp4.Sample
 	written  int // of those
 	fragment uint32
@@ -130,15 +135,17 @@ func (t *track) hush(g grid) {
 // writeUntil writes the samples that are due by a timestamp, if a relay wants them.
 func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run) (err error) {
 	if !t.out.Wanted() {
-		t.asked, t.seq, t.samples, t.written = now, 0, nil, 0
+		t.asked, t.seq, t.span, t.samples, t.written = now, 0, span{}, nil, 0
 		return nil
 	}
 	for t.fill != nil {
 		if t.written == len(t.samples) {
-			if t.seq = max(t.seq, g.seqAt(now-g.reorder-missedWithin)); g.start(t.seq) > now {
+			t.seq = max(t.seq, g.seqAt(now-g.reorder-missedWithin))
+			next := g.after(t.span, t.seq)
+			if next.from > now {
 				return nil
 			}
-			if t.samples, t.written = t.fill(t.samples[:0], g, t.seq), 0; len(t.samples) == 0 {
+			if t.span, t.samples, t.written = next, t.fill(t.samples[:0], next), 0; len(t.samples) == 0 {
 				return fmt.Errorf("groups of %v are too short for a block of sound", g.period)
 			}
 			t.hush(g)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/abema/go-mp4"
@@ -51,6 +52,8 @@ func (t *Track) readEntry(entry box, video bool) ([]byte, error) {
 	if t.Entry = entry.kind; video {
 		t.Width, t.Height = int(binary.BigEndian.Uint16(fields[widthAt:])), int(binary.BigEndian.Uint16(fields[heightAt:]))
 		t.Display = t.display(boxes)
+	} else {
+		fields, boxes = fromQuickTime(fields, boxes)
 	}
 	var err error
 	switch t.Entry {
@@ -84,6 +87,33 @@ func (t *Track) readEntry(entry box, video bool) ([]byte, error) {
 		t.Bitrate = int64(rates.MaxBitrate)
 	}
 	return makeBox(t.Entry, fields, rewriteBoxes(boxes, removeBox, "btrt")), nil
+}
+
+// fromQuickTime returns a sound entry as MP4 has it. QuickTime's later versions have more fields, and may keep the codec's box inside another.
+func fromQuickTime(fields, boxes []byte) (_, _ []byte) {
+	const versionAt, bitsAt, rateAt2, channelsAt2 = 8, 18, 4, 12 // the last two are among the fields of version 2
+	version := binary.BigEndian.Uint16(fields[versionAt:])
+	more := map[uint16]int{1: 16, 2: 36}[version]
+	if more == 0 || len(boxes) < more {
+		return fields, boxes
+	}
+	for _, b := range slices.Concat(splitBoxes(findBox(boxes[more:], "wave")), splitBoxes(boxes[more:])) {
+		if b.kind != "esds" && b.kind != "dac3" && b.kind != "dec3" {
+			continue
+		}
+		channels, rate := binary.BigEndian.Uint16(fields[channelsAt:]), binary.BigEndian.Uint16(fields[sampleRateAt:])
+		if version == 2 {
+			channels = uint16(binary.BigEndian.Uint32(boxes[channelsAt2:]))
+			rate = uint16(min(max(math.Float64frombits(binary.BigEndian.Uint64(boxes[rateAt2:])), 0), math.MaxUint16))
+		}
+		plain := make([]byte, audioFields)
+		copy(plain, fields[:versionAt])
+		binary.BigEndian.PutUint16(plain[channelsAt:], channels)
+		binary.BigEndian.PutUint16(plain[bitsAt:], 16)
+		binary.BigEndian.PutUint16(plain[sampleRateAt:], rate)
+		return plain, makeBox(b.kind, b.body)
+	}
+	return fields, boxes
 }
 
 // display spells out what a visual sample entry's boxes and the track's header say beyond square

@@ -43,6 +43,16 @@ func (t *Track) As(id, timescale uint32) *Track {
 	return &out
 }
 
+// Unlabelled returns the track with no language or role.
+func (t *Track) Unlabelled() *Track {
+	out := *t
+	out.Language, out.Role, out.mdhd.Language = "", "", [3]byte{'u' & 0x1f, 'n' & 0x1f, 'd' & 0x1f}
+	if t.trak != nil {
+		out.trak = rewriteBoxes(t.trak, removeBox, "udta")
+	}
+	return &out
+}
+
 // Sample is one coded picture or block of sound. Times are in its track's timescale.
 type Sample struct {
 	Track    *Track
