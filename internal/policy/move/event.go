@@ -78,7 +78,7 @@ const (
 	// Changed says when the state that follows reached the mesh: Age before At.
 	Changed EventKind = "changed"
 	// Group is a whole group: Seq, At (its birth), State or Event, Same (as the last state, or as some event),
-	// Rival (a state from another source than the last), Outdated (a lower revision than one that was delivered).
+	// Rival (a state from another source than the last), Outdated (a lower revision than one that was delivered), Slate.
 	Group EventKind = "group"
 	// Closing says that the relay is ending the request, and promises no more.
 	Closing EventKind = "closing"
@@ -119,6 +119,7 @@ type Event struct {
 	Event    bool        `json:"event,omitempty"`
 	Outdated bool        `json:"outdated,omitempty"`
 	Rival    bool        `json:"rival,omitempty"`
+	Slate    bool        `json:"slate,omitempty"`
 	Same     bool        `json:"same,omitempty"`
 }
 

@@ -127,6 +127,11 @@ func (s *subscription) arrived(l *leg, e Event) {
 		}
 		s.ages, s.lastBorn = append(s.ages[max(len(s.ages)-2, 0):], age), born
 		s.deliver(e.Seq)
+	case s.signalled == "" && e.Slate && l.cutOff != Never && len(s.legs) > 1:
+		// One copy of the slate is enough. This relay reaches no source either, and is asked again at the pace of an outage.
+		s.tries = max(s.tries, s.quickTries()+sweptDoublings)
+		l.close()
+		return
 	case s.signalled == "":
 		// Another leg was quicker, but this one works too.
 	case s.lastBorn != longAgo && s.next-e.Seq > uint64(max(s.worthWaiting(e.Seq, born)/max(s.periodOr(age), 1), 1)):
@@ -134,6 +139,9 @@ func (s *subscription) arrived(l *leg, e Event) {
 		return
 	default:
 		return // a source that merely lags will soon reach the next group
+	}
+	if e.Slate {
+		born = longAgo // it says nothing of the paths to a source
 	}
 	s.flowing(l, born)
 }

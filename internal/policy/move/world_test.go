@@ -45,6 +45,7 @@ type world struct {
 	others              []string // the same of any second media track
 	last                uint64
 	requests, questions int
+	groups              int       // that have crossed the line
 	states              int       // deliveries of the state track
 	worst               move.Time // the greatest lateness
 }
@@ -55,6 +56,7 @@ type relay struct {
 	refuses   move.Cause // connections fail with this
 	verdict   move.Cause // requests end with this, after a while
 	cutOff    bool
+	slate     bool      // it has one while it is cut off
 	hearsSite bool      // and says so when it is cut off
 	findsCut  move.Time // so long after a request
 	stalled   bool      // it has no new groups, but says that it lives
@@ -266,7 +268,7 @@ func (w *world) speak(c *conn, q *request) bool {
 		q.warned = w.now
 		w.notice(c, move.Event{Kind: move.Behind, Sub: q.sub})
 	}
-	if r.cutOff || r.stalled || r.verdict != "" {
+	if r.cutOff && !r.slate || r.stalled || r.verdict != "" {
 		if w.now >= q.promise+r.lag {
 			say(move.Event{Kind: move.Alive, At: w.now, Held: w.saysNoSource}, w.now+200)
 		}
@@ -326,8 +328,9 @@ func (w *world) send(c *conn, q *request, share int) {
 	}
 	w.reportBytes()
 	seq := q.next
+	w.groups++
 	q.next, q.bytes, q.vouched = seq+1, 0, false
-	w.tell(move.Event{Kind: move.Group, Sub: q.sub, Conn: c.id, Seq: seq, At: move.Time(seq) * period})
+	w.tell(move.Event{Kind: move.Group, Sub: q.sub, Conn: c.id, Seq: seq, At: move.Time(seq) * period, Slate: c.relay.slate && c.relay.cutOff})
 }
 
 func (w *world) tell(e move.Event) {

@@ -65,6 +65,7 @@ export interface Event {
   event?: boolean;
   outdated?: boolean;
   rival?: boolean;
+  slate?: boolean;
   same?: boolean;
 }
 

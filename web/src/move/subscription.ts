@@ -7,7 +7,7 @@ import { shareLine } from "./line.ts";
 import { known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { quorum, share, without } from "./roster.ts";
-import { attempt, keep, makeRoom, Search, seek, settlesAt, sweeping } from "./search.ts";
+import { attempt, keep, makeRoom, Search, seek, settlesAt, slowDown, sweeping } from "./search.ts";
 import { resumeWithin, retryInterval, unavailableAfter } from "./times.ts";
 
 const overtime = 1200;
@@ -104,7 +104,7 @@ export class Subscription {
   }
 
   /** Takes a whole group from one leg. */
-  arrived(leg: Leg, { seq = 0, at: born = 0, state, event, rival = false, outdated, same }: Event): void {
+  arrived(leg: Leg, { seq = 0, at: born = 0, state, event, rival = false, outdated, same, slate }: Event): void {
     const age = this.p.now - born;
     if (state && same && this.search.offAir) {
       leg.request.recheck = Math.min(leg.request.recheck, this.p.now + retryInterval);
@@ -138,8 +138,13 @@ export class Subscription {
       const worthWaiting = since > misdated && seq <= share(since, 1, Math.max(this.period || age, 1)) + 1 ? resumeWithin : renumberedBeyond;
       if (this.lastBorn !== longAgo && this.next - seq > Math.max(share(worthWaiting, 1, Math.max(this.period || age, 1)), 1)) this.#signal("renumbered");
       return;
+    } else if (slate && leg.cutOff !== never && this.legs.length > 1) {
+      // One copy of the slate is enough, and this relay reaches no source either.
+      slowDown(this);
+      leg.close();
+      return;
     }
-    this.#flowing(leg, born);
+    this.#flowing(leg, slate ? longAgo : born);
   }
 
   /** Whether a leg's state may be from before the last one, which its relay has yet to get. */
