@@ -28,6 +28,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.channel }} has sources that differ in their tracks or formats (relays that see it: {{ $value }})"
+      - alert: HitlessSlateFailed
+        expr: count without (instance, risk) (hitless_channel_risk{risk="slate_failed"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.channel }} shows its programme, because the slate that was taken has failed (relays that see it: {{ $value }})"
       - alert: HitlessDeclarationContradicted
         expr: count without (instance, risk) (hitless_channel_risk{risk="contradicted"})
         for: 1m

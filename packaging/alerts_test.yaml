@@ -31,6 +31,7 @@ tests:
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="mismatched"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="b",channel="news",risk="mismatched"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="contradicted"}', values: 1x40}
+      - {series: 'hitless_channel_risk{instance="a",channel="news",risk="slate_failed"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="shared_path"}', values: 1x40}
       - {series: 'hitless_channel_risk{instance="a",channel="news",risk="misaligned"}', values: 1x40}
       - {series: 'hitless_groups_skipped_total{instance="a"}', values: 0+1x40}
@@ -48,7 +49,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 40m
-        exp_samples: [{labels: "{}", value: 20}]
+        exp_samples: [{labels: "{}", value: 21}]
     alert_rule_test:
       - alertname: HitlessNoStandby
         eval_time: 1m

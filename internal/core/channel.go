@@ -6,6 +6,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/slate"
 	"github.com/hitless/hitless/internal/core/splice"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -40,8 +41,8 @@ type channel struct {
 	outage    outage
 	recovered time.Time // when a track came back that had stopped beside others that flowed
 
-	slate      *channel // that of its slates, or nil
-	slateTaken bool
+	slate *channel // that of its slates, or nil
+	air   slate.Channel
 }
 
 // outage is a time in which all of a channel's watched tracks are stopped.

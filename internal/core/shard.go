@@ -90,7 +90,9 @@ func (s *Shard) noticePause(now time.Time) {
 		s.awake = now
 		s.Sources.Woke(now, asleep)
 		for _, w := range s.watches {
-			w.splicer.Woke(now, asleep)
+			if w.splicer.Woke(now, asleep); w.filler != nil {
+				w.filler.Woke(now, asleep)
+			}
 		}
 	}
 }
@@ -133,7 +135,7 @@ func (s *Shard) step(now time.Time) {
 		}
 		before, renumbered, slated := w.condition(), w.renumbered(), w.showsSlate()
 		if w.filler != nil {
-			w.filler.Begin(now, w.channel.slateTaken && w.slateOnOffer())
+			w.filler.Begin(now)
 		}
 		sp.Step(now)
 		s.due[sp.Index] = sp.Due()

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
@@ -16,19 +15,41 @@ import (
 
 // slateOnOffer reports whether viewers may be given the channel's slate.
 func (ch *channel) slateOnOffer() bool {
-	return ch.slate != nil && ch.slate.listing.Routed && ch.FinishedAt().IsZero()
+	return ch.slateInReach() && ch.FinishedAt().IsZero()
 }
 
-// slateOnOffer is the channel's, for a track that a slate may have.
+// slateInReach reports whether a slate has a route. A bridge's is its channel's.
+func (ch *channel) slateInReach() bool {
+	slates := ch.slate
+	if ch.shared.Bridge {
+		slates = ch.shard.channels[ch.slatePath()]
+	}
+	return slates != nil && slates.listing.Routed
+}
+
+func (ch *channel) slatePath() string { return media.SlatePath(media.ChannelOf(ch.path)) }
+
+// slateOnOffer is the channel's, for a track that a slate may have. A bridge has it only in place of the programme.
 func (w *Watch) slateOnOffer() bool {
-	return w.channel.slateOnOffer() && !w.splicer.HasEvents() && (w.track == catalog.Track || !w.shard.IsState(w.track) && w.track != catalog.CueTrack)
+	return w.channel.slateOnOffer() && (!w.channel.shared.Bridge || w.channel.air.Taken()) && !w.splicer.HasEvents() &&
+		(w.track == catalog.Track || w.kind() == slate.Programme)
+}
+
+func (w *Watch) kind() slate.Kind {
+	switch {
+	case w.shard.IsState(w.track):
+		return slate.State
+	case w.track == catalog.CueTrack:
+		return slate.Cues
+	}
+	return slate.Programme
 }
 
 // linkSlate ties the channel of some slates to the one that they stand in for.
-func (s *Shard) linkSlate(now time.Time, slates *channel, taken bool) {
+func (s *Shard) linkSlate(now time.Time, slates *channel) {
 	path, _ := media.CutSlate(slates.path)
 	ch := s.channel(path)
-	ch.slate, ch.slateTaken = slates, taken
+	ch.slate = slates
 	for _, w := range ch.watches {
 		s.wake(w.splicer)
 	}
@@ -73,19 +94,27 @@ func (w *Watch) showsSlate() bool { return w.filler != nil && w.filler.OnAir() }
 // fill follows a step of either of a track's splicers.
 func (s *Shard) fill(now time.Time, w *Watch) {
 	ch := w.channel
-	if w.filler == nil || ch.slate == nil && w.slates == nil && w.filler.Condition() == w.splicer.Condition() {
+	if w.filler == nil || ch.slate == nil && w.filler.Idle() {
 		return
 	}
 	facts := slate.Facts{
-		Offered: w.slateOnOffer(), Live: w.splicer.HasLiveRoute(), InFullView: ch.InFullView(),
+		Offered: w.slateOnOffer(), Finished: !ch.FinishedAt().IsZero(),
+		Lacks:      ch.slateInReach() && (w.splicer.HasEvents() || w.slates != nil && w.slates.splicer.IsRefused()),
 		Sourceless: !ch.listing.Routed && !ch.CatchingUp() && s.settled.Load(),
-		Picture: slices.ContainsFunc(ch.watches, func(other *Watch) bool {
-			_, inTime := other.splicer.Hears(now)
-			return inTime && other != w && other.splicer.HasPictures() && !other.showsSlate()
-		}) && !s.IsState(w.track),
+		Live:       w.splicer.HasLiveRoute(), InFullView: ch.InFullView(), Stranded: w.splicer.IsStranded(now), Starting: w.splicer.HasNewSource(now),
 	}
 	facts.Frames, facts.InTime = w.splicer.Hears(now)
+	for _, other := range ch.watches {
+		if other != w && other.splicer.HasPictures() && !s.IsState(w.track) {
+			_, inTime := other.splicer.Hears(now)
+			facts.PictureComing, facts.Picture = facts.PictureComing || inTime, facts.Picture || inTime && !other.showsSlate()
+		}
+	}
 	wanted, due := w.filler.Step(facts)
+	if next, _ := w.filler.Next(); w.slates != nil {
+		w.slates.splicer.SetDemand(1, w.filler.Budget())
+		w.slates.splicer.ResumeLater(next)
+	}
 	if i := w.splicer.Index; !due.IsZero() && due.Before(s.due[i]) {
 		s.due[i] = due
 	}
@@ -101,9 +130,10 @@ func (s *Shard) refill(now time.Time) {
 		case !w.wantsSlate || w.filler == nil:
 			w.dropSlates()
 		case w.slates == nil:
-			sink, from, known := w.filler.Slate()
+			from, known := w.filler.Next()
 			var err error
-			if w.slates, err = s.Watch(now, media.SlatePath(w.channel.path), w.track, 0, sink); err != nil {
+			if w.slates, err = s.Watch(now, w.channel.slatePath(), w.track, w.filler.Budget(), w.filler.Slate()); err != nil {
+				w.filler.DropSlate()
 				continue // the relay is at a limit, and the next step asks again
 			}
 			if w.slates.fills = w; known {
@@ -126,17 +156,17 @@ func (w *Watch) dropSlates() {
 	}
 }
 
-// slateTaken reports whether an operator has taken the slate that is routed under a path.
-func (r *Router) slateTaken(path string) bool {
-	channel, isSlate := media.CutSlate(path)
+// slateTaken reports whether an operator has taken a channel's slate.
+func (r *Router) slateTaken(channel string) bool {
 	take := r.Routes.TakeOf(channel)
-	return isSlate && take.Source == media.Slate && take.Holder != ""
+	return take.Source == media.Slate && take.Holder != "" && // an ordinary source may have that name
+		(r.Routes.Has(media.SlatePath(channel)) || !r.Routes.ListingOf(channel, media.Slate).Routed)
 }
 
-// noteTake has the slate of a channel listed anew, since that says whether it is taken.
+// noteTake has a channel listed anew, since that says whether its slate is taken.
 func (r *Router) noteTake(take route.Take) {
-	if path := media.SlatePath(take.Channel); r.Routes.Has(path) {
-		r.owed = append(r.owed, path)
+	if r.Routes.Has(take.Channel) || r.watched[take.Channel] {
+		r.owed = append(r.owed, take.Channel)
 	}
 	if r.cfg.OnTake != nil {
 		r.cfg.OnTake(take)

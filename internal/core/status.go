@@ -27,7 +27,9 @@ func (s *Shard) Describe(watches []*Watch) []status.Track {
 	tracks := make([]status.Track, 0, len(watches))
 	for _, w := range watches {
 		if i := w.splicer.Index; i < len(s.watches) && s.watches[i] == w && w.onAir() {
-			tracks = append(tracks, w.splicer.Status())
+			t := w.splicer.Status()
+			t.SlateFailed = w.filler != nil && w.filler.Failed()
+			tracks = append(tracks, t)
 		}
 	}
 	return tracks
@@ -46,7 +48,7 @@ func (r *Router) RoutesOf(path string) []status.Route { return r.AppendRoutes([]
 func (r *Router) AppendSlates(routes []status.Route, channel string) []status.Route {
 	for _, found := range r.Routes.Routes(media.SlatePath(channel)) {
 		routes = append(routes, status.Route{
-			Channel: channel, Source: media.Slate, Cost: found.Cost, Hops: found.Hops, State: "idle", Slate: true, Preferred: r.slateTaken(found.Channel),
+			Channel: channel, Source: media.Slate, Cost: found.Cost, Hops: found.Hops, State: "idle", Slate: true, Preferred: r.slateTaken(channel),
 		})
 	}
 	return routes
@@ -76,7 +78,7 @@ func (s *Shard) Held(r status.Route) status.Route {
 		return r
 	}
 	for _, w := range ch.watches {
-		if r.Slate && w.showsSlate() && w.slates != nil && !s.IsState(w.track) {
+		if r.Slate && w.slates != nil && (w.showsSlate() || w.filler.HasBegun()) && !s.IsState(w.track) {
 			for f := range w.slates.splicer.Feeds {
 				if f.Ingress() == r.Ingress() && f.State == "active" {
 					r.State = f.State

@@ -81,8 +81,8 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 		w.splicer.Index = len(s.watches)
 		ch.watches, s.watches, s.due = append(ch.watches, w), append(s.watches, w), append(s.due, now)
 	}
-	if !ch.isPreview() {
-		w.filler = slate.New(now, sink, s.IsState(track))
+	if !ch.isPreview() || ch.shared.Bridge {
+		w.filler = slate.New(now, &ch.air, sink, w.kind())
 		sink = w.filler.Real()
 	}
 	w.splicer.SetSink(sink)

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestFeedsStayApartAfterABurstOfStateWaitedOutAStall`, and `TestTheQueueAgreesWithAPlainModel`, which holds random calls to a list for each feed. Without the fix that fails within its first seeds. With it, 2,000 seeds found nothing else.
+**Tests.** `TestABurstOfStateThatWaitsOutAStallKeepsFeedsApart`, and `TestTheQueueAgreesWithAPlainModel`, which holds random calls to a list for each feed. Without the fix that fails within its first seeds. With it, 2,000 seeds found nothing else.

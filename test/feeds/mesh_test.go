@@ -138,11 +138,14 @@ func (st *station) addSite(name string) {
 }
 
 // state puts what the encoders are in every relay's line-up. Sources that start afterwards hear of it at once.
-func (st *station) state(encoders media.Encoders) {
+func (st *station) state(encoders media.Encoders) { st.list(lineup.Entry{Encoders: encoders}) }
+
+// list gives the channel an entry in every relay's line-up.
+func (st *station) list(entry lineup.Entry) {
 	all, err := pattern.Parse("**")
 	st.must(err)
 	for _, site := range st.sites {
-		site.relay.SetLineup(lineup.New(lineup.Unstated, lineup.Rule{Match: all, Entry: lineup.Entry{Encoders: encoders}}))
+		site.relay.SetLineup(lineup.New(lineup.Unstated, lineup.Rule{Match: all, Entry: entry}))
 	}
 }
 

@@ -52,7 +52,7 @@ func TestAnEncoderThatRestartsGoesOnFromTheSlateAtAnyPhase(t *testing.T) {
 							st.backup.start()
 						}
 					}
-					st.play(10 * s)
+					st.play(12 * s) // the slate finishes the group that it has begun
 					sc.wantUnbroken()
 					sc.wantLive()
 				})

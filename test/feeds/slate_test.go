@@ -66,13 +66,22 @@ type showing struct {
 }
 
 func (st *station) newScreen(at *site, names ...string) *screen {
-	w, err := client.NewWatcher(client.WatcherConfig{Mesh: at.mesh("screen")})
+	return st.newScreenWith(at, client.SubscribeOptions{}, names...)
+}
+
+// newScreenWith may be given a budget, a source to avoid, or Early, when it records each Cut as a signal.
+func (st *station) newScreenWith(at *site, options client.SubscribeOptions, names ...string) *screen {
+	cfg := client.WatcherConfig{Mesh: at.mesh("screen")}
+	if options.Age = client.AtOnce; options.Early {
+		cfg.Delivery = client.DeliveryStream
+	}
+	w, err := client.NewWatcher(cfg)
 	st.must(err)
 	sc := &screen{st: st, close: w.Close, got: map[string][]showing{}}
 	for _, track := range append(names, tracks...) {
 		go func() {
 			for {
-				sub, err := w.Subscribe("tv", track, client.SubscribeOptions{Age: client.AtOnce})
+				sub, err := w.Subscribe("tv", track, options)
 				for again := false; !again; {
 					var event client.Event
 					if err == nil {
@@ -94,6 +103,10 @@ func (sc *screen) note(track string, event client.Event) (renumbered bool) {
 	defer sc.mu.Unlock()
 	next := showing{at: sc.st.now()}
 	switch e := event.(type) {
+	default:
+		return false
+	case client.Cut:
+		next.source, next.seq = "cut", e.Seq
 	case client.Signal:
 		next.source, renumbered = e.Kind.String(), e.Kind == client.Renumbered
 	case *client.Group:

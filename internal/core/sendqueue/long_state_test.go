@@ -20,7 +20,7 @@ func TestALongGroupOfStateCrossesALinkThatLiveFramesFill(t *testing.T) {
 	}
 }
 
-func TestFeedsStayApartAfterABurstOfStateWaitedOutAStall(t *testing.T) {
+func TestABurstOfStateThatWaitsOutAStallKeepsFeedsApart(t *testing.T) {
 	var q Queue
 	now := time.Minute
 	push := func(id wire.FeedID, expires Expiry) {

@@ -47,6 +47,11 @@ func (in *input) leavesOut(seq media.Seq) bool {
 	return in.now.Sub(in.gradual) < lately*in.period() && (in.isOpen && in.seq > seq || in.now.Sub(in.stirred) >= longestGrace)
 }
 
+// isPast reports whether the input has gone on to a later group.
+func (in *input) isPast(seq media.Seq) bool {
+	return len(in.waiting) > 0 && in.waiting[0].Seq > seq || len(in.waiting) == 0 && in.isOpen && in.seq > seq
+}
+
 func (in *input) Append(frame media.Frame) {
 	if in.stirred = in.now; in.keeps {
 		in.frames = append(in.frames, frame)
@@ -78,6 +83,13 @@ func (in slateInput) Open(seq media.Seq, born time.Time) {
 	in.isOpen, in.keeps, in.seq, in.born = true, true, seq, born
 }
 
+func (in slateInput) Append(frame media.Frame) {
+	if in.kind == Programme && in.onCount(in.seq, in.born) {
+		in.channel.heard, in.channel.failed = in.now, time.Time{}
+	}
+	in.input.Append(frame)
+}
+
 func (in slateInput) Signal(c contract.Condition, _ string) {
 	if in.condition = c; c == contract.Renumbered {
 		in.hideGroup(in.input, in.shownSeq)
@@ -99,18 +111,17 @@ func (in realInput) Info(info media.Info) {
 func (in realInput) From(source string) { in.source = source }
 
 func (in realInput) Open(seq media.Seq, born time.Time) {
-	in.isOpen, in.keeps, in.seq, in.born = true, in.supplier == &in.slate, seq, born
-	in.opened = in.now
-	// A source that returns between two of the slate's groups leaves it the one before.
-	if in.leads(in.input) && in.follows(in.input, seq, born) && (in.shown != &in.slate || in.shownSeq >= seq) {
+	in.isOpen, in.seq, in.born, in.opened = true, seq, born, in.now
+	shows := in.mayShow(in.input)
+	if in.keeps = in.running || !shows; shows {
 		in.show(in.input, seq, born, nil)
 	}
 }
 
 func (in realInput) Signal(c contract.Condition, detail string) {
-	in.cutOff = !in.isState && (c == contract.CutOff || c == contract.Unavailable && in.cutOff)
+	in.cutOff = in.kind != State && (c == contract.CutOff || c == contract.Unavailable && in.cutOff)
 	if in.condition == contract.Ended {
-		in.heard = in.now // a new programme has its turn before the slate
+		in.heard, in.served = in.now, in.now // a new programme has its turn before the slate
 	}
 	in.condition, in.detail = c, detail
 	if in.tell(); c == contract.Renumbered {

@@ -2,7 +2,9 @@
 //
 // A Filler stands between two splicers and one sink. One has the channel's real sources, and knows nothing of the slate.
 // The other has its slates, and runs only while it is wanted. A group of the first in rank goes straight on. One of
-// the second goes on only once the first has let its turn pass. The slate ranks second unless an operator has taken it.
+// the second goes on only once the first has let its turn pass. The slate ranks second unless an operator has taken it,
+// and then the programme's turn comes only when every slate has failed. Whoever has begun a group ranks first for it, so
+// that changes come between groups. turn.go has those rules.
 //
 // The package is a pure state machine. See journal/slate.md.
 package slate
@@ -18,13 +20,8 @@ import (
 )
 
 const (
-	// fetchAfter is how overdue a real group is when the slate is asked for, and grace when the slate's goes in its place.
-	// That leaves a player with a second of margin the time for its line, and keeps playback within 3 s of a fault.
-	fetchAfter, grace = 250 * time.Millisecond, 700 * time.Millisecond
-	// heldGrace is the most for a group that has been held up part of the way. The 3 s then count from its last frame, and libraries keep any group as long.
-	heldGrace = 900 * time.Millisecond
-	// longestGrace is that while real frames are coming, as a trailing standby's are in a failover.
-	longestGrace = time.Second
+	// fetchAfter is how overdue a real group is when the slate is asked for.
+	fetchAfter = 250 * time.Millisecond
 	// keepFor is how long the slate's feed outlasts the need for it, so that a source which stutters doesn't open it anew each time.
 	keepFor = 5 * time.Second
 	// countLasts is how long a channel's numbers outlast its sources, as they do at an ingress.
@@ -32,25 +29,41 @@ const (
 	lookEvery  = 50 * time.Millisecond
 )
 
+// Kind is what a track holds.
+type Kind uint8
+
+// The kinds of track. A take keeps only the first off the air.
+const (
+	Programme Kind = iota
+	State
+	Cues
+)
+
 // Facts are what the relay knows of a track's channel at one step. The zero value is for one with no slate.
 type Facts struct {
-	Offered bool // a slate is in reach, and the channel has not finished
+	Offered  bool // a slate is in reach, and the channel has not finished
+	Finished bool
+	Lacks    bool // a slate is in reach, and has nothing for this track
 	// Sourceless: no real source is connected, and none can be beyond a cut or unheard of yet.
 	Sourceless bool
 	InFullView bool // no other relay can know of more sources
+	Stranded   bool // one may reach a source that this one cannot
+	Starting   bool // a source has just connected, and its first group is still to come
 	Live       bool // a real source supplies this track,
 	Frames     bool // its frames are coming,
 	InTime     bool // and keep up with the live edge
 	Picture    bool // so do those of another track, whose live picture viewers have
+	// PictureComing: a source is sending another track's picture, though viewers may still have the slate's.
+	PictureComing bool
 }
 
 // Filler makes one track out of the real sources' and the slate's.
 type Filler struct {
 	sink        contract.Sink
-	isState     bool
+	channel     *Channel
+	kind        Kind
 	now         time.Time
 	facts       Facts
-	taken       bool
 	real, slate input
 
 	shown      *input    // whose group the sink has open,
@@ -63,7 +76,12 @@ type Filler struct {
 	condition  contract.Condition
 	detail     string
 	cutOff     bool // the real splicer said so before it gave up
+	running    bool // the splicer of the slates is
+	recounts   bool // and must start again, on new numbers
 	wantedAt   time.Time
+	asked      time.Time // the last time at which a taken slate could not have been expected to send
+	served     time.Time // the sink's latest group, or since when it has awaited one
+	unheard    time.Time // the last at which no real frames were coming
 	renumbered time.Time
 }
 
@@ -76,52 +94,68 @@ type mark struct {
 func (m mark) known() bool { return !m.at.IsZero() }
 
 // New returns a filler whose sink has had nothing.
-func New(now time.Time, sink contract.Sink, isState bool) *Filler {
-	f := &Filler{sink: sink, isState: isState, now: now}
-	f.real, f.slate = input{Filler: f, heard: now}, input{Filler: f, heard: now}
+func New(now time.Time, channel *Channel, sink contract.Sink, kind Kind) *Filler {
+	f := &Filler{sink: sink, channel: channel, kind: kind, now: now, asked: now, served: now}
+	f.real, f.slate = input{Filler: f, heard: now}, input{Filler: f}
 	return f
 }
 
 // Real returns the sink for the splicer of the real sources.
 func (f *Filler) Real() contract.Sink { return realInput{&f.real} }
 
-// Slate returns the sink for a new splicer of the slates, and the group that it should begin with.
-func (f *Filler) Slate() (sink contract.Sink, from media.Seq, known bool) {
+// Next returns the group that the sink needs, if it has had any.
+func (f *Filler) Next() (_ media.Seq, known bool) {
+	return f.last.seq + 1, f.last.known() && f.kind != State
+}
+
+// Slate returns the sink for a new splicer of the slates.
+func (f *Filler) Slate() contract.Sink {
 	f.DropSlate()
-	return slateInput{&f.slate}, f.last.seq + 1, f.last.known() && !f.isState
+	f.running, f.asked = true, f.now
+	return slateInput{&f.slate}
 }
 
 // DropSlate says that the splicer of the slates has gone.
 func (f *Filler) DropSlate() {
 	f.hideGroup(&f.slate, f.shownSeq)
-	f.slate = input{Filler: f, heard: f.now}
+	f.slate, f.running, f.recounts = input{Filler: f}, false, false
 }
 
-// Begin precedes a step of either splicer. taken says that an operator has taken a slate which is on offer.
-func (f *Filler) Begin(now time.Time, taken bool) {
-	if f.now = now; taken && !f.taken {
-		f.slate.heard = now
-	}
-	f.taken = taken && !f.isState
+// Begin precedes a step of either splicer.
+func (f *Filler) Begin(now time.Time) { f.now = now }
+
+// Idle reports whether Step would have nothing to do on a channel with no slate.
+func (f *Filler) Idle() bool {
+	return !f.channel.taken && !f.running && len(f.real.waiting) == 0 && f.condition == f.real.condition
 }
 
 // Step follows a step of either splicer. It reports whether that of the slates should run, and when to step again at the latest.
 func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
 	f.facts, f.cutOff = facts, f.cutOff && !facts.InFullView
-	if f.isState && facts.Live && f.supplier == &f.real {
+	if f.kind == State && facts.Live && f.supplier == &f.real {
 		f.real.heard = f.now // state may rest
+	}
+	if !facts.Frames {
+		f.unheard = f.now
+	}
+	taken := f.channel.taken && f.kind == Programme
+	if !taken || facts.Finished || facts.Lacks {
+		f.asked = f.now
+	}
+	if taken && !f.withholds() && !facts.Lacks {
+		f.channel.failed = f.now // or this track would have heard it
 	}
 	f.advance()
 	f.tell()
 	fetchAt := f.real.heard.Add(f.period() + fetchAfter)
-	needed := facts.Sourceless || f.real.condition != contract.Flowing || f.taken || !f.now.Before(fetchAt)
+	needed := facts.Sourceless || f.real.condition != contract.Flowing || taken || !f.now.Before(fetchAt)
 	if facts.Offered && needed && f.real.condition != contract.Ended {
 		f.wantedAt = f.now
 	}
-	switch wanted = f.now.Sub(f.wantedAt) < keepFor; {
-	case len(f.slate.waiting)+len(f.real.waiting) > 0 && !f.isState:
+	switch wanted = f.now.Sub(f.wantedAt) < keepFor && !f.recounts; {
+	case (len(f.slate.waiting)+len(f.real.waiting) > 0 || f.slate.isOpen && f.shown == nil) && f.kind != State:
 		due = f.now.Add(lookEvery)
-	case !wanted && facts.Offered && !f.isState && f.now.Before(fetchAt):
+	case !wanted && facts.Offered && f.kind != State && f.now.Before(fetchAt):
 		due = fetchAt
 	}
 	return wanted, due
@@ -132,36 +166,23 @@ func (f *Filler) Condition() contract.Condition { return f.condition }
 
 // OnAir reports whether viewers are getting the slate.
 func (f *Filler) OnAir() bool {
-	if f.isState {
+	if f.kind == State {
 		return f.slate.any && f.supplier != nil && f.slate.condition <= contract.CutOff && f.real.condition == contract.Unavailable
 	}
-	return f.supplier == &f.slate && f.real.condition != contract.Ended && f.now.Sub(f.last.at) < max(dating.OutageAfter, f.period()+media.DefaultBudget)
+	return f.supplier == &f.slate && f.real.condition != contract.Ended && f.now.Sub(f.last.at) < f.outageAfter()
 }
+
+// Failed reports whether the slate is taken, and viewers have the programme because every slate has failed.
+func (f *Filler) Failed() bool { return f.kind == Programme && f.channel.taken && !f.withholds() }
+
+// HasBegun reports whether the open group is the slate's.
+func (f *Filler) HasBegun() bool { return f.shown == &f.slate }
 
 // Renumbered returns when a real source last took the track from the slate's numbers, or the reverse.
 func (f *Filler) Renumbered() time.Time { return f.renumbered }
 
 func (f *Filler) period() time.Duration {
 	return cmp.Or(f.real.described.Period, f.slate.described.Period, dating.GuessedPeriod)
-}
-
-func (f *Filler) ranks() (first, second *input) {
-	if f.taken {
-		return &f.slate, &f.real
-	}
-	return &f.real, &f.slate
-}
-
-// unopposed reports whether the slate's groups need wait for nothing. The first after a real one always does, since
-// a source whose relay has died is about to turn up at another.
-func (f *Filler) unopposed() bool {
-	return f.facts.Sourceless && f.real.condition != contract.CutOff && f.supplier != &f.real && f.real.condition != contract.Ended
-}
-
-// leads reports whether an input's groups go on as they come.
-func (f *Filler) leads(in *input) bool {
-	first, _ := f.ranks()
-	return in == first || in == &f.slate && f.facts.Offered && f.unopposed()
 }
 
 // ahead returns how far a group's number is beyond a mark's, for the time between their births.
@@ -173,12 +194,17 @@ func (f *Filler) ahead(seq media.Seq, born time.Time, m mark) time.Duration {
 // follows reports whether the sink can be given a group next.
 func (f *Filler) follows(in *input, seq media.Seq, born time.Time) bool {
 	if in == &f.real {
-		return !f.filled || f.isState || !f.last.known() || seq > f.last.seq && !f.otherCount(seq, born)
+		return !f.keptOff(seq, born) && (!f.filled || f.kind == State || !f.last.known() || seq > f.last.seq && !f.otherCount(seq, born))
 	}
-	if f.isState { // a real source's state stands until the channel ends
+	if f.kind == State { // a real source's state stands until the channel ends
 		return f.supplier != &f.real
 	}
-	return (!f.last.known() || seq > f.last.seq) && (!f.count.known() || f.ahead(seq, born, f.count).Abs() < f.period()+dating.WorkingSlack)
+	return (!f.last.known() || seq > f.last.seq) && f.onCount(seq, born)
+}
+
+// onCount reports whether one of the slate's groups has the channel's numbers.
+func (f *Filler) onCount(seq media.Seq, born time.Time) bool {
+	return !f.count.known() || f.ahead(seq, born, f.count).Abs() < f.period()+dating.WorkingSlack
 }
 
 // otherCount reports whether a real group can't go on from the slate's. One that is only a group or two behind is waited out.
@@ -187,14 +213,15 @@ func (f *Filler) otherCount(seq media.Seq, born time.Time) bool {
 	return f.supplier == &f.slate && (ahead > dating.FarFromHistory || seq <= f.last.seq && ahead < -max(2*f.period(), dating.WorkingSlack))
 }
 
-func (f *Filler) old(g *media.Group) bool {
-	return !f.isState && f.now.Sub(g.Born) > max(media.DefaultBudget, 2*f.period())
-}
+// Budget returns that for the splicer of the slates. It is an ordinary one, or what long groups need: viewers have no use for a slate's backlog.
+func (f *Filler) Budget() time.Duration { return max(media.DefaultBudget, 2*f.period()) }
+
+func (f *Filler) old(g *media.Group) bool { return f.kind != State && f.now.Sub(g.Born) > f.Budget() }
 
 // take judges a group that has just become whole.
 func (f *Filler) take(in *input, g *media.Group) {
 	switch {
-	case f.isState:
+	case f.kind == State:
 	case in == &f.real:
 		if f.otherCount(g.Seq, g.Born) {
 			f.renumber(g.Seq)
@@ -206,68 +233,36 @@ func (f *Filler) take(in *input, g *media.Group) {
 	if !f.filled || !f.old(g) { // a backlog, which only a long budget lets through, doesn't show that its source is back
 		in.heard = f.now
 	}
-	if !f.leads(in) {
+	if len(in.waiting) == 0 && f.leads(in, g.Seq) {
+		f.pass(in, g)
+	} else {
 		in.waiting = append(in.waiting, arrival{g, f.now})
-		return
 	}
-	for _, other := range []*input{&f.real, &f.slate} {
-		for ; len(other.waiting) > 0 && other.waiting[0].Seq < g.Seq && !f.isState; other.waiting = other.waiting[1:] {
-			if (other == in || f.supplier == other) && !f.old(other.waiting[0].Group) { // or a group would be missing where one hands over to the other
-				f.pass(other, other.waiting[0].Group)
-			}
-		}
-	}
-	f.pass(in, g)
 }
 
-// advance passes on the groups that have waited long enough, and shows the open one of whoever is likely to supply the next.
+// advance passes on the groups that have waited long enough, and shows the open one of whoever is to supply the next.
 func (f *Filler) advance() {
+	f.release(&f.real, f.realHasTurn)
+	f.release(&f.slate, f.slateHasTurn)
+	f.release(&f.real, f.realHasTurn) // those that came after the slate's
 	for _, in := range []*input{&f.real, &f.slate} {
-		for ; len(in.waiting) > 0; in.waiting = in.waiting[1:] {
-			g := in.waiting[0]
-			if !f.follows(in, g.Seq, g.Born) || f.old(g.Group) {
-				f.hideGroup(in, g.Seq)
-				continue
-			}
-			if !f.leads(in) && !f.hasTurn(in, g) {
-				break
-			}
-			f.pass(in, g.Group)
+		if in.isOpen && in.keeps && !f.shows(in, in.seq) && f.mayShow(in) {
+			f.show(in, in.seq, in.born, in.frames)
 		}
 	}
-	for _, in := range []*input{&f.real, &f.slate} {
-		mayShow := f.leads(in) && (f.shown == nil || f.shown != in && f.shownSeq >= in.seq) || f.shown == nil && f.supplier == in && !f.facts.Picture && f.real.condition != contract.Ended
-		if mayShow && in.isOpen && in.keeps && len(in.waiting) == 0 && f.follows(in, in.seq, in.born) {
-			f.show(in, in.seq, in.born, in.frames)
+}
+
+func (f *Filler) release(in *input, hasTurn func(arrival) bool) {
+	for ; len(in.waiting) > 0; in.waiting = in.waiting[1:] {
+		switch g := in.waiting[0]; {
+		case !f.follows(in, g.Seq, g.Born) || f.old(g.Group):
+			f.hideGroup(in, g.Seq)
+		case f.leads(in, g.Seq) || hasTurn(g):
+			f.pass(in, g.Group)
+		default:
 			return
 		}
 	}
-}
-
-// hasTurn reports whether the first in rank has let the time for a group pass.
-func (f *Filler) hasTurn(in *input, g arrival) bool {
-	first, _ := f.ranks()
-	wait := grace
-	if in == &f.slate {
-		if f.facts.Picture || !f.facts.Offered && !f.OnAir() || f.real.condition == contract.Ended {
-			return false
-		}
-		if f.facts.InTime {
-			wait = longestGrace
-		} else if f.supplier == first && !f.facts.Sourceless {
-			wait = min(grace+max(first.stirred.Sub(first.heard), 0), heldGrace)
-		}
-	}
-	overdue := f.now.Sub(first.heard) >= f.period()+wait
-	// A source whose last group was late has as long for the next, by when the slate's may be stale. So it must be sending that.
-	leftOut := in == &f.slate && first.leavesOut(g.Seq)
-	if f.supplier != in && (overdue || !leftOut) {
-		return overdue
-	}
-	// It has the air. Its groups still wait, so that the first whole one of a source that returns is not
-	// passed over. A source whose last came too late is given a period for the next, if it is sending that.
-	// The wait counts from the group's end, since one that came late, as in a failover between slates, has had it.
-	return max(f.now.Sub(g.at), f.now.Sub(g.Born)-f.period()) >= wait && (overdue || leftOut || in == &f.slate && !f.facts.Frames)
 }
 
 // show makes a group the sink's open one.
@@ -275,13 +270,16 @@ func (f *Filler) show(in *input, seq media.Seq, born time.Time, frames []media.F
 	if f.shown != nil {
 		f.sink.Cut()
 	}
-	if f.shown, f.shownSeq = in, seq; in == &f.slate && f.condition > contract.CutOff {
+	if f.shown, f.shownSeq = in, seq; f.condition > contract.CutOff && (in == &f.slate || f.real.condition <= contract.CutOff) {
 		f.signal(f.masked(), "")
+	}
+	if f.kind == Programme && in.described.Basis != media.Events {
+		f.channel.begin(f.now, seq, in == &f.slate)
 	}
 	if in.described.Timescale != f.info.Timescale && in.described.Timescale != 0 {
 		f.describe(in.described)
 	}
-	if sink, ok := f.sink.(contract.Attributor); ok && !f.isState {
+	if sink, ok := f.sink.(contract.Attributor); ok && f.kind != State {
 		sink.From(in.name())
 	}
 	f.sink.Open(f.number(in, seq), born)
@@ -292,7 +290,7 @@ func (f *Filler) show(in *input, seq media.Seq, born time.Time, frames []media.F
 
 // number returns what the sink knows a group by. State is numbered upwards, whoever supplies it.
 func (f *Filler) number(in *input, seq media.Seq) media.Seq {
-	if f.isState && (f.filled || in == &f.slate && f.last.known()) {
+	if f.kind == State && (f.filled || in == &f.slate && f.last.known()) {
 		return max(seq, f.last.seq+1)
 	}
 	return seq
@@ -314,6 +312,7 @@ func (f *Filler) pass(in *input, g *media.Group) {
 		}
 	}
 	f.sink.Deliver(g)
+	f.served = f.now
 	f.shown, f.supplier, f.filled = nil, in, f.filled || in == &f.slate
 	if f.last = (mark{g.Seq, g.Born, f.now}); !f.count.at.Equal(f.now) {
 		f.count = f.last
@@ -342,7 +341,7 @@ func (f *Filler) describe(info media.Info) {
 
 // masked returns the condition of a track that has only the slate. Another relay may still do better.
 func (f *Filler) masked() contract.Condition {
-	if f.cutOff {
+	if f.cutOff || f.facts.Stranded {
 		return contract.CutOff
 	}
 	return contract.Flowing
@@ -353,9 +352,20 @@ func (f *Filler) tell() {
 	switch c := f.real.condition; {
 	case c == contract.Unavailable && (f.OnAir() || f.shown == &f.slate && f.condition <= contract.CutOff && f.slate.condition <= contract.CutOff):
 		f.signal(f.masked(), f.detail)
+	case c <= contract.CutOff && f.isLeftOut():
+		f.signal(contract.Unavailable, "the slate is taken, and has nothing for this track")
 	default:
 		f.signal(c, f.real.detail)
 	}
+}
+
+// isLeftOut reports whether a take has left the track with no groups for as long as an outage.
+func (f *Filler) isLeftOut() bool {
+	return f.withholds() && f.shown == nil && f.real.described.Basis != media.Events && f.now.Sub(f.served) >= f.outageAfter()
+}
+
+func (f *Filler) outageAfter() time.Duration {
+	return max(dating.OutageAfter, f.period()+media.DefaultBudget)
 }
 
 func (f *Filler) signal(c contract.Condition, detail string) {
@@ -382,4 +392,7 @@ func (f *Filler) forget() {
 	f.hide()
 	f.last, f.count, f.supplier, f.filled = mark{}, mark{}, nil, false
 	f.real.heard, f.real.waiting, f.slate.waiting = f.now, nil, nil
+	if f.channel.begun = [len(f.channel.begun)]beginning{}; f.withholds() {
+		f.asked, f.served, f.recounts = f.now, f.now, f.running // its splicer would take seconds to leave the old count
+	}
 }

@@ -18,6 +18,13 @@ func (s *Splicer) ResumeAt(seq media.Seq) {
 	}
 }
 
+// ResumeLater is ResumeAt for a slate, whose viewers have had a real source's groups since.
+func (s *Splicer) ResumeLater(seq media.Seq) {
+	if s.resumesAt != nil {
+		*s.resumesAt = max(*s.resumesAt, seq)
+	}
+}
+
 // leavesMoverOut reports whether c's groups begin after one that a viewer needs, and that another source may supply in time.
 func (s *Splicer) leavesMoverOut(now time.Time, c *candidate) bool {
 	if s.resumesAt == nil || s.output.Started {

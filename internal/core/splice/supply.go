@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/dating"
+	"github.com/hitless/hitless/internal/format/wire"
 )
 
 // Hears reports whether any route is bringing frames, and whether one that keeps up with the live edge is.
@@ -19,6 +21,24 @@ func (s *Splicer) Hears(now time.Time) (frames, inTime bool) {
 
 // HasLiveRoute reports whether any source supplies the track.
 func (s *Splicer) HasLiveRoute() bool { return slices.ContainsFunc(s.candidates, (*candidate).Live) }
+
+// HasNewSource reports whether a source has connected since the track began, and may be about to send. A publisher
+// waits up to a period for a keyframe, and holds its first group until the next.
+func (s *Splicer) HasNewSource(now time.Time) bool {
+	return slices.ContainsFunc(s.candidates, func(c *candidate) bool {
+		return c.Planned() && !c.answered && c.Created.Sub(s.created) > workingSlack && now.Sub(c.Created) < 2*s.edge.LikelyPeriod()+workingSlack
+	})
+}
+
+// IsRefused reports whether the channel has sources, and all have said that they lack the track.
+func (s *Splicer) IsRefused() bool {
+	return len(s.candidates) > 0 && !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.Report.State != wire.Away })
+}
+
+// IsStranded reports whether the track is unavailable, and another relay may reach a source that this one cannot.
+func (s *Splicer) IsStranded(now time.Time) bool {
+	return s.condition.now == contract.Unavailable && s.stranded(now)
+}
 
 // HasEvents reports whether the track is one of events.
 func (s *Splicer) HasEvents() bool { return s.edge.Events() }

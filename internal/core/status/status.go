@@ -67,6 +67,8 @@ type Track struct {
 	SharedPath bool `json:"shared_path"`
 	// Misaligned: the sources' group numbers disagree.
 	Misaligned bool `json:"misaligned"`
+	// SlateFailed: the slate is taken, and viewers have the programme.
+	SlateFailed bool `json:"slate_failed,omitempty"`
 }
 
 // Audience is how many watch a channel at this relay, or wait for it to return.

@@ -120,6 +120,8 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 	addWatched(&c, f.tracks, entry, now)
 	if c.Routes = append(slices.Clip(c.Routes), f.slates...); len(f.slates) > 0 {
 		c.Up[media.Slate] = true
+	} else if c.Take.Source == media.Slate && len(f.routes) > 0 && !c.Up[media.Slate] {
+		c.Risks, c.Reasons = append(c.Risks, report.SlateFailed), append(c.Reasons, "The slate is taken, but none is connected, so viewers get the programme.")
 	}
 	c.Risks = slices.DeleteFunc(slices.Clone(report.Risks), func(r report.Risk) bool { return !slices.Contains(c.Risks, r) })
 	return c
@@ -203,6 +205,9 @@ func trackRisks(t status.Track) []report.Risk {
 		risks = append(risks, report.NoStandby)
 	case t.SharedPath:
 		risks = append(risks, report.SharedPath)
+	}
+	if t.SlateFailed {
+		risks = append(risks, report.SlateFailed)
 	}
 	if t.Misaligned {
 		risks = append(risks, report.Misaligned)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -65,6 +66,21 @@ func TestASlateIsListedAndHidesNoAlarm(t *testing.T) {
 	} {
 		if c := reportOf(relay, nil).Chosen; len(c.Risks) != 1 || c.Risks[0] != want || !c.Routes[len(c.Routes)-1].Slate || c.Sources != len(relay.routes)-1 {
 			t.Errorf("for %s the channel is %+v", want, c)
+		}
+	}
+}
+
+func TestATakenSlateThatHasFailedIsARisk(t *testing.T) {
+	slate := status.Route{Channel: "news", Source: "slate", Hops: []string{"a"}, State: "idle", Slate: true}
+	main := status.Route{Channel: "news", Source: "main", Hops: []string{"a"}, State: "idle"}
+	for name, relay := range map[string]fakeRelay{
+		"working": {routes: []status.Route{main, slate}},
+		"gone":    {routes: []status.Route{main}},
+		"hung":    {routes: []status.Route{main, slate}, tracks: []status.Track{{Channel: "news", Condition: "flowing", SlateFailed: true}}},
+	} {
+		relay.ready, relay.take = true, status.Take{Channel: "news", Source: "slate", Holder: "alice", Relay: "a", Version: 1}
+		if risks := reportOf(relay, nil).Chosen.Risks; slices.Contains(risks, report.SlateFailed) == (name == "working") {
+			t.Errorf("with a slate that is %s the risks are %v", name, risks)
 		}
 	}
 }

@@ -104,6 +104,7 @@ type Risk string
 // The risks of a channel.
 const (
 	OffAir        Risk = "off_air"        // no source gives it a picture, or its viewers here get nothing, and it has not ended
+	SlateFailed   Risk = "slate_failed"   // its slate is taken, but none works, so viewers get the programme
 	SilentTrack   Risk = "silent_track"   // no source supplies one of its tracks, while another flows
 	Blank         Risk = "blank"          // a source is black, frozen or silent
 	NoStandby     Risk = "no_standby"     // it has one source, or only one that works
@@ -115,4 +116,4 @@ const (
 )
 
 // Risks lists every Risk, the most urgent first.
-var Risks = []Risk{OffAir, SilentTrack, Blank, NoStandby, MissingSource, Misaligned, Mismatched, SharedPath, Contradicted}
+var Risks = []Risk{OffAir, SlateFailed, SilentTrack, Blank, NoStandby, MissingSource, Misaligned, Mismatched, SharedPath, Contradicted}

@@ -106,3 +106,17 @@ func TestAStandbysSoundThatSilenceCannotReplaceIsGapsUntilTheFailback(t *testing
 		})
 	}
 }
+
+func TestAPlayerThatBeganOnASlateIsToldOfAProgrammeInAnotherCodec(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("slate", runFrom(1, 100))
+		r.recatalog(soundIn(testTrack.Codec))
+		broadcast(100, 103, r)
+		list := r.join(t, "audio")
+		r.hears(t, list)
+		r.source = "main"
+		r.recatalog(soundIn(&codecs.Opus{ChannelCount: 2}))
+		broadcast(104, 107, r)
+		equal(t, r.get(list).Code, errCannotGoOn.status)
+	})
+}

@@ -56,13 +56,13 @@ func (e *edition) carryOn(t *track) {
 }
 
 // playableAs returns s, unless it is a standby's sound in another codec: hls.js can change only the picture's. That becomes silence, or a
-// gap if the codec has none or it would be all of the programme. It returns nil if the change is the source's own, which no failback will undo.
+// gap if the codec has none or it would be all of the programme. It returns nil if the change is the source's own, or from a slate's, which no failback will undo.
 func (q *sequel) playableAs(s *segment, t *track) *segment {
 	if t.video || q.empty() || s.header.family == q.newest().header.family {
 		return s
 	}
 	h := q.newest().header
-	if s.own() && s.source == q.source {
+	if s.own() && (s.source == q.source || q.source == media.Slate) {
 		return nil
 	}
 	if quiet := s.silenceIn(h); quiet != nil && !s.gap() && len(t.channel.catalog.Video.Renditions) > 0 {
