@@ -341,7 +341,7 @@ func TestAccessUnitsGiveTheSameGroups(t *testing.T) {
 	send := func(spoil func(n int, v *Video, units [][]byte) [][]byte) *recording {
 		return mustRecord(t, func(f *Feed) error {
 			var video *Video
-			sound, n := f.AddAudio(elementary.AAC, ""), 0
+			sound, n := f.AddAudio(0, elementary.AAC), 0
 			err := sound.Configure([]byte{0x11, 0x88})
 			for _, u := range unpack(t, feed) {
 				if u.pid == audioPID {
@@ -350,7 +350,7 @@ func TestAccessUnitsGiveTheSameGroups(t *testing.T) {
 				}
 				isSet := func(nal []byte) bool { return nal[0]&0x1f == 7 || nal[0]&0x1f == 8 }
 				if video == nil {
-					video = f.AddVideo(elementary.H264)
+					video = f.AddVideo(0, elementary.H264)
 					err = cmp.Or(err, video.Write(0, 0, slices.DeleteFunc(nalUnits(t, u), func(nal []byte) bool { return !isSet(nal) })))
 				}
 				err = cmp.Or(err, video.Write(since(u.PTS), since(u.DTS), spoil(n, video, slices.DeleteFunc(nalUnits(t, u), isSet))))

@@ -129,7 +129,7 @@ func FuzzSoundWithAHeader(f *testing.F) {
 	f.Add(true, []byte(elementary.OpusHeader(6)), []byte("\xf8\xff\xfe"))
 	f.Fuzz(func(t *testing.T, opus bool, header, block []byte) {
 		r, _ := record(0, func(feed *Feed) (err error) {
-			sound := feed.AddAudio(map[bool]elementary.Codec{false: elementary.AAC, true: elementary.Opus}[opus], "")
+			sound := feed.AddAudio(0, map[bool]elementary.Codec{false: elementary.AAC, true: elementary.Opus}[opus])
 			_ = sound.Configure(header)
 			for at := time.Duration(0); at < 4*groupLength && err == nil; at += 50 * time.Millisecond {
 				err = sound.Write(at, block)

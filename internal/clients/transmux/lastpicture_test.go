@@ -36,7 +36,7 @@ func TestAGroupDoesNotWaitForTheNextThatItsEncoderLeavesOut(t *testing.T) {
 		}
 	}
 	asUnits := func(f *Feed, units []unit, sent func(int)) error {
-		video, sound := f.AddVideo(elementary.H264), f.AddAudio(elementary.AAC, "")
+		video, sound := f.AddVideo(0, elementary.H264), f.AddAudio(0, elementary.AAC)
 		err := sound.Configure([]byte{0x11, 0x88})
 		for i, u := range units {
 			if u.pid == audioPID {

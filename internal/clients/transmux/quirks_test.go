@@ -24,7 +24,7 @@ func TestOpusIsDescribedByItsLatestHeaderOrWithoutOne(t *testing.T) {
 		"000600000000bb800000010402000401020305": func(a *Audio) error { return a.SetChannels(6) },
 	} {
 		sound := mustRecord(t, func(f *Feed) (err error) {
-			a := f.AddAudio(elementary.Opus, "")
+			a := f.AddAudio(0, elementary.Opus)
 			for n := range 200 {
 				if n == 100 {
 					err = say(a)
@@ -43,7 +43,7 @@ func TestBlocksOfAACMayKeepTheirADTSHeaders(t *testing.T) {
 	feed := encode(t, tone+"-pes_payload_size 0 -c:a aac"+asTS)
 	for _, configured := range []bool{false, true} {
 		mustRecord(t, func(f *Feed) (err error) {
-			a := f.AddAudio(elementary.AAC, "")
+			a := f.AddAudio(0, elementary.AAC)
 			if configured {
 				err = a.Configure([]byte{0x11, 0x88})
 			}
@@ -86,7 +86,7 @@ func TestAACWithALayoutOfItsOwnIsCarried(t *testing.T) {
 	// RTMP states it in the configuration.
 	element := fmp4.LayoutOf(blocks[0].Data).Element
 	bare := mustRecord(t, func(f *Feed) error {
-		a := f.AddAudio(elementary.AAC, "")
+		a := f.AddAudio(0, elementary.AAC)
 		err := a.Configure([]byte{0x11, 0x80, 0x04, 0xc8, 0x44, 0x00, 0x20, 0x00, 0xc4, 0})
 		for n := range 200 {
 			err = cmp.Or(err, a.Write(media.TimeOf(int64(n)*1024, 48000), blocks[0].Data[len(element):]))

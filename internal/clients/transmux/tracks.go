@@ -44,32 +44,42 @@ type track struct {
 // Names go by what the feed lists, and not by what speaks, so that two receivers agree. Pictures are "video", "video1" and so on.
 // The first main sound is "audio", and the others have their language and role: "audio-deu", "audio-eng-description".
 func (f *Feed) claim(id identity) *track {
-	videos := 0
+	var names []string
 	for _, t := range f.tracks {
 		if t.identity == id && !t.listed {
 			t.listed = true
 			return t
 		}
+		names = append(names, t.name)
+	}
+	if id.video {
+		return f.newTrack(id, catalog.Numbered(true, f.videos()))
+	}
+	return f.newTrack(id, soundName(id, names))
+}
+
+func (f *Feed) videos() (n int) {
+	for _, t := range f.tracks {
 		if t.video {
-			videos++
+			n++
 		}
 	}
-	if len(f.tracks) == maxTracks || id.video && videos == maxVideos {
+	return n
+}
+
+// newTrack returns nil if the feed has too many.
+func (f *Feed) newTrack(id identity, name string) *track {
+	if len(f.tracks) == maxTracks || id.video && f.videos() == maxVideos {
 		return nil
-	}
-	name := catalog.Numbered(true, videos)
-	if !id.video {
-		name = f.soundName(id)
 	}
 	t := &track{identity: id, id: uint32(len(f.tracks) + 1), name: name, listed: true}
 	f.tracks = append(f.tracks, t)
 	return t
 }
 
-func (f *Feed) soundName(id identity) string {
-	free := func(name string) bool {
-		return !slices.ContainsFunc(f.tracks, func(t *track) bool { return t.name == name })
-	}
+// soundName returns the name of a sound that is listed after those with some others.
+func soundName(id identity, taken []string) string {
+	free := func(name string) bool { return !slices.Contains(taken, name) }
 	if id.role == "" && free("audio") {
 		return "audio"
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/elementary"
 	"github.com/hitless/hitless/internal/format/mpegts"
 )
@@ -24,20 +25,29 @@ type Audio struct {
 	configured bool
 }
 
-// AddVideo adds a stream of H264 or H265, at any time.
-func (f *Feed) AddVideo(codec elementary.Codec) *Video {
+// AddVideo adds a stream of H264 or H265, at any time. Its name goes by the number that its sender gives it, from 0.
+func (f *Feed) AddVideo(number int, codec elementary.Codec) *Video {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	t := f.add(identity{video: true})
+	t := f.add(identity{video: true}, catalog.Numbered(true, number))
 	t.pictures = elementary.NewVideo(f.stream(t, codec))
 	return &Video{f, t}
 }
 
-// AddAudio adds a stream of sound, at any time. Its language is as in ISO 639-2, or "".
-func (f *Feed) AddAudio(codec elementary.Codec, language string) *Audio {
+// AddAudio adds a stream of sound, at any time. Its name is the one that it would have if those with lower numbers had all come
+// before it, so it is the same on each connection. The languages are by number, as in ISO 639-2.
+func (f *Feed) AddAudio(number int, codec elementary.Codec, languages ...string) *Audio {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return (&Audio{feed: f, track: f.add(identity{language: mpegts.Language(language)})}).In(codec)
+	var id identity
+	var names []string
+	for n := range number + 1 {
+		if id = (identity{}); n < len(languages) {
+			id.language = mpegts.Language(languages[n])
+		}
+		names = append(names, soundName(id, names))
+	}
+	return (&Audio{feed: f, track: f.add(id, names[number])}).In(codec)
 }
 
 // In returns a stream that supplies the same track in some codec. Opus is stereo until it says otherwise.
@@ -65,9 +75,9 @@ func (f *Feed) LeaveOut(codec string, video bool) error {
 	return nil
 }
 
-// add claims a track. If there is none to be had, the feed has failed.
-func (f *Feed) add(id identity) *track {
-	t := f.claim(id)
+// add makes a track. If there is none to be had, the feed has failed.
+func (f *Feed) add(id identity, name string) *track {
+	t := f.newTrack(id, name)
 	if t == nil {
 		t, f.err = new(track), errTooMany
 	}
