@@ -18,10 +18,11 @@ func (t *Track) declaration() media.Declaration {
 
 // Made says that the encoder had made the frame with this timestamp by some time. A track with a Period takes its first
 // frames for on time, so an application that holds those back, or drops them, must call it for each. It does nothing after the first Write.
+// On a track of events, it dates the next if that has this timestamp.
 func (t *Track) Made(timestamp int64, by time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if stamp := media.TimeOf(timestamp, t.cfg.Timescale); t.soonest.due(stamp, by).Equal(by) {
+	if stamp := media.TimeOf(timestamp, t.cfg.Timescale); t.cfg.Period == 0 || t.soonest.due(stamp, by).Equal(by) {
 		t.soonest = madeFrame{stamp, by}
 	}
 }
@@ -52,6 +53,14 @@ func (t *Track) Advance(most time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.timetable.Excuse(most)
+}
+
+// Postpone says that the application has put its timestamps back by so much, and leaves out what it has numbered already.
+// The groups from the next on come that much later than their numbers had said, and are on time.
+func (t *Track) Postpone(by time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timetable.Postpone(by)
 }
 
 // madeFrame is a frame's timestamp, and a time by which it existed.

@@ -67,8 +67,11 @@ func (l *lateness) read(now time.Time) (by time.Duration, known, current bool) {
 // dateEvent takes the first frame of a group on a track with no period. Relays take that for an event, beside media with one.
 func (t *Track) dateEvent(g *outgoing) {
 	if late, known, current := t.p.lateness.read(g.born); known && !t.cfg.State && !strings.HasPrefix(t.cfg.Name, "video") && !strings.HasPrefix(t.cfg.Name, "audio") {
-		g.event, g.dated, g.born = true, current, g.born.Add(-late)
 		stamp := media.TimeOf(g.timestamp, t.cfg.Timescale)
+		if stamp == t.soonest.stamp {
+			g.born = t.soonest.due(stamp, g.born)
+		}
+		g.event, g.dated, g.born = true, current, g.born.Add(-late)
 		if due, late := t.events.Due(g.born, stamp); late && (!current || t.p.lateness.explains(g.written.Sub(due))) {
 			g.born = due
 		} else if current {

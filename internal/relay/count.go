@@ -58,6 +58,7 @@ func (e *engine) Numbering(channel, source string) (n contract.Numbering) {
 			others = append(others, video)
 		}
 	}
+	n.Timeline.Spare = readShard(e.shardOf(channel), func(s *core.Shard) bool { return !s.Sources.Supplies(channel, source) })
 	for _, video := range others {
 		switch {
 		case video.Mark.GivesWayTo(own): // a publisher keeps a mark, and would go by this one once its source has moved

@@ -46,6 +46,8 @@ type encoder struct {
 	ahead          []fmp4.Sample
 	frameNum       int
 	keyBy          keyRule
+	crystal        crystal
+	soundStep      soundStep
 }
 
 func (st *station) newEncoder(f format, first time.Duration) *encoder {
@@ -61,7 +63,7 @@ func (st *station) newEncoder(f format, first time.Duration) *encoder {
 
 // encode sends what is due.
 func (e *encoder) encode() {
-	for ; e.picture.PTS() <= e.st.now(); e.sinceKey++ {
+	for ; e.crystal.place(e.picture.PTS()) <= e.st.now(); e.sinceKey++ {
 		if e.sinceKey == e.loops {
 			e.sinceKey = 0
 		}
@@ -78,8 +80,12 @@ func (e *encoder) encode() {
 }
 
 func (e *encoder) send(next *fmp4.Sample) {
-	sample, text := *next, fmt.Sprintf(label, next.PTS())
-	sample.DTS += sample.Track.Ticks(e.offset)
+	sample, text := *next, fmt.Sprintf(label, e.crystal.place(next.PTS()))
+	offset := e.offset
+	if next == &e.sound && next.PTS() < e.soundStep.at {
+		offset -= e.soundStep.by
+	}
+	sample.DTS += sample.Track.Ticks(offset)
 	if e.reorders && sample.Track.Codec.IsVideo() {
 		delay := (2 + e.skipped[0] + e.skipped[1]) * e.frame
 		sample.DTS, sample.Offset = sample.DTS-int64(delay), int32(delay)
@@ -99,6 +105,7 @@ func (e *encoder) send(next *fmp4.Sample) {
 	for _, r := range []*receiver{e.st.main, e.st.backup} {
 		if sample := sample; r.encoder == e && !e.off && !r.deaf && (r.loses == nil || !r.loses(&sample)) {
 			r.coming = append(r.coming, arrival{sample, e.st.now() + r.skew})
+			r.rung.send(sample, e.st.now()+r.skew)
 		}
 	}
 }
@@ -129,7 +136,7 @@ func (e *encoder) next() time.Duration { return e.picture.PTS() + e.offset }
 
 // groupBegan returns the latest keyframe's place in the programme.
 func (e *encoder) groupBegan() time.Duration {
-	return e.picture.PTS() - time.Duration((e.sinceKey-1)%e.interval+1)*e.picture.Length()
+	return e.crystal.place(e.picture.PTS() - time.Duration((e.sinceKey-1)%e.interval+1)*e.picture.Length())
 }
 
 type arrival struct {
@@ -162,8 +169,10 @@ type receiver struct {
 	loses   func(*fmp4.Sample) bool // optional; it may also change a sample
 	coming  []arrival
 	kept    []fmp4.Sample
+	rung    *rung // optional
 
 	source *grouping.Source // nil while it is down
+	sound  *fmp4.Track      // as it was last described
 	clock  *time.Duration   // the latest timestamp, counting on across wraps
 	held   *fmp4.Sample     // a picture, until the next shows its length
 }
@@ -202,6 +211,7 @@ func (r *receiver) receive() {
 			r.take(r.coming[0].Sample)
 		}
 	}
+	r.rung.receive(r)
 }
 
 func (r *receiver) take(sample fmp4.Sample) {
@@ -209,6 +219,11 @@ func (r *receiver) take(sample fmp4.Sample) {
 		r.clock = new(wrap / 2)
 		r.st.must(r.source.Describe("video", r.encoder.picture.Track))
 		r.st.must(r.source.Describe("audio", r.encoder.sound.Track))
+		r.sound = r.encoder.sound.Track
+	}
+	if !sample.Track.Codec.IsVideo() && sample.Track != r.sound {
+		r.st.must(r.source.Describe("audio", sample.Track))
+		r.sound = sample.Track
 	}
 	sample = sample.Later(int64((*r.clock-sample.PTS()).Round(wrap)/wrap)<<33, 90_000)
 	*r.clock = sample.PTS()

@@ -21,6 +21,7 @@ type group struct {
 	source string
 	made   []time.Duration // each sample
 	shift  time.Duration   // from the last one's place to its timestamp
+	came   time.Duration
 }
 
 // frame is a little more than a sample lasts.
@@ -30,6 +31,7 @@ const frame = 45 * ms
 type viewer struct {
 	st      *station
 	watcher *client.Watcher
+	tracks  []string
 	excused map[string][]span        // by track
 	overlap map[string]time.Duration // that may come twice, by track
 
@@ -55,17 +57,22 @@ func (st *station) newViewerAt(mesh client.Mesh) *viewer {
 	v := &viewer{st: st, watcher: w, got: map[string][]group{}, excused: map[string][]span{}}
 	// A boundary may lie up to a picture before its keyframe, so two sources whose shifts differ may share a block or two of sound.
 	v.overlap = map[string]time.Duration{"audio": 40 * ms}
-	v.excuse(0, 6*s)
 	for _, track := range tracks {
-		sub, err := w.Subscribe("tv", track, client.SubscribeOptions{})
-		st.must(err)
-		go func() {
-			for event, err := sub.Next(st.t.Context()); err == nil; event, err = sub.Next(st.t.Context()) {
-				v.note(track, event)
-			}
-		}()
+		v.watch(track)
 	}
 	return v
+}
+
+func (v *viewer) watch(track string) {
+	v.tracks = append(v.tracks, track)
+	v.excuseTrack(track, 0, 6*s)
+	sub, err := v.watcher.Subscribe("tv", track, client.SubscribeOptions{})
+	v.st.must(err)
+	go func() {
+		for event, err := sub.Next(v.st.t.Context()); err == nil; event, err = sub.Next(v.st.t.Context()) {
+			v.note(track, event)
+		}
+	}()
 }
 
 func (v *viewer) note(track string, event client.Event) {
@@ -86,7 +93,7 @@ func (v *viewer) note(track string, event client.Event) {
 			}
 		}
 		if len(made) > 0 {
-			v.got[track] = append(v.got[track], group{span{made[0], made[len(made)-1]}, e.Seq, e.Source, made, shift})
+			v.got[track] = append(v.got[track], group{span{made[0], made[len(made)-1]}, e.Seq, e.Source, made, shift, v.st.now()})
 			v.st.log("viewer").Info("group", "track", track, "seq", e.Seq, "source", e.Source, "from", made[0], "to", made[len(made)-1], "age", e.Age)
 		}
 	}
@@ -94,7 +101,7 @@ func (v *viewer) note(track string, event client.Event) {
 
 // excuse lets a part of the programme be missing.
 func (v *viewer) excuse(from, to time.Duration) {
-	for _, track := range tracks {
+	for _, track := range v.tracks {
 		v.excuseTrack(track, from, to)
 	}
 }
@@ -111,7 +118,7 @@ func (v *viewer) judge() {
 	if v.renumbered {
 		t.Error("the viewer was renumbered")
 	}
-	for _, track := range tracks {
+	for _, track := range v.tracks {
 		var reached time.Duration
 		lacks := func(until time.Duration) {
 			for at := reached + frame; at < until; at += frame {
@@ -143,6 +150,19 @@ func (v *viewer) wantNoHoles() {
 					v.st.t.Errorf("%s has a hole from %v to %v", track, last.Round(ms), at.Round(ms))
 				}
 				last = at
+			}
+		}
+	}
+}
+
+// wantFresh fails the test if a group came after the default budget.
+func (v *viewer) wantFresh() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for track, groups := range v.got {
+		for _, g := range groups {
+			if age := g.came - g.from; age > media.DefaultBudget {
+				v.st.t.Errorf("%s from %v came when it was %v old", track, g.from.Round(ms), age.Round(ms))
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func (c *Cutter) BreakOff() error {
 
 // fillUp ends a group of sound with silence, unless it lacks over half.
 func (c *Cutter) fillUp(t *track) error {
-	boundary := c.soundBoundary(t.seq + 1)
+	boundary := c.due(t)
 	for _, s := range t.filler.until(boundary, c.length/2) {
 		t.filled = s.PTS() + s.Length()
 		if err := c.audio(t, s); err != nil {

@@ -18,6 +18,7 @@ type cueLog struct {
 	sent     []string
 }
 
+func (*cueLog) Made(int64, time.Time)    {}
 func (l *cueLog) Begin(seq uint64) error { l.seq = int64(seq); return nil }
 func (l *cueLog) Finish() error          { return nil }
 func (l *cueLog) Write(at int64, section []byte) error {

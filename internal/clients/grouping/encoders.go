@@ -44,10 +44,11 @@ func (k *kinship) review(l *timeline, partner client.Timeline, now time.Time) {
 	}
 }
 
+// unlocked reports whether only the clock compares the two's times. They may have the same keyframes all the same, as on RTMP.
+func (k *kinship) unlocked() bool { return k.stated == media.SeparateEncoders || k.ownClock }
+
 // apart reports whether the two share no clock.
-func (k *kinship) apart() bool {
-	return k.stated == media.SeparateEncoders || k.ownClock && k.stated != media.SharedEncoders
-}
+func (k *kinship) apart() bool { return k.unlocked() && k.stated != media.SharedEncoders }
 
 // seam returns what to say of a group that begins with a sample. last is what was said of the track's group before.
 func (k *kinship) seam(first fmp4.Sample, last fmp4.Seam) fmp4.Seam {

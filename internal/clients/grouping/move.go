@@ -108,10 +108,13 @@ func (s *Source) move(by time.Duration) error {
 	if s.runs.next, s.runs.earliest = 0, (time.Time{}); s.flowing {
 		s.runs.first += by
 	}
-	recounts := endsCount(by) && s.flowing
+	recounts := endsCount(by) && s.flowing && !s.times.yields
 	for _, t := range s.tracks {
-		if t.turn.moved = by; recounts || s.times.cut {
+		if t.turn.moved = by; recounts || s.times.cut || s.times.overtook {
 			t.turn.cutIn()
+		}
+		if s.times.yields {
+			t.out.Postpone(-by)
 		}
 		if s.times.cut {
 			t.turn.sent = 0 // the feed has begun anew

@@ -69,10 +69,10 @@ func (c *Cutter) longestWait() time.Duration { return c.length * 3 / 4 }
 // restarts reports whether a keyframe within a group is taken to restart the interval, with no wait for the boundary. A wrong guess
 // loses nothing, but parts this source from a partner. So the feed must always have done so, unless the partner has another feed.
 func (c *Cutter) restarts(t *track, key time.Duration) bool {
-	if key-t.start <= c.runOn() || c.grid.boundary(t.seq+1)-key <= briefHold || t.beat.several || t.beat.meets(c.grid.boundary(t.seq+1)) {
+	if key-t.start <= c.runOn() || c.due(t)-key <= briefHold || t.beat.several || t.beat.meets(c.due(t)) {
 		return false
 	}
-	if key < c.sound.start {
+	if key < c.lastMove().start {
 		return false // the sound has yet to take up the last move
 	}
 	return t.beat.moves > 0 && t.beat.kept == 0 || t.beat.kept < sceneCutProof && c.apart()
@@ -81,7 +81,7 @@ func (c *Cutter) restarts(t *track, key time.Duration) bool {
 // within takes a keyframe within the open group, and reports whether it holds it. To hold each scene cut would
 // make a feed come in bursts, so one whose encoder has always kept its interval is trusted to do so again, except at a cue.
 func (c *Cutter) within(t *track, key fmp4.Sample) (held bool) {
-	pts, boundary := key.PTS(), c.grid.boundary(t.seq+1)
+	pts, boundary := key.PTS(), c.due(t)
 	if t.inner.seen && t.inner.key == pts {
 		return false // it has been held
 	}
@@ -145,7 +145,7 @@ func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
 	}
 	switch c.gopEnd = end; {
 	case !c.locked || !t.open || t.spoilt:
-	case t.inner.ran, t.inner.guessed && end-c.grid.boundary(t.seq+1) > tolerance(t.frame, c.length):
+	case t.inner.ran, t.inner.guessed && end-c.due(t) > tolerance(t.frame, c.length):
 		c.move(t, grid{t.seq + 1, end, c.length})
 		t.inner = inner{}
 	case t.beat.moves > 0 && c.hasShortGOP():
@@ -158,12 +158,12 @@ func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
 func (c *Cutter) hasShortGOP() bool {
 	t := c.lead
 	return c.gops >= gopProof && c.locked && t.open && !t.spoilt && (!t.inner.seen || t.inner.guessed) && t.beat.kept == 0 && !t.beat.several &&
-		c.gopEnd-t.start > c.runOn() && c.grid.boundary(t.seq+1)-c.gopEnd > t.frame*3/4
+		c.gopEnd-t.start > c.runOn() && c.due(t)-c.gopEnd > t.frame*3/4
 }
 
 func (c *Cutter) moveToGOP() {
 	c.move(c.lead, grid{c.lead.seq + 1, c.gopEnd, c.length})
-	c.sound.start, c.lead.inner = c.gopEnd, inner{} // its sound has come with it
+	c.former[len(c.former)-1].start, c.lead.inner = c.gopEnd, inner{} // its sound has come with it
 }
 
 // endShortGOP takes word that the boundary has passed with no other fragment. A scene cut would have had one end there.
@@ -195,8 +195,8 @@ func (c *Cutter) hold(t *track, s fmp4.Sample) error {
 	if passed && !s.Key && c.mayMove(t) {
 		c.move(t, grid{t.seq + 1, in.key, c.length})
 	}
-	opens := (in.key - c.grid.boundary(t.seq+1)).Abs() <= rounding
-	if !opens && !s.Key && in.size <= media.MaxGroup && (!passed || c.awaitsLead(t, s)) {
+	opens := (in.key - c.due(t)).Abs() <= rounding
+	if !opens && !s.Key && in.size <= media.MaxGroup && !passed {
 		t.out.Holding(s)
 		return nil
 	}
@@ -218,18 +218,13 @@ func (c *Cutter) release(t *track) error {
 
 // passes reports whether a picture is beyond the time at which the next group should have begun.
 func (c *Cutter) passes(t *track, s fmp4.Sample) bool {
-	return s.PTS() > c.grid.boundary(t.seq+1)+tolerance(t.gap(c.length), c.length)
+	return s.PTS() > c.due(t)+tolerance(t.gap(c.length), c.length)
 }
 
 // mayMove reports whether a boundary that has passed really had no keyframe, so that the grid must follow the one before it.
 // After a loss the keyframes are sought anew, since that may have hidden a step in the times.
 func (c *Cutter) mayMove(t *track) bool {
 	return t == c.lead && t.inner.seen && !t.spoilt && (t.inner.ran || t.lostUntil < t.startDTS+c.length-t.frame/2)
-}
-
-// awaitsLead reports whether another rendition goes on past its boundary, since the lead track may be about to move that.
-func (c *Cutter) awaitsLead(t *track, s fmp4.Sample) bool {
-	return t != c.lead && t.inner.seen && c.lead.inner.seen && s.PTS() < t.inner.key+c.length
 }
 
 // runsOn moves the boundary of the open group, if a picture shows that the next keyframe is not there.
@@ -244,7 +239,7 @@ func (c *Cutter) runsOn(t *track, s fmp4.Sample) {
 	case s.Key && t == c.lead && c.unsettled && c.isFirstOfSeveral(t, pts):
 		c.move(t, grid{t.seq + 1, pts, c.length})
 		c.unsettled = false
-	case s.Key && t == c.lead && t.seq == c.sound.seq && c.guessed && (pts-c.sound.start).Abs() <= jitter:
+	case s.Key && t == c.lead && t.seq == c.lastMove().seq && c.guessed && (pts-c.lastMove().start).Abs() <= jitter:
 		t.beat.kept, t.beat.moves, c.guessed = t.beat.kept+1, t.beat.moves-1, false // it was a scene cut after all
 	case s.Key && t == c.lead && t.predicts && !t.spoilt && !s.Lost && !t.inner.ran && c.restarts(t, pts):
 		c.move(t, grid{t.seq + 1, pts, c.length})
@@ -260,21 +255,22 @@ func (c *Cutter) runsOn(t *track, s fmp4.Sample) {
 
 // justOff reports whether a keyframe that follows a finished group is near its boundary, but not on it.
 func (c *Cutter) justOff(t *track, key time.Duration) bool {
-	off := (key - c.grid.boundary(t.seq+1)).Abs()
+	off := (key - c.due(t)).Abs()
 	return off > tolerance(t.gap(c.length), c.length) && off <= c.runOn()
 }
 
 // isFirstOfSeveral reports whether a keyframe is within a group, and is the one at which a receiver that starts now would cut. See fit.
 func (c *Cutter) isFirstOfSeveral(t *track, key time.Duration) bool {
-	clock, boundary := grid{length: c.length}, c.grid.boundary(t.seq+1)
+	clock, boundary := grid{length: c.length}, c.due(t)
 	return boundary-key > jitter && t.beat.meets(boundary) && clock.at(key+slack) != clock.at(key-t.beat.interval+slack)
 }
 
 // move turns to a grid whose next boundary is elsewhere. Sound may be ahead of its picture or behind it,
 // so it keeps that boundary, and takes up the next: two sources then cut it alike.
 func (c *Cutter) move(t *track, g grid) {
-	if c.sound.seq != t.seq+1 || c.sound.length == 0 {
-		c.sound = grid{t.seq + 1, c.grid.boundary(t.seq + 1), c.length}
+	const kept = 8 // more moves than fit between two tracks of a feed
+	if c.lastMove().seq != t.seq+1 {
+		c.former = append(c.former[max(len(c.former)+1-kept, 0):], grid{t.seq + 1, c.due(t), c.length})
 		t.proof.run-- // this group shows nothing of the encoder's interval
 		c.log.Info("the keyframes have moved, and the groups follow them", "track", t.name, "group", t.seq)
 	}
@@ -284,21 +280,10 @@ func (c *Cutter) move(t *track, g grid) {
 	}
 }
 
-// soundBoundary returns when a group of sound begins.
-func (c *Cutter) soundBoundary(seq int64) time.Duration {
-	if seq <= c.sound.seq && c.sound.length > 0 {
-		return c.sound.boundary(seq)
+// lastMove returns the grid from before the latest move, which has no length if there has been none.
+func (c *Cutter) lastMove() grid {
+	if len(c.former) == 0 {
+		return grid{}
 	}
-	return c.grid.boundary(seq)
-}
-
-// soundAt returns the group of sound that covers a time.
-func (c *Cutter) soundAt(at time.Duration) int64 {
-	switch {
-	case c.sound.length == 0:
-		return c.grid.at(at)
-	case at < c.sound.start:
-		return c.sound.at(at)
-	}
-	return max(c.grid.at(at), c.sound.seq)
+	return c.former[len(c.former)-1]
 }

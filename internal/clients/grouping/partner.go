@@ -145,7 +145,7 @@ func (c *Cutter) groupsOutrun(t *track, next media.Mark) int64 {
 func (c *Cutter) startNear(at time.Duration, next media.Mark) (own media.Mark, known bool) {
 	for i, own := range append(slices.Clip(c.starts), next) {
 		apart := own.Timestamp - at
-		if apart.Abs() <= maxReorder || i == 0 && apart > 0 && (apart-apart.Round(c.length)).Abs() <= c.runOn() && c.sound.length == 0 {
+		if apart.Abs() <= maxReorder || i == 0 && apart > 0 && (apart-apart.Round(c.length)).Abs() <= c.runOn() && len(c.former) == 0 {
 			return own, true
 		}
 	}
@@ -160,7 +160,13 @@ func (c *Cutter) renumber(g grid, n int64, at time.Duration) {
 	for i := range c.starts {
 		c.starts[i].Seq += media.Seq(n)
 	}
-	if c.grid, c.sound.seq = g, c.sound.seq+n; !leftOut {
+	for i := range c.former {
+		c.former[i].seq += n
+	}
+	for _, t := range c.tracks {
+		t.sooner.seq += n
+	}
+	if c.grid = g; !leftOut {
 		return
 	}
 	c.log.Info("leaving out group numbers, to count as a partner would; no picture is lost", "from", next-n, "to", next-1)

@@ -34,7 +34,7 @@ func (l *timeline) join(partner client.Timeline) (at offset, byClock bool) {
 	if own := l.steps.shift(); !l.released && own != 0 && (ahead+own).Abs() <= estimateError && l.predatesStep(partner, same) {
 		return offset{same.base + own, same.wraps}, false
 	}
-	onTheClock := (l.steps.reached() - partner.Reached).Abs() <= estimateError
+	onTheClock := (l.reached() - partner.Reached).Abs() <= estimateError
 	restarted := l.afresh && l.countsFromStart() || l.openedOtherwise(partner, same)
 	if own := partner.Own; own != nil && (!l.released || own.Rank.OlderCount(l.rank)) {
 		restarted = restarted || !l.continues(*own) && !l.trails(partner, *own) || (own.Shift-partner.Shift).Abs() > rounding
@@ -70,7 +70,7 @@ func (l *timeline) fallIn(partner client.Timeline) offset {
 	if boundary := cmp.Or(partner.At, l.mesh.Partner().Timestamp); l.key != nil && boundary != 0 {
 		phase = boundary - *l.key
 	}
-	return l.estimate(partner, phase+(partner.Reached-l.steps.reached()-phase).Round(l.group))
+	return l.estimate(partner, phase+(partner.Reached-l.reached()-phase).Round(l.group))
 }
 
 // estimate returns an offset that adds so much in all. It has the channel's wraps, so that an edge can tell if the feed is the same after all.
@@ -86,12 +86,12 @@ func (l *timeline) goOn(channel client.Timeline) (at offset, byClock bool) {
 	if !l.released {
 		own = ownPast(channel)
 	}
-	behind := own.Reached - l.steps.reached()
+	behind := own.Reached - l.reached()
 	same, _ := l.match(channel)
 	switch {
 	case l.continues(own):
 		return same, false
-	case behind <= 0 && (sinceEpoch()-l.steps.reached()).Abs() <= time.Hour:
+	case behind <= 0 && (sinceEpoch()-l.reached()).Abs() <= time.Hour:
 		return offset{}, false
 	}
 	return offset{roundUp(behind - wrapTime(same.wraps)), same.wraps}, true
@@ -125,7 +125,7 @@ func (l *timeline) continues(past client.Timeline) bool {
 // belies reports whether the input, which seems to have leapt ahead of a source's clock, shows that word of that has come late.
 // It then keeps to that source's keyframes, and to its dates. Wall clocks may be wrong, and either alone may be chance.
 func (l *timeline) belies(past client.Timeline, same offset) bool {
-	dated := past.Origin.Add(l.steps.reached() + same.total())
+	dated := past.Origin.Add(l.reached() + same.total())
 	return time.Since(dated).Abs() <= estimateError && past.At != 0 && l.key != nil && !l.offBeat(past, same)
 }
 
@@ -158,5 +158,5 @@ func (l *timeline) startAlone() offset {
 	if l.mesh.Partner().Present || !l.countsFromStart() {
 		return l.offset
 	}
-	return offset{base: (sinceEpoch() - l.steps.reached()).Round(l.group).Round(time.Microsecond)}
+	return offset{base: (sinceEpoch() - l.reached()).Round(l.group).Round(time.Microsecond)}
 }

@@ -38,7 +38,7 @@ func (l *timeline) meetSlate(channel client.Timeline, now time.Time) bool {
 		return true
 	}
 	key, clock, justPassed := l.keys[first], ownPast(channel).Reached, l.group/8
-	came := clock - (l.steps.reached() - key)
+	came := clock - (l.reached() - key)
 	boundary := channel.At + (came - justPassed + l.group/2 - channel.At).Round(l.group)
 	// A partner that has the feed sooner may have chosen the boundary before. There is time to hear of that.
 	if l.held.catchingUp(now) || clock < boundary+l.group/2 && !l.held.full() {

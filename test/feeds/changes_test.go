@@ -1,0 +1,117 @@
+package feeds
+
+import (
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+)
+
+// These are ordinary changes in a feed that lacks nothing, so the viewer must lack nothing.
+
+// setChannels changes the sound's format from its next block on.
+func (e *encoder) setChannels(n uint8) {
+	track, err := fmp4.NewTrack(fmp4.Description{ID: 2, Timescale: 48000, Codec: &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: 2, SampleRate: 48000, ChannelConfig: n}}})
+	e.st.must(err)
+	e.sound.Track = track
+}
+
+// anyFeed runs a story on a pair with some skew, whose sound may trail.
+func (d dice) anyFeed(t *testing.T, prepare, story func(*station)) {
+	fromTheStart(t, oneOf(d, pal, ntsc), usualStart+d.upTo(2*s), func(st *station) {
+		oneOf(d, st.main, st.backup).skew = d.upTo(400 * ms)
+		st.encoder.soundLag = oneOf(d, 0, d.upTo(800*ms))
+		t.Logf("the skews are %v and %v, and the sound trails by %v", st.main.skew, st.backup.skew, st.encoder.soundLag)
+		if prepare != nil {
+			prepare(st)
+		}
+		st.play(10 * s)
+		story(st)
+		st.play(6*s + d.upTo(2*s))
+		st.main.kill()
+		st.play(2 * s)
+		st.viewer.excuse(st.now()+8*s, time.Hour) // what trails is still on its way when the story ends
+	})
+}
+
+func TestAChangeOfTheSoundsFormatLosesNothing(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		d.anyFeed(t, nil, func(st *station) {
+			for i := range 5 {
+				st.play(oneOf(d, 0, 6*s, 40*s) + 500*ms + d.upTo(2*s))
+				withBreak := d.IntN(2) == 0
+				t.Logf("at %v the format changes; at a keyframe: %v", st.now(), withBreak)
+				if withBreak {
+					st.encoder.forceKeyframe()
+					st.play(st.encoder.soundLag)
+				}
+				st.encoder.setChannels([]uint8{6, 2}[i%2])
+			}
+		})
+	})
+}
+
+func TestKeyframesThatMoveTwiceInASecondLoseNoSound(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		d.anyFeed(t, nil, func(st *station) {
+			for range 5 {
+				st.play(6*s + d.upTo(2*s))
+				apart := 200*ms + d.upTo(s)
+				t.Logf("at %v the keyframes move, and again %v later", st.now(), apart)
+				st.encoder.forceKeyframe()
+				st.play(apart)
+				st.encoder.forceKeyframe()
+			}
+		})
+	})
+}
+
+// rung is a second rendition, which a multiplexer sends some time before the first or after it.
+type rung struct {
+	track  *fmp4.Track
+	lag    time.Duration
+	coming []arrival
+	held   *fmp4.Sample
+}
+
+func (g *rung) send(sample fmp4.Sample, at time.Duration) {
+	if g != nil && sample.Track.Codec.IsVideo() {
+		sample.Track = g.track
+		g.coming = append(g.coming, arrival{sample, at + g.lag})
+	}
+}
+
+func (g *rung) receive(r *receiver) {
+	for ; g != nil && len(g.coming) > 0 && g.coming[0].at <= r.st.now() && r.held != nil; g.coming = g.coming[1:] {
+		next := g.coming[0].Sample
+		if g.held == nil {
+			r.st.must(r.source.Describe("video1", g.track))
+		} else {
+			g.held.More = !next.Key
+			r.st.must(r.source.Write([]fmp4.Sample{*g.held}))
+		}
+		g.held = &next
+	}
+}
+
+func TestABreakCostsNoRenditionOfALadderThatComesApart(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		d.anyFeed(t, func(st *station) {
+			lag := d.upTo(1600*ms) - 800*ms
+			t.Logf("the second rendition comes %v after the first", lag)
+			for _, r := range []*receiver{st.main, st.backup} {
+				r.rung, r.skew = &rung{track: st.encoder.picture.Track.As(3, 90000), lag: lag}, r.skew-min(lag, 0)
+			}
+			st.viewer.watch("video1")
+		}, func(st *station) {
+			for range 6 {
+				st.play(4*s + d.upTo(2*s))
+				t.Logf("at %v the keyframes move, %v into a group", st.now(), st.now()-st.encoder.groupBegan())
+				st.encoder.forceKeyframe()
+			}
+		})
+	})
+}
