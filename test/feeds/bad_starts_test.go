@@ -159,7 +159,7 @@ func TestAReceiverThatStartsAtASpliceHasItsSoundInStep(t *testing.T) {
 					e, lag, by := st.encoder, 300*ms+d.upTo(800*ms), -d.step().Abs()
 					t.Logf("the sound trails by %v, and the step is %v", lag, by)
 					st.backup.kill()
-					st.backup.name, st.backup.early = "spare", oneOf(d, dropped, passed)
+					st.backup.name, st.backup.early = "spare", oneOf(d, queued, queued, passed)
 					e.soundLag = lag
 					st.play(20*s + f.group - 300*ms - st.now())
 					st.backup.start()

@@ -150,7 +150,8 @@ type earlySound int
 const (
 	dropped earlySound = iota
 	passed
-	kept // until it has passed that picture on
+	kept   // until it has passed that picture on
+	queued // likewise, with what comes meanwhile, as package transmux does
 )
 
 // receiver is a publisher, with what MPEG-TS does to its samples.
@@ -247,7 +248,9 @@ func (r *receiver) take(sample fmp4.Sample) {
 		}
 		return
 	}
-	if r.held != nil || r.early == passed {
+	if r.early == queued && !sample.Track.Codec.IsVideo() && (r.held == nil || len(r.kept) > 0) {
+		r.kept = append(r.kept, sample)
+	} else if r.held != nil || r.early == passed {
 		r.st.must(r.source.Write([]fmp4.Sample{sample}))
 	} else if r.early == kept {
 		r.kept = append(r.kept, sample)
