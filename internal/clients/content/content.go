@@ -55,6 +55,12 @@ func (j *Judge) Add(s fmp4.Sample) {
 	j.sense.add(s)
 }
 
+// Still reports whether the latest sample is a picture that repeats the one before.
+func (j *Judge) Still() bool {
+	p, ok := j.sense.(*picture)
+	return ok && len(p.frames) > 0 && p.frames[len(p.frames)-1].still()
+}
+
 // End closes the open group, and returns the track's look.
 func (j *Judge) End() media.Look {
 	if j.sense == nil {

@@ -47,6 +47,8 @@ type frame struct {
 
 func (f frame) change() float64 { return f.bits * math.Exp2(float64(f.qp-4)/6) }
 
+func (f frame) still() bool { return f.bits <= stillBits || f.change() <= stillChange }
+
 func newPicture(t *fmp4.Track, r sliceReader) *picture {
 	return &picture{slices: r, blocks: float64(max(t.Width*t.Height/256, 1))}
 }
@@ -80,7 +82,7 @@ func (p *picture) end() (media.Content, uint8) {
 		refines := f.qp < finest
 		predicted, finest = predicted+1, min(finest, f.qp)
 		switch {
-		case f.bits <= stillBits || f.change() <= stillChange:
+		case f.still():
 			still = append(still, f.qp)
 		case refines:
 		case f.change() >= livelyChange && f.bits >= livelyBits:

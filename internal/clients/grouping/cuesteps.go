@@ -72,7 +72,8 @@ func (q *cues) choose(c cue, before, after side, t *stepping) side {
 	usualNotice := func(s side) bool {
 		return slices.ContainsFunc(q.notices, func(notice int64) bool { return ticksApart(notice, c.at-s.picture) <= maxReorder })
 	}
-	for _, sign := range []func(side) bool{fits, repeated, onAPicture, usualNotice} {
+	toCome := func(s side) bool { return c.at >= s.picture }
+	for _, sign := range []func(side) bool{fits, repeated, onAPicture, toCome, usualNotice} { // only the last depends on when a receiver started
 		switch early, late := sign(before), sign(after); {
 		case early && !late:
 			return before

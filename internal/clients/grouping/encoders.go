@@ -30,11 +30,15 @@ type kinship struct {
 // review takes the relay's word, once l has acted on it.
 func (k *kinship) review(l *timeline, partner client.Timeline, now time.Time) {
 	if k.stated = partner.Encoders; !partner.Live {
+		// Two that restart together have made groups before they hear of each other.
+		k.ownClock = k.ownClock || !l.released && (partner.OwnClock || partner.Own != nil && partner.Own.OwnClock)
 		return
 	}
 	same, ahead := l.match(partner)
-	if k.met != partner.Rank.Opening { // only the first word tells, since either may fall behind
+	if k.met != partner.Rank.Opening { // only the first word can show it, since either may fall behind
 		k.met, k.later = partner.Rank.Opening, l.startedLater(partner, same, ahead)
+	} else if k.later && ahead.Abs() <= media.MaxSkew+leastGain && !l.openedOtherwise(partner, same) {
+		k.later = false // that word was from the other side of a splice
 	}
 	switch rise := same.total() - l.total(); {
 	case rise.Abs() <= rounding:
@@ -51,10 +55,14 @@ func (k *kinship) unlocked() bool { return k.stated == media.SeparateEncoders ||
 func (k *kinship) apart() bool { return k.unlocked() && k.stated != media.SharedEncoders }
 
 // seam returns what to say of a group that begins with a sample. last is what was said of the track's group before.
-func (k *kinship) seam(first fmp4.Sample, last fmp4.Seam) fmp4.Seam {
+// A still sample has no checksum, since any encoder may have the same bytes for silence or for black.
+func (k *kinship) seam(first fmp4.Sample, last fmp4.Seam, still bool) fmp4.Seam {
 	seam := fmp4.Seam{OwnClock: k.apart(), Picture: first.Track.Codec.IsVideo(), Reorder: first.Track.Time(int64(first.Offset))}
-	if k.stated != media.SeparateEncoders {
-		seam.Sum, seam.Before = crc32.ChecksumIEEE(first.Data), last.Sum
+	if k.stated == media.SeparateEncoders {
+		return seam
+	}
+	if seam.Before = last.Sum; !still {
+		seam.Sum = crc32.ChecksumIEEE(first.Data)
 	}
 	return seam
 }

@@ -39,6 +39,17 @@ func TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture(t *testing.T) {
 	}
 }
 
+// A receiver that has seen no cue before must place it as its partner does.
+func TestAFirstCueAtAStepBackIsNotPlacedInThePast(t *testing.T) {
+	f := &cueFeed{t: t, step: 5000 * wrapRate, held: 5000 * wrapRate}
+	f.connect()
+	f.playTo(20)
+	f.step -= 4 * wrapRate
+	f.source.Cue(f.held-4*wrapRate+wrapRate/10+3*wrapRate, f.held, scte35.Cue{Kind: scte35.Other, Timed: true}, []byte("break"))
+	f.playTo(40)
+	f.want("break 5023.1+0 sent 22.6")
+}
+
 func TestACueAtASmallStepHasTheTimesThatItsFeedShows(t *testing.T) {
 	const second, picture = wrapRate, wrapRate / 10
 	timed := scte35.Cue{Kind: scte35.Out, Timed: true, Events: []scte35.Event{{Kind: scte35.Out}}}

@@ -195,12 +195,25 @@ func (c *Cutter) hold(t *track, s fmp4.Sample) error {
 	if passed && !s.Key && c.mayMove(t) {
 		c.move(t, grid{t.seq + 1, in.key, c.length})
 	}
+	if passed && !s.Key && t == c.lead && t.spoilt && t.lostUntil <= in.held[0].Track.Time(in.held[0].DTS) {
+		return c.searchFromHeld(t)
+	}
 	opens := (in.key - c.due(t)).Abs() <= rounding
 	if !opens && !s.Key && in.size <= media.MaxGroup && !passed {
 		t.out.Holding(s)
 		return nil
 	}
 	return c.release(t)
+}
+
+// searchFromHeld gives up a group that lost pictures before the keyframe that is held, and whose boundary has none. The next may begin there.
+func (c *Cutter) searchFromHeld(t *track) error {
+	held := t.inner.held
+	err := c.missed(t, held[0])
+	for i := 1; err == nil && i < len(held); i++ {
+		err = c.sample(t, held[i])
+	}
+	return err
 }
 
 // release cuts what is held, by the grid as it now is.

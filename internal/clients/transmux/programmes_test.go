@@ -84,10 +84,7 @@ func TestAChangedMapIsFollowedUnderTheSameVersion(t *testing.T) {
 		change(usualMap, video+spoken(audioPID, "eng", 0), videoPID, audioPID).equals(t, whole)
 	})
 	t.Run("the picture moves within a group", func(t *testing.T) {
-		r := change(usualMap, entry(0x1b, 500, "")+entry(0x0f, audioPID, ""), 500, audioPID)
-		if lacks := r.tracks["video"].missing(t, whole.tracks["video"]); !slices.Equal(lacks, []uint64{104}) {
-			t.Errorf("it cost groups %v", lacks)
-		}
+		change(usualMap, entry(0x1b, 500, "")+entry(0x0f, audioPID, ""), 500, audioPID).equals(t, whole)
 	})
 	t.Run("a PID turns into another language", func(t *testing.T) {
 		r := change(video+spoken(audioPID, "eng", 0), video+spoken(audioPID, "deu", 0), videoPID, audioPID)

@@ -62,7 +62,8 @@ func (k *track) setMark(c *feed.Copy) {
 	k.mark, k.markBorn = media.Mark{Seq: c.Seq, Timestamp: media.TimeOf(stamp, k.scale)}, c.Born
 	if run := fmp4.RunOf(payload); run.ID != 0 {
 		k.mark.Shift, k.mark.Origin, k.mark.Rank = run.Shift, run.Origin.UnixMilli(), fmp4.RankOf(payload)
-		k.mark.Reorder = fmp4.SeamOf(payload).Reorder
+		seam := fmp4.SeamOf(payload)
+		k.mark.Reorder, k.mark.OwnClock = seam.Reorder, seam.OwnClock
 		if run.Cues != k.cues {
 			k.cues, k.breaks = run.Cues, breaksOf(run.Cues)
 		}
@@ -89,7 +90,7 @@ func (s *source) noteStop(now time.Time) bool {
 	}
 	k, m := s.tracks[i], s.tracks[i].mark
 	k.noteLast()
-	s.stop = stop{media.Timeline{Reached: m.Timestamp + now.Sub(k.markBorn), Last: k.last, Shift: m.Shift, At: m.Timestamp, Seq: m.Seq, Reorder: m.Reorder, Period: told.Count.Period, Origin: m.Origin, Rank: m.Rank, Breaks: m.Breaks}, now}
+	s.stop = stop{media.Timeline{Reached: m.Timestamp + now.Sub(k.markBorn), Last: k.last, Shift: m.Shift, At: m.Timestamp, Seq: m.Seq, Reorder: m.Reorder, Period: told.Count.Period, Origin: m.Origin, Rank: m.Rank, Breaks: m.Breaks, OwnClock: m.OwnClock}, now}
 	return true
 }
 

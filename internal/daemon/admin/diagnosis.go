@@ -12,6 +12,7 @@ import (
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 const (
@@ -257,7 +258,7 @@ func (d diagnosis) compare(a, b source) {
 	}
 	if apart > 0 {
 		d.found(report.Misaligned, "The group numbers of %s and %s are %.0f s apart", a.name, b.name, apart)
-	} else if shifted && min(d.now.Sub(a.route.Recorded), d.now.Sub(b.route.Recorded)) > shiftsMeet {
+	} else if shifted && d.entry.Encoders != media.SharedEncoders && min(d.now.Sub(a.route.Recorded), d.now.Sub(b.route.Recorded)) > shiftsMeet {
 		d.found(report.Misaligned, "The feeds of %s and %s have different times, so their groups are in step only by the clock", a.name, b.name)
 	}
 }

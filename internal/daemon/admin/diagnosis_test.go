@@ -9,6 +9,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
 	"github.com/hitless/hitless/internal/format/media"
@@ -278,4 +279,15 @@ func TestAFlappingSourceThatListsNoTrackDoesNotClearOffAir(t *testing.T) {
 func shifted(by, age time.Duration) status.Route {
 	video := health.Track{Name: "video", Count: health.Count{At: 1000, Period: 2 * time.Second}, Mark: media.Mark{Seq: 999, Shift: by}}
 	return status.Route{Record: health.Record{Tracks: []health.Track{video}}.Encode(), Recorded: time.Now().Add(-age)}
+}
+
+func TestLockedEncodersOnRTMPRaiseNoAlarm(t *testing.T) {
+	pair := []status.Route{shifted(0, time.Minute), shifted(4*time.Second, time.Minute)}
+	pair[0].Source, pair[1].Source = "main", "backup"
+	for stated, want := range map[media.Encoders]string{media.SharedEncoders: "[]", media.UnstatedEncoders: "[misaligned]"} {
+		c := report.Channel{Up: map[string]bool{}}
+		if diagnose(&c, pair, entryOf(pair, lineup.Entry{Encoders: stated}), time.Now()); fmt.Sprint(c.Risks) != want {
+			t.Errorf("with encoders %q the risks are %v, want %s", stated, c.Risks, want)
+		}
+	}
 }

@@ -23,6 +23,7 @@ func entryOf(routes []status.Route, own lineup.Entry) lineup.Entry {
 		return own
 	}
 	entry, _ := health.MergeEntries(health.EntryTexts(records))
+	entry.Encoders = own.Encoders // which records leave out
 	return entry
 }
 
