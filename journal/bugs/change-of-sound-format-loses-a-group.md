@@ -1,0 +1,17 @@
+# Each change between stereo and 5.1 lost a group of sound
+
+**Found by** an independent test of feeds.
+
+**How it showed.** With no fault, both sources lost the 2 s in which the channels changed.
+
+**Cause.** A group has one format, so the publisher aborted it.
+
+**Fix.** The group ends at the change, and the next begins there, up to a group early. Those that follow are 5% long until they are back on the picture's boundaries. A group of one block is now known for a short one when the one before it is dated.
+
+**Tried.** Three designs were reasoned through. A second header within the group needs every reader to change, and an HLS segment can't have one. Silence up to the boundary still loses the sound. One long group in place of many lasts up to 4 s, and goes stale. Groups that are 18% long would be back sooner, but an ingress takes three in a row for a wrong period.
+
+**Tests.** `TestAChangeOfTheSoundsFormatLosesNothing`, seeded, in `test/feeds`.
+
+**Cost.** For up to 40 s, a receiver that has started since the change cuts the sound elsewhere, so a failover to it can skip a group of sound.
+
+**What is left.** Changes that come so fast that the sound would be over two groups early still lose a group.
