@@ -69,6 +69,9 @@ func (l *timeline) keepAbreast(partner client.Timeline, now time.Time) bool {
 		zero = r.own.zero
 	}
 	theirs, most := now.Add(-partner.Reached), l.group/2+wordError
+	if l.twinned() {
+		most = max(most, estimateError+wordError) // it may have joined that far off
+	}
 	behind := zero.Sub(theirs)
 	if r.partner != partner.Rank {
 		if r.partner, r.theirs, r.since = partner.Rank, (lateness{}), (time.Time{}); behind.Abs() <= most {
