@@ -185,3 +185,29 @@ func (st *station) stepAtNextPicture(by time.Duration) {
 
 // soundStep is one that the sound has yet to take, until it has reached a place.
 type soundStep struct{ at, by time.Duration }
+
+func TestAStandbyThatStartsJustBeforeABreakCutsItAsItsPartnerDoes(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.main.skew = d.upTo(200 * ms)
+			st.sceneCutAfter(s) // so that it has had both kinds
+			st.play(1800 * ms)
+			st.encoder.forceKeyframe()
+			st.play(7500 * ms)
+			st.backup.start()
+			into, cut := 500*ms+d.upTo(700*ms), 500*ms+d.upTo(700*ms)
+			t.Logf("the break is %v into the standby's first group, and a scene cut %v after it", into, cut)
+			st.play(500*ms + into)
+			st.encoder.forceKeyframe()
+			st.sceneCutAfter(cut)
+			st.play(10 * s)
+			st.main.kill()
+		})
+	})
+}
+
+func (st *station) sceneCutAfter(d time.Duration) {
+	st.play(d)
+	st.encoder.sceneCut = true
+}

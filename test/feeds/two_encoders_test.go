@@ -203,3 +203,19 @@ func TestSoundGoesWithItsPictureBetweenEncodersThatShareNoClock(t *testing.T) {
 		st.viewer.wantOnly("main", 46*s)
 	})
 }
+
+func TestThePictureGoesWithItsSoundBetweenEncodersThatShareNoClock(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, pal, usualStart, func(st *station) {
+			d.pairUp(st, pairings[1])
+			st.play(10*s + d.upTo(2*s))
+			lost, lasts := st.now(), oneOf(d, 6*s, time.Hour)
+			st.main.loses = func(sample *fmp4.Sample) bool { return !sample.Track.Codec.IsVideo() && st.now() < lost+lasts }
+			st.viewer.excuse(lost-2*s, lost+6*s)
+			st.play(3 * s)
+			st.viewer.excuse(lost+lasts+8*s, time.Hour) // the way back
+			st.play(12 * s)
+			st.viewer.wantTogether(lost + 2*s)
+		})
+	})
+}

@@ -89,6 +89,25 @@ func (c *Cutter) carryOn(g grid, key fmp4.Sample) int64 {
 	return max(g.seq+drift, before.at(min(before.until, start-jitter))+1, 0)
 }
 
+// asPartnerCuts returns a first grid, or the partner's if that differs and has a keyframe that is held. The keyframes are
+// then moving, and to cut from that one makes the same groups of them. key is the latest.
+func (c *Cutter) asPartnerCuts(g grid, key fmp4.Sample) grid {
+	if c.lead.seq >= 0 || c.earlier == nil {
+		return g
+	}
+	theirs, reordered := c.earlier(), key.Track.Time(int64(key.Offset))
+	if theirs.length == 0 || theirs.until != 0 {
+		return g
+	}
+	off := func(at time.Duration) time.Duration {
+		return (at - reordered - theirs.boundary(theirs.nearest(at-reordered))).Abs()
+	}
+	if i := slices.IndexFunc(c.keys, func(at time.Duration) bool { return off(at) <= slack }); i >= 0 && off(g.start) > 2*jitter {
+		return grid{grid{length: c.length}.at(c.keys[i] + slack), c.keys[i], c.length}
+	}
+	return g
+}
+
 // joining returns what to add to the numbers of a first grid, to make them the partner's. key begins one of its groups.
 func (c *Cutter) joining(t *track, g grid, key fmp4.Sample) int64 {
 	n := max(c.groupsBehind(g.nearest(key.PTS()), key.Track.Time(key.DTS)), -g.seq)

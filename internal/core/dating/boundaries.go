@@ -16,14 +16,14 @@ func (k *Clock) NumbersApart(other *Clock) bool {
 	return k.OtherShift(other) && k.sameFeed(other) && k.numberedAhead(other).Abs() > k.Period*3/4
 }
 
-// ownClock reports whether either of two sources says that their encoders share no clock.
-func (k *Clock) ownClock(other *Clock) bool {
-	return k.Source.Name != other.Source.Name && (k.feed.OwnClock || other.feed.OwnClock)
+// OwnClock reports whether either of two sources says that their encoders share no clock. Either may be nil.
+func (k *Clock) OwnClock(other *Clock) bool {
+	return k != nil && other != nil && k.Source.Name != other.Source.Name && (k.feed.OwnClock || other.feed.OwnClock)
 }
 
 // sameFeed reports whether the times of two sources' latest groups can be compared.
 func (k *Clock) sameFeed(other *Clock) bool {
-	return !k.ownClock(other) && k.feedTime().SameFeed(other.feedTime(), k.Period)
+	return !k.OwnClock(other) && k.feedTime().SameFeed(other.feedTime(), k.Period)
 }
 
 // mostApart is how far apart the numbers of two feeds can be while both are live. An encoder that restarts has other

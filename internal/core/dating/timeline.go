@@ -73,13 +73,13 @@ func (k *Clock) numberedAheadAt(other *Clock, seq media.Seq) time.Duration {
 // leftUndeclared reports whether a group is beyond the last of a source that had the same feed, and whose groups had belied their period.
 // Only the feed's times then say when it would have begun there.
 func (k *Clock) leftUndeclared(other *Clock, seq media.Seq) bool {
-	return other != nil && other != k && !k.Declared && seq > k.Seq && k.feed.Stated && other.feed.Stated && k.feed.Shift == other.feed.Shift && !k.ownClock(other)
+	return other != nil && other != k && !k.Declared && seq > k.Seq && k.feed.Stated && other.feed.Stated && k.feed.Shift == other.feed.Shift && !k.OwnClock(other)
 }
 
 // OtherShift reports whether two sources state unlike shifts or clocks for their latest groups. Their numbers then agree only by the clock.
 // It also holds for one feed, while only one source has reached a step. Either may be nil.
 func (k *Clock) OtherShift(other *Clock) bool {
-	return k != nil && other != nil && k.feed.Stated && other.feed.Stated && ((k.feed.Shift-other.feed.Shift).Abs() > LagStep || k.ownClock(other))
+	return k != nil && other != nil && k.feed.Stated && other.feed.Stated && ((k.feed.Shift-other.feed.Shift).Abs() > LagStep || k.OwnClock(other))
 }
 
 func (k *Clock) feedTime() fmp4.FeedTime {
