@@ -248,11 +248,10 @@ func (r *receiver) take(sample fmp4.Sample) {
 		}
 		return
 	}
-	if r.early == queued && !sample.Track.Codec.IsVideo() && (r.held == nil || len(r.kept) > 0) {
-		r.kept = append(r.kept, sample)
-	} else if r.held != nil || r.early == passed {
+	queues := r.early == queued && !sample.Track.Codec.IsVideo() && (r.held == nil || len(r.kept) > 0)
+	if !queues && (r.held != nil || r.early == passed) {
 		r.st.must(r.source.Write([]fmp4.Sample{sample}))
-	} else if r.early == kept {
+	} else if queues || r.early == kept {
 		r.kept = append(r.kept, sample)
 	}
 	for ; sample.Track.Codec.IsVideo() && len(r.kept) > 0; r.kept = r.kept[1:] {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
-	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 	"github.com/hitless/hitless/internal/daemon/report"
 	"github.com/hitless/hitless/internal/format/media"
