@@ -99,5 +99,5 @@ func (s *segment) webVTT(n name, frames [][]byte) []byte {
 		}
 	}
 	change(fmp4.Subtitle{At: s.shown() + s.duration})
-	return b
+	return append(b, '\n') // GStreamer shows no cue until it has the blank line after it
 }

@@ -21,7 +21,7 @@ func TestASegmentsSubtitlesAreWrittenFromItsOwnFrames(t *testing.T) {
 	}
 	const want = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:410072608,LOCAL:00:00:00.000\n" +
 		"\n00:00:00.000 --> 00:00:00.500\nFrom before\n" +
-		"\n00:00:01.000 --> 00:00:02.000\na --&gt; &lt;b&gt;\n&amp; c\n"
+		"\n00:00:01.000 --> 00:00:02.000\na --&gt; &lt;b&gt;\n&amp; c\n\n"
 	if got := string(s.webVTT(name{subtitles: "eng"}, frames)); got != want {
 		t.Errorf("got:\n%s", got)
 	}

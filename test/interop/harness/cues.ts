@@ -1,8 +1,8 @@
 // Adds SCTE-35 to ffmpeg's MPEG-TS, which can only copy it.
 import { Transform } from "node:stream";
 
-const packetSize = 188;
-const pmtPID = 0x1000;
+export const packetSize = 188;
+export const pmtPID = 0x1000;
 const cuePID = 0x1f0;
 
 export interface Cue {
@@ -14,7 +14,7 @@ export interface Cue {
 }
 
 /** Completes a section: its length, and its CRC. */
-function sealed(section: Buffer): Buffer {
+export function sealed(section: Buffer): Buffer {
   section.writeUInt16BE((section.readUInt16BE(1) & 0xf000) | (section.length + 1), 1);
   let crc = -1;
   for (const byte of section) {
@@ -32,7 +32,7 @@ export function sectionOf({ event, at, lasts }: Cue): Buffer {
   return sealed(Buffer.from(`fc300000000000000000fff0${(command.length / 2).toString(16).padStart(2, "0")}05${command}0000`, "hex"));
 }
 
-function packet(pid: number, counter: number, section: Buffer): Buffer {
+export function packet(pid: number, counter: number, section: Buffer): Buffer {
   return Buffer.concat([Buffer.from([0x47, 0x40 | (pid >> 8), pid & 0xff, 0x10 | (counter & 15), 0]), section, Buffer.alloc(packetSize, 0xff)], packetSize);
 }
 

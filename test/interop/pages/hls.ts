@@ -1,5 +1,5 @@
 // hls.js on ?url=, with its defaults or, given &impatient, with the preset for a relay that goes silent.
-// &language= is the viewer's choice. With &later it waits for the event go, and with &cmcd it reports its freezes.
+// &language= is the viewer's choice, and so is &subtitles. With &later it waits for the event go, and with &cmcd it reports its freezes.
 import Hls from "hls.js";
 import { hlsJsPreset } from "../../../web/src/hls.ts";
 
@@ -7,6 +7,7 @@ const query = new URLSearchParams(location.search);
 const preset = hlsJsPreset(query.get("url")?.includes("/low.m3u8") ? "low" : "whole");
 const lang = query.get("language");
 const hls = new Hls({ ...(query.has("cmcd") ? { cmcd: {} } : {}), ...(query.has("impatient") ? preset : {}), ...(lang ? { audioPreference: { lang } } : {}) });
+if (query.has("subtitles")) hls.config.subtitlePreference = { lang: "en" };
 hls.on(Hls.Events.ERROR, (_, { details, fatal }) => console.log(`hls.js: ${details}${fatal ? ", fatal" : ""}`));
 if (query.has("later")) await new Promise((go) => addEventListener("go", go));
 hls.loadSource(query.get("url") ?? "");

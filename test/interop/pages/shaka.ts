@@ -1,5 +1,5 @@
 // Shaka on ?url=, with its defaults or, given &impatient, with the preset for a relay that goes silent.
-// &retrying adds its setting for an outage, and &language= is the viewer's choice. With &later it waits for the event go.
+// &retrying adds its setting for an outage, and &language= is the viewer's choice, as is &subtitles. With &later it waits for the event go.
 import shaka from "shaka-player";
 import { shakaPreset } from "../../../web/src/hls.ts";
 
@@ -16,4 +16,5 @@ for (const video of document.querySelectorAll("video")) {
 }
 if (query.has("later")) await new Promise((go) => addEventListener("go", go));
 await player.load(query.get("url") ?? "");
+if (query.has("subtitles")) player.selectTextTrack(player.getTextTracks()[0]);
 document.documentElement.dataset.language = player.getAudioTracks().find(({ active }) => active)?.language;
