@@ -79,6 +79,26 @@ func (e *engine) Sourced(channel string) bool {
 	})
 }
 
+// Sources implements hls.Mesh.
+func (e *engine) Sources(channel string) []string {
+	return readRouter(e.router, func(c *core.Router) (names []string) {
+		for _, r := range c.Routes.Routes(channel) {
+			names = append(names, r.Source)
+		}
+		return names
+	})
+}
+
+// LastLost implements hls.Mesh.
+func (e *engine) LastLost(channel string) (source string, at time.Time) {
+	for _, w := range readRouter(e.router, func(c *core.Router) []route.Word { return c.Routes.Words(channel) }) {
+		if !w.Present && w.At.After(at) {
+			source, at = w.Source, w.At
+		}
+	}
+	return source, at
+}
+
 // InView implements hls.Mesh.
 func (e *engine) InView(channel string) bool {
 	sources := e.Entry(channel).Sources

@@ -21,4 +21,4 @@ A second splicer alone had listed one segment, since it shares the viewers' feed
 
 **Cost.** Up to 12 s of the track cross the links once more, and the first player of such a track waits about 0.35 s, as at a cold relay. On a link of 1.3 times the track's rate, other viewers' worst lateness rose from 0.23 to 0.46 s, and on one of 4 times from 0.01 to 0.05 s. Nobody froze.
 
-**Open.** A past that takes over 0.35 s to come is given up for the live groups. And a relay that starts serving a channel gets nothing from before its source's ingress restarted, [though the other source may have it](starting-relay-lacks-the-other-sources-past.md).
+**Open.** A past that takes over 0.35 s to come is given up for the live groups. And a lone source has nothing from before its ingress restarted. [A pair's other source now supplies that](starting-relay-lacks-the-other-sources-past.md).

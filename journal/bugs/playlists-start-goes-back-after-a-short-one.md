@@ -14,7 +14,7 @@ This is fixed for a player that joined at the short playlist, and open for one t
 
 **Cost.** Such a player's URLs differ from those of later ones, so a cache keeps one more copy of each playlist.
 
-**Open.** In seed 3006 the player's URL was older than both restarts. That playlist [would now be whole](hls-player-gets-404-at-a-relay-with-other-viewers.md), but one can still be short for 12 s after the ingress restarted, or behind an older relay. The second relay gets the same request from a player that has seen the short playlist and from one that is behind and needs the older segments. So only the short relay could prevent it, by listing gaps for what it lacks.
+**Open.** In seed 3006 the player's URL was older than both restarts. That playlist [would now be whole](hls-player-gets-404-at-a-relay-with-other-viewers.md), but one can still be short for 12 s after a lone source's ingress restarted, or behind an older relay. The second relay gets the same request from a player that has seen the short playlist and from one that is behind and needs the older segments. So only the short relay could prevent it, by listing gaps for what it lacks.
 `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` is expected to fail.
 
 **Tried.** Playlists with one or two real segments were rewritten on their way to Chromium. A player that had been playing went on with each. But a new one can get its index from one relay and a playlist from another.

@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -42,6 +43,25 @@ func (c *channel) copyIn(s *segment, ordinal int) copyName {
 	return copyOf(s.content.etag())
 }
 
+// doubt is why the players that come to a track as it starts may have the first parts of another source's copy.
+type doubt struct {
+	started time.Time // the relay, which has forgotten what it listed before
+	lost    string    // the source that had last gone, whose groups other relays had and this one can no longer fetch
+	lostAt  time.Time
+}
+
+// wholeOnly returns how many segments are listed with no parts, so that no player joins two copies. They are the first
+// few, since hls.js would pass over one between parts.
+func (d doubt) wholeOnly(listed []*segment) int {
+	const skew = 500 * time.Millisecond // by which the other source may have finished a group sooner
+	for i, s := range slices.Backward(listed) {
+		if ended := s.finished().Add(-skew); ended.Before(d.started) || s.source != d.lost && ended.Before(d.lostAt) {
+			return i + 1
+		}
+	}
+	return 0
+}
+
 var errOtherCopy = refusal{http.StatusNotFound, "this relay has that segment from another source, whose part would not follow on"}
 
 // orRedirect returns a segment's file if n is its name, and otherwise the way to one that is.
@@ -49,6 +69,8 @@ func (f file) orRedirect(n name, l links) (file, error) {
 	switch {
 	case l.source != "", n.copy == 0 && f.listed, n.part <= 1 && n.copy == copyOf(f.etag), n.part > 1 && n.copy == copyOf(f.whole):
 		return f, nil
+	case n.part > 1 && f.unparted: // Shaka would bar this relay for a refusal, and has no other
+		return emptyFile(n), nil
 	case n.part > 1:
 		return file{}, errOtherCopy
 	case n.copy&anyCopy != 0:

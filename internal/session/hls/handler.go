@@ -63,7 +63,7 @@ type Handler struct {
 func New(edge Edge, authorize Authorize, gate Gate) *Handler {
 	// The feeds' caches may take a third of the memory.
 	limit := machine.Memory() / 4
-	return &Handler{authorize: authorize, gate: gate, table: table{edge: edge, memory: memory{limit: limit}, channels: map[string]*entry{}}}
+	return &Handler{authorize: authorize, gate: gate, table: table{edge: edge, started: time.Now(), memory: memory{limit: limit}, channels: map[string]*entry{}}}
 }
 
 // file is the answer to a request.
@@ -76,6 +76,7 @@ type file struct {
 	etag        string        // of media
 	listed      bool          // of a segment: its bytes are those of the URL that playlists give
 	whole       string        // of a segment or a part of one: the entity tag of all of it
+	unparted    bool          // of a segment: playlists here list no parts of it
 	location    string        // where to find it instead
 	lifetime    time.Duration // in caches
 	outageTag   string        // of a playlist that ends in a gap

@@ -49,9 +49,10 @@ type memory struct {
 
 // table holds the channels and tracks that players have asked for lately.
 type table struct {
-	edge   Edge
-	memory memory
-	early  atomic.Int64 // requests that wait for their channel to appear
+	edge    Edge
+	started time.Time
+	memory  memory
+	early   atomic.Int64 // requests that wait for their channel to appear
 
 	mu       sync.Mutex // taken before a channel's, and never by a tap's calls
 	channels map[string]*entry
@@ -136,6 +137,8 @@ func (t *table) track(e *entry, name string) (*track, error) {
 		if t.edge.Watched(e.path, name) {
 			tr.reach = time.Now().Add(-media.DefaultBudget)
 		}
+		tr.doubt = doubt{started: t.started}
+		tr.doubt.lost, tr.doubt.lostAt = t.edge.LastLost(e.path)
 		e.update(func() { e.tracks, e.lineup = append(e.tracks, tr), listed })
 		deliver := func(g *media.Group) { e.deliver(tr, g) }
 		signal := func(c contract.Condition, detail string) { e.update(func() { tr.signal(c, detail) }) }

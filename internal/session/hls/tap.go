@@ -1,10 +1,12 @@
 package hls
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/core/lineup"
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/fanout"
 	"github.com/hitless/hitless/internal/session/viewer"
@@ -36,6 +38,10 @@ type Mesh interface {
 	OwnEntry(channel string) lineup.Entry
 	// Sourced reports whether any source is in reach just now.
 	Sourced(channel string) bool
+	// Sources returns the names of those sources, the best first, without the slate.
+	Sources(channel string) []string
+	// LastLost returns the source that has gone most lately, if any has.
+	LastLost(channel string) (source string, at time.Time)
 	// InView reports whether the line-up says where the channel's sources may enter, and all those relays are in reach.
 	InView(channel string) bool
 }
@@ -59,8 +65,12 @@ func (e hubEdge) Tap(channel, track string, budget time.Duration, deliver func(*
 	go func() {
 		defer close(done)
 		defer tap.Close()
+		first := channel == media.ChannelOf(channel) && track != catalog.Track && track != catalog.CueTrack
 		for before := (fanout.Snapshot{}); ; {
 			now := tap.Snapshot()
+			if first && len(now.Groups) > 0 {
+				first, now.Groups = false, slices.Concat(e.before(now.Groups[0], channel, track, budget, quit), now.Groups)
+			}
 			replay(before, now, deliver, signal)
 			select {
 			case <-now.Changed:

@@ -24,6 +24,7 @@ type track struct {
 
 	tapped    time.Time // when it was first asked for,
 	since     time.Time // and in this edition
+	doubt     doubt
 	overdrawn bool      // memory ran out while it was filling
 	reach     time.Time // the tap brings every group that was born since
 	signalled time.Time // when its condition last changed

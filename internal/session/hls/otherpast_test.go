@@ -1,0 +1,45 @@
+package hls
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+func TestAnotherSourcesPastIsTakenOnlyAsFarAsItFits(t *testing.T) {
+	type made struct {
+		track  fmp4.Track
+		run    fmp4.Run
+		seq    media.Seq
+		start  time.Duration
+		behind time.Duration
+	}
+	for name, change := range map[string]func(*made){
+		"another language":  func(m *made) { m.track.Language = "fra" },
+		"another format":    func(m *made) { m.track = *mpegHeader(48000, 2).mp4; m.track.Language = "eng" },
+		"another period":    func(m *made) { m.run.Period /= 2 },
+		"other times":       func(m *made) { m.start -= time.Second },
+		"an older count":    func(m *made) { m.behind = 3 * time.Second },
+		"a number left out": func(m *made) { m.seq-- },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var groups []*media.Group
+			for seq := media.Seq(101); seq <= 105; seq++ {
+				m := made{*testTrack, runFrom(1, 100), seq, time.Duration(seq) * period, 0}
+				if m.track.Language = "eng"; seq == 101 {
+					change(&m)
+				}
+				frame := must(fmp4.Fragment(1, fmp4.Sample{Track: &m.track, DTS: m.track.Ticks(m.start), Duration: 96000, Key: true, Data: []byte{0}}))
+				frame = fmp4.WithRun(fmp4.WithInit(frame, must(fmp4.Init(&m.track))), m.run)
+				born := time.Now().Add(time.Duration(seq)*period - m.behind)
+				groups = append(groups, &media.Group{Seq: m.seq, Born: born, Frames: []media.Frame{media.AppendFrame(nil, 0, frame)}})
+			}
+			if got := leadingTo(readAlone(groups[3]), groups); len(got) != 2 || got[0].Seq != 102 {
+				t.Errorf("with %s in 101, %d groups lead to 104", name, len(got))
+			}
+		})
+	}
+}
