@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -31,19 +32,26 @@ func (b *Breaks) Add(at time.Duration, c Cue, section []byte, most int) {
 	if !readable {
 		identity.says = string(section)
 	}
-	if slices.ContainsFunc(*b, func(o *Placed) bool {
+	if slices.ContainsFunc(b.around(at, RepeatWindow), func(o *Placed) bool {
 		return o.identity.Same(identity, o.At-at) && (OneSplice(o.At-at) || slices.Equal(o.Events, c.Events))
 	}) {
 		return
 	}
-	*b = append(*b, &Placed{Cue: c, At: at, Section: slices.Clone(section), identity: identity})
-	slices.SortFunc(*b, func(x, y *Placed) int {
-		return cmp.Or(cmp.Compare(x.At, y.At), cmp.Compare(x.identity.says, y.identity.says))
+	p := &Placed{Cue: c, At: at, Section: slices.Clone(section), identity: identity}
+	i, _ := slices.BinarySearchFunc(*b, p, func(x, y *Placed) int {
+		return cmp.Or(cmp.Compare(x.At, y.At), cmp.Compare(x.identity.says, y.identity.says), -1)
 	})
+	*b = slices.Insert(*b, i, p)
 	if len(*b) > most {
 		ends := b.ends()
 		b.Forget(ends[slices.MinFunc(*b, func(x, y *Placed) int { return cmp.Compare(ends[x], ends[y]) })])
 	}
+}
+
+// around returns the cues within d of some time. A recording's playlist has thousands, so no cue is compared with all others.
+func (b Breaks) around(at, d time.Duration) Breaks {
+	b = b[sort.Search(len(b), func(i int) bool { return b[i].At >= at-d }):]
+	return b[:sort.Search(len(b), func(i int) bool { return b[i].At > at+d })]
 }
 
 // Forget drops the cues that mean nothing after some time.
@@ -94,8 +102,8 @@ func (e Event) longest() time.Duration {
 
 // cancellation returns the cue that calls off one of p's events, or nil. It is too late for those of an immediate cue.
 func (b Breaks) cancellation(p *Placed, e Event) *Placed {
-	for _, o := range b {
-		if p.Timed && o != p && OneSplice(o.At-p.At) && o.Cancels(e) {
+	for _, o := range b.around(p.At, sameSplice) {
+		if p.Timed && o != p && o.Cancels(e) {
 			return o
 		}
 	}
@@ -144,6 +152,7 @@ func (b Breaks) Marks() (marks []*Mark) {
 func (b Breaks) appendMarks(marks []*Mark, p *Placed) []*Mark {
 	const most = 16 // which is more than an end and a start of every type
 	before, stands := len(marks), len(p.Events) == 0
+	recent := sort.Search(before, func(i int) bool { return p.At-marks[i].Cue.At <= sameSplice })
 	plain := Event{Kind: Other}
 	for _, e := range p.Events {
 		if len(marks)-before == most || b.cancellation(p, e) != nil {
@@ -152,7 +161,7 @@ func (b Breaks) appendMarks(marks []*Mark, p *Placed) []*Mark {
 		if !stands {
 			stands, plain.ID = true, e.ID
 		}
-		if e.Kind != Other && !slices.ContainsFunc(marks, func(o *Mark) bool { return o.Restates(e) && OneSplice(p.At-o.Cue.At) }) {
+		if e.Kind != Other && !slices.ContainsFunc(marks[recent:], func(o *Mark) bool { return o.Restates(e) }) {
 			marks = append(marks, &Mark{Event: e, Cue: p, Until: p.At + e.longest()})
 		}
 	}
