@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -92,7 +91,7 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 			return fmt.Errorf("--to %s: %w", *to, err)
 		}
 		if *adminAddress != "" {
-			if err := serveAdmin(ctx, *adminAddress, ingest.Admin(recorder.Metrics(), admin.OwnToken(mesh.Token))); err != nil {
+			if err := serveAdmin(ctx, *adminAddress, recorder.Admin(ingest.Admin(recorder.Metrics(), admin.OwnToken(mesh.Token)))); err != nil {
 				return fmt.Errorf("--admin: %w", err)
 			}
 		}
@@ -128,7 +127,7 @@ func (d recorderDoor) check(mesh client.Mesh) error {
 	return nil
 }
 
-func (d recorderDoor) open(ctx context.Context, recording hls.Recording, mesh client.Mesh, log *slog.Logger) error {
+func (d recorderDoor) open(ctx context.Context, recording *record.Recorder, mesh client.Mesh, log *slog.Logger) error {
 	var handler atomic.Pointer[http.Handler]
 	port, err := net.Listen("tcp", d.address)
 	if err != nil {
@@ -146,11 +145,7 @@ func (d recorderDoor) open(ctx context.Context, recording hls.Recording, mesh cl
 		}
 		port = tls.NewListener(port, credentials.ServerTLS())
 	}
-	server := &http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*handler.Load()).ServeHTTP(w, r) }),
-		ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
-	}
+	server := recording.Server(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*handler.Load()).ServeHTTP(w, r) }))
 	context.AfterFunc(ctx, func() { server.Close() })
 	go server.Serve(port) //nolint:errcheck // it ends only when it is closed
 	return nil

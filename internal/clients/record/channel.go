@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,11 +20,13 @@ import (
 )
 
 const (
-	queueLength = 4096 // groups and cues; their bytes are bounded too
-	warnEvery   = 10 * time.Second
+	warnEvery = 10 * time.Second
+	// latest is past any true timestamp, and leaves room for sums.
+	latest     = 200 * 365 * 24 * time.Hour
+	longestCue = 4 << 10
 )
 
-// A channel is a play.Sink, which reads each group and queues it for its writer.
+// A channel reads each group and queues it for its writer. One that the recorder does not name is only served.
 type channel struct {
 	*Recorder
 	name    string
@@ -32,10 +34,22 @@ type channel struct {
 	counts  counts
 	warned  atomic.Int64 // when, in Unix ns
 	clock   clock
-	runs    runLog
-	damaged sync.Map // the names of files that have had a wrong sum
-	tracks  map[string]*track
-	queue   chan arrival
+	borne   atomic.Pointer[correction] // see reckon
+	health  health
+	backlog *backlog
+	damaged sync.Map // when each file was last found to be, by its key
+	// The writer has its own runs, so that no viewer's reading holds it up.
+	runs, listedRuns *runLog
+
+	tracks map[string]*track // of the goroutine that feeds it
+}
+
+func (r *Recorder) newChannel(name string, counts counts) *channel {
+	return &channel{
+		Recorder: r, name: name, log: r.Log.With("channel", name), counts: counts, backlog: newBacklog(r.waiting, name),
+		clock: clock{machine: func() time.Time { return time.Now().Round(0) }},
+		runs:  newRunLog(r.Store, name), listedRuns: newRunLog(r.Store, name), tracks: map[string]*track{},
+	}
 }
 
 type track struct {
@@ -47,6 +61,7 @@ type track struct {
 type header struct {
 	text        []byte
 	sum, format string
+	label       catalog.Label
 	init        []byte
 	mp4         *fmp4.Track
 }
@@ -56,37 +71,40 @@ type arrival struct {
 	group
 	track  string
 	seq    media.Seq
-	born   time.Time // by the machine's clock
+	born   time.Time     // by the machine's clock
+	came   time.Time     // by the monotonic one
+	age    time.Duration // then
 	stated fmp4.Run
 	head   *header // nil for a cue
 	data   []byte
 }
 
-// Tracks implements play.Sink. A track that leaves the catalog is still wanted, since its last groups may be on their way.
-func (c *channel) Tracks(list *catalog.Catalog, _ []string) ([]string, error) {
-	for _, name := range slices.Concat(list.Video.Names(), list.Audio.Names()) {
+// Tracks takes a catalog, and returns the tracks of it that can be recorded.
+func (c *channel) Tracks(list *catalog.Catalog) (wanted []string) {
+	names := slices.Concat(list.Video.Names(), list.Audio.Names())
+	for _, name := range names {
 		r, _ := list.Rendition(name)
 		_, err := r.MP4()
 		switch {
-		case name == catalog.Track || name == catalog.CueTrack || len(escape(name)) > longestName:
+		case name == "" || name == catalog.Track || name == catalog.CueTrack || len(escape(name)) > longestName:
 			err = errors.New("its name is reserved or too long")
-		case c.tracks[name] == nil && len(c.tracks) == media.MaxTracks-2:
+		case len(wanted) == media.MaxTracks-2:
 			err = errors.New("the channel has too many")
 		}
 		if err != nil {
 			c.log.Warn("leaving out a track", "track", name, "why", err)
 			continue
 		}
-		c.tracks[name] = &track{listed: r}
+		c.tracks[name], wanted = &track{listed: r}, append(wanted, name)
 	}
-	wanted := slices.Sorted(maps.Keys(c.tracks))
+	c.health.list(names)
 	if _, ok := list.Cues.Renditions[catalog.CueTrack]; ok && len(wanted) > 0 {
 		wanted = append(wanted, catalog.CueTrack)
 	}
-	return wanted, nil
+	return wanted
 }
 
-// Group implements play.Sink. It never waits.
+// Group takes one of a track that Tracks has returned. It never waits.
 func (c *channel) Group(name string, g *client.Group) {
 	defer g.Release()
 	a, err := c.read(name, g)
@@ -94,19 +112,20 @@ func (c *channel) Group(name string, g *client.Group) {
 		c.drop(unreadable, name, err)
 		return
 	}
-	if len(c.queue) == cap(c.queue) || !c.waiting.TryAcquire(int64(len(a.data))) {
+	if c.health.heard(name); !c.backlog.add(&a) {
 		c.drop(unsaved, name, errors.New("too much is waiting for the store"))
-		return
 	}
-	c.queue <- a
 }
 
 func (c *channel) read(name string, g *client.Group) (a arrival, err error) {
 	if len(g.Frames) == 0 {
 		return a, errors.New("it is empty")
 	}
-	a = arrival{track: name, seq: media.Seq(g.Seq), born: c.clock.machine().Add(-g.Age)}
+	a = arrival{track: name, seq: media.Seq(g.Seq), born: c.clock.machine().Add(-g.Age), came: time.Now(), age: g.Age}
 	if name == catalog.CueTrack {
+		if len(g.Frames[0].Payload) > longestCue {
+			return a, errors.New("it is too long for a cue")
+		}
 		a.start, a.data = media.TimeOf(g.Frames[0].Timestamp, cmp.Or(g.Timescale, catalog.VideoTimescale)), bytes.Clone(g.Frames[0].Payload)
 		return a, nil
 	}
@@ -116,6 +135,8 @@ func (c *channel) read(name string, g *client.Group) (a arrival, err error) {
 	}
 	if a.stated = fmp4.RunOf(frames[0]); a.stated.Period < media.MinPeriod {
 		return a, errors.New("it states no period; only channels from hitless publish and hitless ingest can be recorded")
+	} else if a.stated.Period > media.MaxBudget {
+		return a, fmt.Errorf("it states a period of %v, and the longest is %v", a.stated.Period, media.MaxBudget)
 	}
 	if a.head, err = c.tracks[name].describe(frames[0]); err != nil {
 		return a, err
@@ -123,6 +144,9 @@ func (c *channel) read(name string, g *client.Group) (a arrival, err error) {
 	times, err := hls.Measure(frames, a.head.mp4)
 	if err != nil {
 		return a, err
+	}
+	if times.Start < 0 || times.Start > latest || times.Delay.Abs() > media.MaxBudget || a.seq > media.Seq(latest) {
+		return a, errors.New("its timestamps or its number are out of range")
 	}
 	a.data = bytes.Join(frames, nil)
 	a.group = group{
@@ -153,7 +177,7 @@ func (t *track) describe(firstFrame []byte) (_ *header, err error) {
 	if h.text, err = json.Marshal(r); err != nil {
 		return nil, err
 	}
-	h.sum, h.format, t.header = sumOf(h.text), r.Format(), h
+	h.sum, h.format, h.label, t.header = sumOf(h.text), r.Format(), r.Label(), h
 	return h, nil
 }
 

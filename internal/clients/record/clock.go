@@ -31,6 +31,8 @@ func (c *clock) set(ahead time.Duration) bool {
 		c.outvoted.Store(nil)
 		return false
 	}
-	c.outvoted.Store(&correction{c.machine().Add(-ahead), time.Now()})
+	if (ahead - c.ahead()).Abs() > maxSlip { // or else it would follow the feed's drift, and hide that
+		c.outvoted.Store(&correction{c.machine().Add(-ahead), time.Now()})
+	}
 	return true
 }

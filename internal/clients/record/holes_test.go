@@ -32,8 +32,10 @@ func TestABrowserGetsOneDiscontinuityForWhatItCannotPlay(t *testing.T) {
 			t.Errorf("another player gets %s", got)
 		}
 		r.agent = browser
-		r.expect(all, "mm|mm|mmm")
-		if subtitles := parse(r.get(linkIn(r.get("index.m3u8?"+all), "video.deu.subtitles"))); len(subtitles) != 7 || subtitles[6].run != 2 {
+		if video, audio := r.shape(r.list("video", all)), r.shape(r.list("audio", all)); video != "mm|mmm|mmm" || audio != "mm|_mm|mmm" {
+			t.Errorf("a browser gets %s and %s", video, audio)
+		}
+		if subtitles := parse(r.get(linkIn(r.get("index.m3u8?"+all), "video.deu.subtitles"))); len(subtitles) != 8 || subtitles[7].run != 2 {
 			t.Errorf("the subtitles are %+v", subtitles)
 		}
 		if w := r.ask("video.list.m3u8?skip=1-x&" + all); w.Code != http.StatusBadRequest {

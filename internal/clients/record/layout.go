@@ -2,6 +2,7 @@ package record
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -19,15 +20,18 @@ import (
 // The stored format. No object ever changes, and names say all that a playlist needs, so there is no index to tear.
 //
 //	format                                  formatLine
-//	CHANNEL/runs/INDEX                      a run, in JSON
+//	store.id                                random text, by which a recorder knows its store from another
+//	CHANNEL/runs/INDEX[.copy]               a run, in JSON
 //	CHANNEL/PAGE/TRACK/NUMBER_COPY.m4s      a group's frames, end to end; see group
 //	CHANNEL/PAGE/TRACK/SUM.json             the catalog's rendition for some of those
 //	CHANNEL/PAGE/scte35/DATE_SUM            a cue's section; DATE is its splice, in Unix µs
 //
-// PAGE is NUMBER divided by pageSize, and SUM is the CRC-32C of the content. testdata has a sample, which every later build must open.
+// PAGE is NUMBER divided by pageSize, and SUM is the CRC-32C of the content. testdata has samples, which every later build must open.
 const (
 	formatKey  = "format"
 	formatLine = "hitless recording 1\n"
+	idKey      = "store.id" // no channel's folder has a dot
+	copySuffix = ".copy"
 	runsFolder = "runs"
 	pageSize   = 128
 
@@ -63,6 +67,19 @@ func adopt(ctx context.Context, s store.Store) error {
 		}
 	}
 	return errors.Join(errors.New("the server ignores If-None-Match, which a recording needs"), s.Remove(ctx, "", []store.Item{{Name: formatKey}}))
+}
+
+// identify returns a recording's id, which it gives one that has none.
+func identify(ctx context.Context, s store.Store) ([]byte, error) {
+	id, err := s.Get(ctx, idKey)
+	if fresh := []byte(rand.Text() + "\n"); errors.Is(err, store.ErrDamaged) {
+		return fresh, s.Put(ctx, idKey, fresh)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		if err = s.Create(ctx, idKey, fresh); err == nil || errors.Is(err, fs.ErrExist) {
+			return s.Get(ctx, idKey)
+		}
+	}
+	return id, err
 }
 
 // escape makes a channel's or a track's name safe as one element of a key. Any other byte than a letter, a digit, - or _ becomes =XX.

@@ -6,30 +6,28 @@ package record
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/clients/play"
 	"github.com/hitless/hitless/internal/clients/record/store"
-	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/machine"
+	"github.com/hitless/hitless/internal/machine/allot"
 )
 
 const (
 	// MinKeep is the least that Config.Keep can be, other than 0.
 	MinKeep = 10 * time.Second
 	// lastWrites is how long a recorder that is stopping goes on saving what it has.
-	lastWrites  = 5 * time.Second
-	mostWaiting = 1 << 30 // bytes
+	lastWrites              = 5 * time.Second
+	mostWaiting, mostCached = 1 << 30, 1 << 29 // bytes
 )
 
 // Config describes a recorder.
@@ -46,10 +44,17 @@ type Config struct {
 type Recorder struct {
 	Config
 	channels map[string]*channel
-	waiting  *semaphore.Weighted // bytes that have yet to be saved
-	saving   sync.WaitGroup
-	cache    cache
 	metrics  metrics
+	unnamed  counts // of the channels that it only serves, which are not shown
+	cache    cache
+	// The store is the one that was opened while it has this id under that key.
+	pinned string
+	id     []byte
+	away   atomic.Pointer[error]
+
+	waiting *allot.Pool // bytes that have yet to be saved
+	// The store's calls are shared out, so that viewers leave the writers theirs.
+	writes, pageReads, groupReads *semaphore.Weighted
 }
 
 // CheckChannel returns why a clean path can't be recorded, or nil.
@@ -72,21 +77,42 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	if err := adopt(ctx, cfg.Store); err != nil {
 		return nil, err
 	}
-	r := &Recorder{Config: cfg, channels: map[string]*channel{}, waiting: semaphore.NewWeighted(min(mostWaiting, machine.Memory()/4)), metrics: newMetrics()}
+	r := &Recorder{
+		Config: cfg, channels: map[string]*channel{}, metrics: newMetrics(), unnamed: newMetrics().of(""), cache: cache{room: min(mostCached, machine.Memory()/8)},
+		waiting: allot.NewPool(min(mostWaiting, machine.Memory()/4)), pinned: idKey,
+		writes: semaphore.NewWeighted(writesOfAll), pageReads: semaphore.NewWeighted(store.MostCalls / 8), groupReads: semaphore.NewWeighted(store.MostCalls / 2),
+	}
+	var err error
+	if r.id, err = identify(ctx, cfg.Store); err != nil { // one that is full or read-only can still be served
+		cfg.Log.Warn("cannot give the store an id, so another recording in its place would pass for it", "error", err)
+		r.pinned, r.id = formatKey, []byte(formatLine)
+	}
+	cfg.Store.Pin(r.pinned, r.id)
 	for _, name := range cfg.Channels {
-		r.channels[name] = &channel{
-			Recorder: r, name: name, log: cfg.Log.With("channel", name), counts: r.metrics.of(name),
-			clock:  clock{machine: func() time.Time { return time.Now().Round(0) }},
-			runs:   runLog{store: cfg.Store, folder: path.Join(escape(name), runsFolder)},
-			tracks: map[string]*track{}, queue: make(chan arrival, queueLength),
-		}
+		r.channels[name] = r.newChannel(name, r.metrics.of(name))
 	}
 	return r, nil
 }
 
-// Run records until ctx is done. It fails only if the relays refuse a channel from the start.
+// Run records until ctx is done. It fails only if the relays refuse every channel from the start.
 func (r *Recorder) Run(ctx context.Context, mesh client.Mesh) error {
-	return r.run(ctx, func(ctx context.Context, c *channel) error { return c.watch(ctx, mesh) })
+	watching, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var refusals atomic.Int64
+	err := r.run(watching, func(ctx context.Context, c *channel) error {
+		var once sync.Once
+		return c.watch(ctx, mesh, func(err error) {
+			once.Do(func() {
+				if refusals.Add(1) == int64(len(r.channels)) {
+					stop(err)
+				}
+			})
+		})
+	})
+	if err == nil && ctx.Err() == nil {
+		return context.Cause(watching)
+	}
+	return err
 }
 
 func (r *Recorder) run(ctx context.Context, feed func(context.Context, *channel) error) error {
@@ -94,39 +120,15 @@ func (r *Recorder) run(ctx context.Context, feed func(context.Context, *channel)
 	writes, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastWrites, stop) })
+	tasks.Go(func() error { r.mind(ctx); return nil })
 	for _, c := range r.channels {
-		tasks.Go(func() error { defer close(c.queue); return feed(ctx, c) })
+		tasks.Go(func() error { defer c.backlog.close(); return feed(ctx, c) })
 		tasks.Go(func() error { c.write(writes); return nil })
 		if r.Keep > 0 {
 			tasks.Go(func() error { c.keep(ctx); return nil })
 		}
 	}
-	defer r.saving.Wait()
 	return tasks.Wait()
-}
-
-func (c *channel) watch(ctx context.Context, mesh client.Mesh) error {
-	mesh.Logger = c.log
-	for pause := time.Second; ; pause = min(2*pause, 30*time.Second) {
-		w, err := client.NewWatcher(client.WatcherConfig{Mesh: mesh})
-		if err != nil {
-			return err
-		}
-		// With the longest budget, a relay makes up for what a move or a stall has missed.
-		player := play.Player{Watcher: w, Channel: c.name, Budget: media.MaxBudget, Age: client.AtOnce, Sink: c, Endless: true, Log: c.log}
-		err = player.Run(ctx)
-		w.Close()
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, client.ErrRefused) && len(c.tracks) == 0:
-			return fmt.Errorf("%s: %w", c.name, err)
-		}
-		c.log.Error("cannot record the channel", "error", err, "retry", pause)
-		if !sleep(ctx, pause) {
-			return nil
-		}
-	}
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

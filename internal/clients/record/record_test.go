@@ -94,17 +94,6 @@ func TestALateCopyReplacesNoListedSegment(t *testing.T) {
 	}
 }
 
-func (m *memory) count(part string) (n int) {
-	m.Lock()
-	defer m.Unlock()
-	for key := range m.objects {
-		if strings.Contains(key, part) {
-			n++
-		}
-	}
-	return n
-}
-
 func TestAChangeOfCountOrFormatIsOneDiscontinuity(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*testing.T, *source)
@@ -160,7 +149,7 @@ func TestAWindowSlidesAndNeverChangesWhatItListed(t *testing.T) {
 				r := rigs[step%2]
 				items := parse(r.get(link))
 				last := items[len(items)-1]
-				if r.shape(items[len(items)-2:]); last.number < reached || last.date.Sub(items[0].date) > 30*s || time.Since(last.date) > gapWait+2*period {
+				if r.shape(items[len(items)-2:]); last.number < reached || last.date.Sub(items[0].date) > 30*s || time.Since(last.date) > outageWait+2*period {
 					t.Fatalf("seed %d: at %v, after %d, the window is %+v", seed, time.Now(), reached, items)
 				}
 				for _, it := range items {
@@ -193,7 +182,7 @@ func TestAFullStoreLosesNothingThatWasListedAndCatchesUp(t *testing.T) {
 		synctest.Wait()
 		m.full.Store(true)
 		src.play(t, 20*s, r)
-		r.expect(between(began, began.Add(8*s)), "mm..")
+		r.expect(between(began, began.Add(8*s)), "mm") // and no gap for what is only waiting
 		m.full.Store(false)
 		r.expect(settled(began), "mmmmmmmmmmmm")
 
@@ -287,10 +276,10 @@ func recordSample(t *testing.T, to store.Store) {
 }
 
 func TestTheSampleOfFormat1AndANewRecordingPlayAlike(t *testing.T) {
-	sample, err := store.Open("testdata/format1", store.S3{})
-	must(t, err)
+	sample := copyOf(t, "testdata/format1")
 	var made store.Store = newMemory()
 	if *newSample != "" {
+		var err error
 		made, err = store.Open(*newSample, store.S3{})
 		must(t, err)
 	}

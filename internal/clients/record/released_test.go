@@ -4,7 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +21,7 @@ import (
 func copyOf(t *testing.T, folder string) store.Store {
 	place := t.TempDir()
 	must(t, os.CopyFS(place, os.DirFS(folder)))
+	must(t, filepath.WalkDir(place, func(name string, _ fs.DirEntry, _ error) error { return os.Chtimes(name, unix, unix) }))
 	s, err := store.Open(place, store.S3{})
 	must(t, err)
 	return s
@@ -35,16 +39,19 @@ func TestARecordingOfTheFirstReleaseOpensWholeUnderTheSameURLs(t *testing.T) {
 	text, err := os.ReadFile("testdata/released/served.json")
 	must(t, err)
 	must(t, json.Unmarshal(text, &served))
+	// That release gave ffmpeg the English sound with 8,000 ticks a second, under links that said 16,000.
+	misscaled := regexp.MustCompile(`_t16000.*aef5643d|aef5643d_16000`).MatchString
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Unix(served.Now, 0).AddDate(50, 0, 0)))
 		r := start(t, copyOf(t, "testdata/released/store"), 0)
 		for link, want := range served.Files {
-			if got := fmt.Sprintf("%x", sha256.Sum256([]byte(r.get(link)))); !strings.HasPrefix(got, want) {
+			if got := fmt.Sprintf("%x", sha256.Sum256([]byte(r.get(link)))); !strings.HasPrefix(got, want) && !misscaled(link) {
 				t.Errorf("%s has other bytes", link)
 			}
 		}
+		home := regexp.MustCompile(`\?at=\d+`) // any number of a header's page will do
 		for link, want := range served.Playlists {
-			if got := r.get(link); got != want {
+			if got := r.get(link); home.ReplaceAllString(got, "") != home.ReplaceAllString(want, "") {
 				t.Errorf("%s is\n%s\nand was\n%s", link, got, want)
 			}
 		}

@@ -2,21 +2,21 @@ package record
 
 import (
 	"context"
-	"io/fs"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
@@ -34,96 +34,47 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// memory is a store that can be full. The real ones have their own tests.
-type memory struct {
-	sync.Mutex
-	objects map[string][]byte
-	saved   map[string]time.Time
-	full    atomic.Bool
-}
-
-func newMemory() *memory { return &memory{objects: map[string][]byte{}, saved: map[string]time.Time{}} }
-
-func (m *memory) Put(_ context.Context, key string, data []byte) error { return m.put(key, data, true) }
-func (m *memory) Create(_ context.Context, key string, data []byte) error {
-	return m.put(key, data, false)
-}
-
-func (m *memory) put(key string, data []byte, replace bool) error {
-	m.Lock()
-	defer m.Unlock()
-	if m.full.Load() {
-		return fs.ErrPermission
-	} else if m.objects[key] != nil && !replace {
-		return fs.ErrExist
-	}
-	m.objects[key], m.saved[key] = data, time.Now()
-	return nil
-}
-
-func (m *memory) Get(_ context.Context, key string) ([]byte, error) {
-	m.Lock()
-	defer m.Unlock()
-	if m.objects[key] == nil {
-		return nil, fs.ErrNotExist
-	}
-	return m.objects[key], nil
-}
-
-func (m *memory) List(_ context.Context, folder string) (items []store.Item, _ error) {
-	m.Lock()
-	defer m.Unlock()
-	seen := map[string]bool{}
-	for key, data := range m.objects {
-		rest, within := strings.CutPrefix(key, folder+"/")
-		if name, _, isFolder := strings.Cut(rest, "/"); within && !seen[name] {
-			items, seen[name] = append(items, store.Item{Name: name, Size: int64(len(data)), Saved: m.saved[key], Folder: isFolder}), true
-		}
-	}
-	return items, nil
-}
-
-func (m *memory) Remove(_ context.Context, folder string, items []store.Item) error {
-	m.Lock()
-	defer m.Unlock()
-	for _, item := range items {
-		for key := range m.objects {
-			if strings.HasPrefix(key+"/", path.Join(folder, item.Name)+"/") {
-				delete(m.objects, key)
-			}
-		}
-	}
-	return nil
-}
-
 // A source makes groups that begin with the time at which they were made.
 type source struct {
 	name      string
 	origin    time.Time
 	period    time.Duration
 	tracks    map[string]*fmp4.Track
+	inits     map[*fmp4.Track][]byte
 	cues      fmp4.Cues
 	subtitles []fmp4.Subtitle
+	captions  []string
 	padding   int
 	ahead     time.Duration // its clock
 }
 
 // newSource begins now, at some timestamp.
 func newSource(t testing.TB, at time.Duration) *source {
-	s := &source{name: "main", origin: time.Now().Add(-at), period: period, tracks: map[string]*fmp4.Track{}}
-	s.set(t, "video", 90_000, &codecs.H264{SPS: []byte("\x67\x42\xc0\x0b\xd9\x02\x8d\xf9\x30\x11\x00\x00\x03\x00\x01\x00\x00\x03\x00\x32\x0f\x14\x2a\x48"), PPS: []byte("\x68\xcb\x83\xcb\x20")})
+	s := &source{name: "main", origin: time.Now().Add(-at), period: period, tracks: map[string]*fmp4.Track{}, inits: map[*fmp4.Track][]byte{}}
+	s.set(t, "video", "", 90_000, &codecs.H264{SPS: []byte("\x67\x42\xc0\x0b\xd9\x02\x8d\xf9\x30\x11\x00\x00\x03\x00\x01\x00\x00\x03\x00\x32\x0f\x14\x2a\x48"), PPS: []byte("\x68\xcb\x83\xcb\x20")})
 	s.setSound(t, 48_000)
 	return s
 }
 
-func (s *source) setSound(t testing.TB, rate int) {
-	s.set(t, "audio", uint32(rate), &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: rate, ChannelConfig: 2}})
+func (s *source) setSound(t testing.TB, rate int) { s.speak(t, "audio", "", rate) }
+
+func (s *source) speak(t testing.TB, name, language string, rate int) {
+	s.set(t, name, language, uint32(rate), &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: rate, ChannelConfig: 2}})
 }
 
-func (s *source) set(t testing.TB, name string, timescale uint32, codec codecs.Codec) {
-	track, err := fmp4.NewTrack(fmp4.Description{ID: 1, Timescale: timescale, Codec: codec})
+func (s *source) set(t testing.TB, name, language string, timescale uint32, codec codecs.Codec) {
+	track, err := fmp4.NewTrack(fmp4.Description{ID: 1, Timescale: timescale, Codec: codec, Language: language})
 	must(t, err)
 	s.tracks[name] = track
+}
+
+func (s *source) init(t testing.TB, track *fmp4.Track) []byte {
+	if s.inits[track] == nil {
+		init, err := fmp4.Init(track)
+		must(t, err)
+		s.inits[track] = init
+	}
+	return s.inits[track]
 }
 
 func stamp(made time.Time) string { return "<" + made.UTC().Format(time.TimeOnly) + ">" }
@@ -136,9 +87,7 @@ func (s *source) group(t testing.TB, name string) *client.Group {
 		Data: append([]byte(stamp(s.origin.Add(start))+s.name+" "+name), make([]byte, s.padding)...),
 	})
 	must(t, err)
-	init, err := fmp4.Init(track)
-	must(t, err)
-	frame = fmp4.WithInit(fmp4.WithRun(frame, fmp4.Run{ID: 1, Origin: s.origin.Add(s.ahead), Period: s.period, Cues: s.cues}), init)
+	frame = fmp4.WithInit(fmp4.WithRun(frame, fmp4.Run{ID: 1, Origin: s.origin.Add(s.ahead), Period: s.period, Cues: s.cues}), s.init(t, track))
 	for _, subtitle := range s.subtitles {
 		frame = fmp4.WithSubtitle(frame, subtitle)
 	}
@@ -148,17 +97,19 @@ func (s *source) group(t testing.TB, name string) *client.Group {
 // play gives some recorders so much of the source, in real time.
 func (s *source) play(t testing.TB, d time.Duration, to ...*rig) {
 	list := new(catalog.Catalog)
-	must(t, list.Put("video", s.tracks["video"], 0, nil, []string{"deu"}))
-	must(t, list.Put("audio", s.tracks["audio"], 0, nil, nil))
+	names := slices.Sorted(maps.Keys(s.tracks))
+	for _, name := range names {
+		must(t, list.Put(name, s.tracks[name], 0, s.captions, map[string][]string{"video": {"deu"}}[name]))
+	}
 	for _, r := range to {
-		_, err := r.channel.Tracks(list, nil)
-		must(t, err)
+		r.channel.Tracks(list)
 	}
 	for range d / s.period {
 		time.Sleep(s.period)
 		for _, r := range to {
-			r.channel.Group("audio", s.group(t, "audio"))
-			r.channel.Group("video", s.group(t, "video"))
+			for _, name := range names {
+				r.channel.Group(name, s.group(t, name))
+			}
 		}
 	}
 }
@@ -176,16 +127,21 @@ func start(t testing.TB, s store.Store, keep time.Duration) *rig { return startA
 
 // startAhead gives the recorder a wrong clock.
 func startAhead(t testing.TB, s store.Store, keep, ahead time.Duration) *rig {
-	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-	r, err := Open(t.Context(), Config{Store: s, Channels: []string{news}, Keep: keep, Log: log})
+	return startWith(t, Config{Store: s, Channels: []string{news}, Keep: keep, Log: slog.New(slog.NewTextHandler(t.Output(), nil))}, func(r *Recorder) {
+		r.channels[news].clock.machine = func() time.Time { return time.Now().Add(ahead).Round(0) }
+	})
+}
+
+func startWith(t testing.TB, cfg Config, change func(*Recorder)) *rig {
+	r, err := Open(t.Context(), cfg)
 	must(t, err)
-	r.channels[news].clock.machine = func() time.Time { return time.Now().Add(ahead).Round(0) }
+	change(r)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = r.run(ctx, func(ctx context.Context, _ *channel) error { <-ctx.Done(); return nil }) })
 	stop := func() { cancel(); running.Wait() }
 	t.Cleanup(stop)
-	return &rig{t, r.channels[news], hls.Recorded(r, auth.Dev("test").AuthorizeRequest, nil, log), stop, ""}
+	return &rig{t, r.channels[news], hls.Recorded(r, auth.Dev("test").AuthorizeRequest, nil, cfg.Log), stop, ""}
 }
 
 func (r *rig) ask(link string) *httptest.ResponseRecorder {
@@ -253,7 +209,7 @@ func parse(playlist string) (items []item) {
 }
 
 // shape fetches every segment, checks that it was made at its date, and spells the list: m for the main
-// source's group, s for the slate's, b for the backup's, a dot for a gap and | for a discontinuity.
+// source's group, s for the slate's, b for the backup's, a dot for a gap, _ for silence and | for a discontinuity.
 func (r *rig) shape(items []item) (shape string) {
 	r.t.Helper()
 	for i, it := range items {
@@ -267,6 +223,9 @@ func (r *rig) shape(items []item) (shape string) {
 		if it.gap {
 			shape += "."
 			continue
+		} else if strings.Contains(it.link, "silence=") {
+			shape += r.silence(it)
+			continue
 		}
 		_, rest, found := strings.Cut(r.get(it.link), stamp(it.date))
 		if _, err := fmp4.ParseInit([]byte(r.get(it.init))); !found || err != nil {
@@ -275,6 +234,42 @@ func (r *rig) shape(items []item) (shape string) {
 		shape += rest[:1]
 	}
 	return shape
+}
+
+func (r *rig) samples(it item) []fmp4.Sample {
+	r.t.Helper()
+	described, err := catalog.Describe([]byte(r.get(it.init)))
+	must(r.t, err)
+	track, err := described.MP4()
+	must(r.t, err)
+	samples, err := fmp4.ParseFragments([]byte(r.get(it.link)), track)
+	must(r.t, err)
+	return samples
+}
+
+func (r *rig) silence(it item) string {
+	r.t.Helper()
+	samples := r.samples(it)
+	if length := time.Duration(len(samples)) * samples[0].Length(); (length - it.duration).Abs() > samples[0].Length() {
+		r.t.Errorf("%+v has %v of silence", it, length)
+	}
+	return "_"
+}
+
+// metric returns the sum of one of the recorder's.
+func (r *rig) metric(name string) (sum float64) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(r.channel.Metrics())
+	families, err := registry.Gather()
+	must(r.t, err)
+	for _, f := range families {
+		for _, m := range f.GetMetric() {
+			if f.GetName() == prefix+name {
+				sum += m.GetCounter().GetValue() + m.GetGauge().GetValue()
+			}
+		}
+	}
+	return sum
 }
 
 func (r *rig) expect(query, want string) {

@@ -10,8 +10,11 @@ import (
 	"slices"
 	"sort"
 	"strconv"
-	"sync"
+	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/hitless/hitless/internal/clients/record/store"
 	"github.com/hitless/hitless/internal/format/media"
@@ -26,9 +29,24 @@ type run struct {
 	Start  time.Duration `json:"start"`  // that group's timestamp
 	Period time.Duration `json:"period"`
 	Origin time.Time     `json:"origin"` // the date of timestamp 0
-	// Agreed says that the publisher's clock and the recorder's did.
+	// Agreed says that two clocks did.
 	Agreed bool `json:"agreed,omitempty"`
+	// Stated is the publisher's origin, in Unix ms.
+	Stated *int64 `json:"stated,omitempty"`
+	Cause  cause  `json:"cause,omitempty"`
+	// Drifts counts the runs so far whose cause is drift.
+	Drifts int `json:"drifts,omitempty"`
 }
+
+// A cause is why a run began. All but drift are discontinuities.
+type cause string
+
+const (
+	newCount  cause = ""
+	drift     cause = "drift"  // the media goes on, but its numbers or its dates have moved from its timestamps
+	newFormat cause = "format" // the count goes on
+	stall     cause = "stall"  // the timestamps go on, after so long that the next numbers are gaps
+)
 
 const (
 	// maxSlip is how far a run's dates may be from the recorder's clock.
@@ -36,6 +54,20 @@ const (
 	// maxDrift is how many periods a group's timestamp may be from that of its number.
 	maxDrift = 3
 )
+
+// part counts the discontinuities before the run.
+func (r run) part() int { return r.Index - r.Drifts }
+
+func (r run) keepsCount() bool { return r.Cause == drift || r.Cause == newFormat }
+
+func (r run) stated() time.Time {
+	if r.Stated == nil {
+		return r.Origin
+	}
+	return time.UnixMilli(*r.Stated)
+}
+
+func (r run) numberOf(seq media.Seq) media.Seq { return r.Number + seq - r.Seq }
 
 func (r run) startOf(number media.Seq) time.Duration {
 	return r.Start + time.Duration(number-r.Number)*r.Period
@@ -47,12 +79,16 @@ func (r run) numberAt(date time.Time) media.Seq {
 	return r.Number + media.Seq(max(0, date.Sub(r.dateOf(r.Number))/r.Period))
 }
 
-func (r run) holds(number media.Seq, start time.Duration) bool {
-	return (start - r.startOf(number)).Abs() <= maxDrift*r.Period
+// holds reports whether a timestamp is within so many periods of a number's.
+func (r run) holds(number media.Seq, start time.Duration, periods int64) bool {
+	off := int64((start-r.Start)/r.Period) - int64(number-r.Number) // first, since the product could overflow
+	return max(off, -off) <= periods+1 && (start-r.startOf(number)).Abs() <= time.Duration(periods)*r.Period
 }
 
 // runs are in order, and not empty where their methods are called.
 type runs []run
+
+func (rs runs) latest() run { return rs[len(rs)-1] }
 
 // of returns the position of a number's run.
 func (rs runs) of(number media.Seq) int {
@@ -61,6 +97,18 @@ func (rs runs) of(number media.Seq) int {
 
 func (rs runs) dateOf(number media.Seq) time.Time { return rs[rs.of(number)].dateOf(number) }
 
+// shown returns when a group begins and ends.
+func (rs runs) shown(g group) (from, to time.Time) {
+	from = rs[rs.of(g.number)].Origin.Add(g.start + g.delay)
+	return from, from.Add(g.duration)
+}
+
+// holds reports whether a group is of the count that has its number. The one that shows a drift may come before the run that it begins.
+func (rs runs) holds(g group) bool {
+	i := rs.of(g.number)
+	return rs[i].holds(g.number, g.start, maxDrift) || i+1 < len(rs) && rs[i+1].keepsCount() && rs[i+1].holds(g.number, g.start, maxDrift)
+}
+
 // numberAt is true to within maxDrift. It takes the first run that reaches a date, since a clock may have gone back.
 func (rs runs) numberAt(date time.Time) media.Seq {
 	for i, r := range rs[:len(rs)-1] {
@@ -68,7 +116,16 @@ func (rs runs) numberAt(date time.Time) media.Seq {
 			return n
 		}
 	}
-	return rs[len(rs)-1].numberAt(date)
+	return rs.latest().numberAt(date)
+}
+
+// lastCount returns the last runs, which have one count.
+func (rs runs) lastCount() runs {
+	first := len(rs) - 1
+	for first > 0 && rs[first].keepsCount() {
+		first--
+	}
+	return rs[first:]
 }
 
 // runLog is a channel's runs, as last read.
@@ -76,83 +133,135 @@ type runLog struct {
 	store  store.Store
 	folder string
 
-	mu   sync.Mutex
+	turn *semaphore.Weighted // a lock, which is held while the store is read
 	runs runs
 	next int // the first index that is not taken
 	read time.Time
 }
 
+func newRunLog(s store.Store, channel string) *runLog {
+	return &runLog{store: s, folder: path.Join(escape(channel), runsFolder), turn: semaphore.NewWeighted(1)}
+}
+
 // current returns the runs as they were at most so long ago.
 func (l *runLog) current(ctx context.Context, age time.Duration) (runs, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	if err := l.turn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer l.turn.Release(1)
 	now := time.Now()
 	if now.Sub(l.read) < age {
 		return l.runs, nil
 	}
 	// Asking for the next is cheaper than a listing, and enough unless that may have been swept away.
-	last := l.next
+	taken := l.next
 	if now.Sub(l.read) > grace {
 		items, err := l.store.List(ctx, l.folder)
 		if err != nil {
 			return nil, err
 		}
-		if indexes := numbered(items); len(indexes) > 0 {
-			l.next, last = max(l.next, indexes[0]), indexes[len(indexes)-1]
+		if indexes := numbered(items, "", copySuffix); len(indexes) > 0 {
+			l.next, taken = max(l.next, indexes[0]), indexes[len(indexes)-1]+1
 		}
 	}
-	for ; ; l.next++ {
-		text, err := l.store.Get(ctx, l.key(l.next))
-		if missing := errors.Is(err, fs.ErrNotExist); missing && l.next >= last {
+	for {
+		const atOnce = 16
+		batch, reads := make([]*run, max(1, min(taken-l.next, atOnce))), errgroup.Group{}
+		for i := range batch {
+			reads.Go(func() (err error) { batch[i], err = l.get(ctx, l.next+i, l.next+i < taken); return err })
+		}
+		if err := reads.Wait(); errors.Is(err, fs.ErrNotExist) {
 			l.read = now
 			return l.runs, nil
-		} else if err != nil && !missing {
+		} else if err != nil {
 			return nil, err
 		}
-		// One that is damaged keeps its index, and its groups show as a gap.
-		var r run
-		if json.Unmarshal(text, &r) == nil && r.Period >= media.MinPeriod && (len(l.runs) == 0 || r.Number >= l.runs[len(l.runs)-1].Number) {
-			l.runs = append(slices.Clip(l.runs), r)
+		l.runs, l.next = slices.Clip(l.runs), l.next+len(batch)
+		for _, r := range batch {
+			if r != nil && (len(l.runs) == 0 || r.Number >= l.runs.latest().Number) {
+				l.runs = append(l.runs, *r)
+			}
 		}
 	}
 }
 
-// propose adds a run, unless there are others than known by now. Either way, the caller reads them again.
-func (l *runLog) propose(ctx context.Context, known runs, r run) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.runs) > 0 && (len(known) == 0 || known[len(known)-1].Index != l.runs[len(l.runs)-1].Index) {
-		return nil
+// get returns nil for a run that is lost, which keeps its index.
+func (l *runLog) get(ctx context.Context, index int, taken bool) (*run, error) {
+	for _, key := range []string{l.key(index), l.key(index) + copySuffix} {
+		text, err := l.store.Get(ctx, key)
+		if lost := errors.Is(err, store.ErrDamaged) || taken && errors.Is(err, fs.ErrNotExist); err != nil && !lost {
+			return nil, err
+		}
+		if r := new(run); json.Unmarshal(text, r) == nil && r.Index == index && r.Period >= media.MinPeriod && r.Period <= media.MaxBudget {
+			return r, nil
+		}
+		taken = true
 	}
-	r.Index, l.read = l.next, time.Time{}
-	text, err := json.Marshal(r)
-	if err == nil {
-		err = l.store.Create(ctx, l.key(r.Index), append(text, '\n'))
+	return nil, nil
+}
+
+// propose adds a run, unless another recorder has added one first. Either way, the caller reads them again. Only one goroutine may propose.
+func (l *runLog) propose(ctx context.Context, r run) error {
+	if err := l.turn.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	if errors.Is(err, fs.ErrExist) {
+	defer l.turn.Release(1)
+	if r.Index, l.read = l.next, time.Now().Add(-fresh); len(l.runs) > 0 {
+		r.Drifts = l.runs.latest().Drifts
+	}
+	if r.Cause == drift {
+		r.Drifts++
+	}
+	return l.create(ctx, r)
+}
+
+// restore saves a run again if its file has gone, as when files are removed by age.
+func (l *runLog) restore(ctx context.Context, r run) error {
+	_, err := l.store.Get(ctx, l.key(r.Index))
+	if errors.Is(err, fs.ErrNotExist) {
+		return l.create(ctx, r)
+	} else if errors.Is(err, store.ErrDamaged) {
 		return nil
 	}
 	return err
 }
 
-// forget removes the runs that end before a number.
-func (l *runLog) forget(ctx context.Context, before media.Seq) error {
-	l.mu.Lock()
-	var items []store.Item
-	for ; len(l.runs) > 1 && l.runs[1].Number <= before; l.runs = l.runs[1:] {
-		items = append(items, store.Item{Name: strconv.Itoa(l.runs[0].Index)})
+// create writes a run twice, since hours of groups can't be listed without it.
+func (l *runLog) create(ctx context.Context, r run) error {
+	text, err := json.Marshal(r)
+	if text = append(text, '\n'); err == nil {
+		err = l.store.Create(ctx, l.key(r.Index), text)
 	}
-	l.mu.Unlock()
-	return l.store.Remove(ctx, l.folder, items)
+	if err == nil {
+		return l.store.Put(ctx, l.key(r.Index)+copySuffix, text)
+	} else if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+// forget drops the runs that end before a number, and returns their files.
+func (l *runLog) forget(ctx context.Context, before media.Seq) (items []store.Item) {
+	if l.turn.Acquire(ctx, 1) != nil {
+		return nil
+	}
+	defer l.turn.Release(1)
+	for ; len(l.runs) > 1 && l.runs[1].Number <= before; l.runs = l.runs[1:] {
+		name := strconv.Itoa(l.runs[0].Index)
+		items = append(items, store.Item{Name: name + copySuffix}, store.Item{Name: name})
+	}
+	return items
 }
 
 func (l *runLog) key(index int) string { return path.Join(l.folder, strconv.Itoa(index)) }
 
-// numbered returns the names that are numbers, in order.
-func numbered(items []store.Item) (numbers []int) {
+// numbered returns the names that are a number and one of some suffixes, in order.
+func numbered(items []store.Item, suffixes ...string) (numbers []int) {
 	for _, item := range items {
-		if n, err := strconv.Atoi(item.Name); err == nil && n >= 0 && strconv.Itoa(n) == item.Name {
-			numbers = append(numbers, n)
+		for _, suffix := range suffixes {
+			if n, err := strconv.Atoi(strings.TrimSuffix(item.Name, suffix)); err == nil && n >= 0 && strconv.Itoa(n)+suffix == item.Name {
+				numbers = append(numbers, n)
+			}
 		}
 	}
 	slices.SortFunc(numbers, cmp.Compare)

@@ -30,7 +30,7 @@ func BenchmarkStart(b *testing.B) {
 		for _, track := range []string{"video", "audio"} {
 			src.origin = time.Now().Add(age - length - period)
 			g := src.group(b, track)
-			for g.Age = age + time.Since(ended); len(r.channel.queue) > queueLength/2; {
+			for g.Age = age + time.Since(ended); r.channel.backlog.delay() > 100*time.Millisecond; {
 				time.Sleep(time.Millisecond)
 			}
 			r.channel.Group(track, g)

@@ -9,7 +9,7 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// A Hole is some numbers of a recording that have no picture or no sound, with numbers after them that have both.
+// A Hole is some numbers of a recording that have no picture, or no sound and no silence for it.
 //
 // A browser can't play those, and hls.js passes EXT-X-GAP slowly, and after a seek backwards not at all. So a browser's playlists
 // have one discontinuity in its place. The index writes the holes into their URLs, which keeps their numbering the same for every
@@ -52,8 +52,12 @@ func parseHoles(text string, first media.Seq) (hs Holes, _ error) {
 
 // skip returns the entries outside the holes, each hole as one discontinuity, and the media sequence number of the first.
 func (hs Holes) skip(entries []Entry) (_ []Entry, sequence media.Seq) {
+	next := hs
 	entries = slices.DeleteFunc(entries, func(e Entry) bool {
-		return slices.ContainsFunc(hs, func(h Hole) bool { return h.From <= e.Number && e.Number < h.To })
+		for len(next) > 0 && next[0].To <= e.Number {
+			next = next[1:]
+		}
+		return len(next) > 0 && next[0].From <= e.Number
 	})
 	if len(entries) == 0 {
 		return nil, 0

@@ -264,6 +264,9 @@ func (l links) list(r rendition) string {
 		l.timescale = r.timescale
 	}
 	link := withQuery(withQuery(l.playlist(r.track), "from", l.String()), languageParam, r.label.Code())
+	if r.query != "" { // a recording's link already has one
+		link += "&" + r.query
+	}
 	if r.joined > 0 {
 		link = withQuery(link, joinedParam, strconv.FormatUint(uint64(r.joined), 10))
 	}

@@ -1,71 +1,91 @@
 package hls
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/format/scte35"
-	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/machine"
+	"github.com/hitless/hitless/internal/machine/allot"
 )
 
 // A Recording is the past of some channels. Its methods fail with fs.ErrNotExist for what it lacks.
 type Recording interface {
 	Offer(ctx context.Context, channel string, s Span) (Offer, error)
-	// Holes returns at most MostHoles, in each of which every track of one kind is missing.
-	Holes(ctx context.Context, channel string, s Span, kinds ...[]string) (Holes, error)
+	// Holes returns at most MostHoles, in each of which a kind that is needed is missing.
+	Holes(ctx context.Context, channel string, s Span, needed Kinds) (Holes, error)
 	List(ctx context.Context, channel, track string, s Span) (Listing, error)
 	// Header returns the one that an Entry names.
-	Header(channel, track string, number media.Seq, id string) (catalog.Rendition, error)
+	Header(ctx context.Context, channel, track string, number media.Seq, id string) (catalog.Rendition, error)
 	Group(ctx context.Context, channel, track string, number media.Seq, copyName string) (Stored, error)
 }
 
 // ErrLongSpan is a Recording's error for more than a playlist can hold.
 var ErrLongSpan = errors.New("ask for a shorter time")
 
-// An Offer is the tracks that a span has, and the Span.First for their playlists.
+// Kinds is a set of the kinds of track.
+type Kinds uint8
+
+// The kinds of track.
+const (
+	Pictures Kinds = 1 << iota
+	Sound
+)
+
+// An Offer is the renditions that a span has, and the Span.First and Span.Target for their playlists. Players start with the first sound.
 type Offer struct {
 	Tracks []Offered
 	First  media.Seq
+	Target time.Duration
 }
 
-// Offered is a recorded track, with its bits a second.
+// Offered is a recorded track in one language, with its bits a second.
 type Offered struct {
 	catalog.Rendition
 	Track         string
 	Peak, Average int64
 }
 
-// A Listing is a track's part of a span. It has at least one entry, and their numbers rise by one.
+// A Listing is a rendition's part of a span. It has at least one entry, and their numbers rise by one.
 type Listing struct {
-	Entries []Entry
-	Ended   bool
-	Slides  bool          // its first entries are leaving it
-	Cues    scte35.Breaks // at Unix times
+	Entries  []Entry
+	Headers  map[string]catalog.Rendition // that they name
+	Target   time.Duration                // the least target duration
+	Ended    bool
+	Slides   bool          // its first entries are leaving it
+	MaySlide bool          // they may before it has ended
+	Cues     scte35.Breaks // at Unix times
 }
 
-// An Entry is a recorded group, or a gap if it has no Copy.
+// An Entry is a recorded group, or silence, or else a gap, whose Times have only a Duration.
 type Entry struct {
-	Number       media.Seq
-	Run          int // counts the discontinuities before it
-	Date         time.Time
-	Duration     time.Duration
-	Header, Copy string
+	Number media.Seq
+	Run    int // counts the discontinuities before it
+	Date   time.Time
+	Times
+	Track, Header, Copy string
+	Home                media.Seq // with which to ask for its header
+	Silent              bool
 }
+
+func (e Entry) gap() bool { return e.Copy == "" && !e.Silent }
 
 // Times are a group's decode times, and how much later its first picture is shown.
 type Times struct{ Start, Duration, Delay time.Duration }
@@ -90,28 +110,31 @@ type recorded struct {
 	from     Recording
 	log      *slog.Logger
 	warnings rate.Sometimes
-	building *semaphore.Weighted // playlists, which can take megabytes
+	// A playlist takes megabytes and a tenth of a second to make. Clients take turns at a channel, and channels at the whole.
+	ofClient, ofChannel, ofAll allot.Turns
+	sending                    *allot.Pool // the bytes of answers, by client
 }
 
 // Recorded returns a handler for what a recording has.
 func Recorded(from Recording, authorize Authorize, cookieOrigins []string, log *slog.Logger) http.Handler {
-	const playlistsAtOnce = 16
-	h := &recorded{from: from, log: log, warnings: rate.Sometimes{Interval: 10 * time.Second}, building: semaphore.NewWeighted(playlistsAtOnce)}
-	h.authorize, h.gate, h.CookieOrigins = authorize, unpaced{}, cookieOrigins
+	const mostSending = 256 << 20
+	h := &recorded{from: from, log: log, warnings: rate.Sometimes{Interval: 10 * time.Second}, sending: allot.NewPool(min(mostSending, machine.Memory()/4))}
+	h.ofClient.AtOnce, h.ofChannel.AtOnce, h.ofAll.AtOnce = 2, 4, 16
+	h.authorize, h.CookieOrigins = authorize, cookieOrigins
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { h.answer(w, r, h.serve) })
 }
-
-// unpaced is a recorder's gate. It has no other viewers to make room for, and is asked only for turns.
-type unpaced struct{ Gate }
-
-func (unpaced) PlayersTurn(_ context.Context, _ time.Time, size int) int { return size }
-func (unpaced) ProbePlayer(transport.Path, int, bool)                    {}
 
 const (
 	copyParam, numberParam = "copy", "at"
 	// A gap in a playlist that has ended may still be filled.
 	endedLifetime, storedLifetime = time.Minute, 24 * time.Hour
 )
+
+// A reply is a file. A playlist's body is compressed, so that a slow reader holds a tenth of it.
+type reply struct {
+	file
+	plainSize int // of a playlist
+}
 
 func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 	n, err := nameOf(r)
@@ -132,16 +155,17 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
-	var f file
+	client, _, _ := net.SplitHostPort(r.RemoteAddr)
+	var f reply
 	switch n.kind {
 	case indexFile:
 		p.ffmpeg, p.gstreamer, p.lacksAC3 = isFFmpeg(r), isGStreamer(r), isChromeOrFirefox(r.UserAgent())
 		vary(w.Header(), "User-Agent")
 		fallthrough
 	case listSuffix:
-		f, err = h.playlist(ctx, n, query, p.links, strings.HasPrefix(r.UserAgent(), "Mozilla/"))
+		f, err = h.playlist(ctx, client, n, query, p.links, strings.HasPrefix(r.UserAgent(), "Mozilla/"))
 	default:
-		f, err = h.media(ctx, n, query)
+		f.file, err = h.media(ctx, n, query)
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -154,169 +178,152 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 		h.warnings.Do(func() { h.log.Warn("cannot read the store", "error", err) })
 		return errors.New("the recording cannot be read just now")
 	}
-	w.Header().Set("Cache-Control", p.cacheControl(f))
-	h.send(w, r, f)
+	const buffers = 96 << 10
+	held := int64(cap(f.body) + buffers)
+	if !h.sending.Take(client, held) {
+		return errRecorderBusy
+	}
+	defer h.sending.Give(client, held)
+	w.Header().Set("Cache-Control", p.cacheControl(f.file))
+	f.send(w, r)
 	return nil
 }
 
-func (h *recorded) playlist(ctx context.Context, n name, query url.Values, l links, browser bool) (file, error) {
+var errRecorderBusy = refusal{http.StatusServiceUnavailable, "this recorder is too busy"}
+
+// send ignores errors, which are of a client that has left.
+func (f reply) send(w http.ResponseWriter, r *http.Request) {
+	var body io.Reader = bytes.NewReader(f.body)
+	size := len(f.body)
+	if f.plainSize == 0 {
+		w.Header().Set("Accept-Ranges", "none")
+		if w.Header().Set("ETag", f.etag); strings.Contains(r.Header.Get("If-None-Match"), f.etag) {
+			w.WriteHeader(http.StatusNotModified)
+			return
+		}
+	} else if vary(w.Header(), "Accept-Encoding"); acceptsGzip(r) {
+		w.Header()["Content-Encoding"] = gzipCoding
+	} else {
+		body, _ = gzip.NewReader(body) // it has just been written
+		size = f.plainSize
+	}
+	w.Header().Set("Content-Type", f.contentType)
+	w.Header().Set("Content-Length", strconv.Itoa(size))
+	if r.Method != http.MethodHead {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
+		_, _ = io.Copy(w, body)
+	}
+}
+
+func (h *recorded) playlist(ctx context.Context, client string, n name, query url.Values, l links, browser bool) (f reply, err error) {
 	span, kept, err := parseSpan(query)
 	if err != nil {
-		return file{}, refusal{http.StatusBadRequest, err.Error()}
+		return f, refusal{http.StatusBadRequest, err.Error()}
 	}
-	if err := h.building.Acquire(ctx, 1); err != nil {
-		return file{}, err
+	for i, turns := range []*allot.Turns{&h.ofClient, &h.ofChannel, &h.ofAll} {
+		done, err := turns.Await(ctx, []string{client + " " + n.channel, n.channel, ""}[i])
+		if err != nil {
+			return f, errRecorderBusy
+		}
+		defer done()
 	}
-	defer h.building.Release(1)
+	var out bytes.Buffer // which takes everything
+	zip := compressors.Get().(*gzip.Writer)
+	defer func() { zip.Reset(nil); compressors.Put(zip) }()
+	zip.Reset(&out)
+	write := func(text []byte) { _, _ = zip.Write(text); f.plainSize += len(text) }
+	f.contentType, f.lifetime = playlistType, time.Second
 	if n.kind == listSuffix {
-		from, _ := parseVariant(query.Get("from"))
-		l.subtitles, l.timescale = n.subtitles, from.timescale
-		return h.list(ctx, n, span, l)
-	}
-	offer, err := h.from.Offer(ctx, n.channel, span)
-	if err != nil {
-		return file{}, err
-	}
-	var video, audio []rendition
-	var pictures, sounds []string
-	for _, t := range offer.Tracks {
-		head, err := newHeader(t.Rendition)
-		if err != nil {
-			return file{}, err
+		var ended bool
+		if ended, err = h.list(ctx, n, query, span, l, write); ended {
+			f.lifetime = endedLifetime
 		}
-		r := rendition{Rendition: t.Rendition, track: t.Track, peak: t.Peak, average: t.Average}
-		if head.mp4.Codec.IsVideo() {
-			r.videoRange = head.videoRange()
-			video, pictures = append(video, r), append(pictures, r.track)
-		} else {
-			r.timescale, r.packed, r.common = head.mp4.Timescale, head.mpegAudio() != nil, head.mp4.PlaysInBrowsers()
-			audio, sounds = append(audio, r), append(sounds, r.track)
-		}
+	} else {
+		span.Browser = browser
+		err = h.index(ctx, n.channel, span, kept, l, write)
 	}
-	kept.Set("first", strconv.FormatUint(uint64(offer.First), 10))
-	if span.First = offer.First; browser {
-		holes, err := h.from.Holes(ctx, n.channel, span, pictures, sounds)
-		if err != nil {
-			return file{}, err
-		} else if len(holes) > 0 {
-			kept.Set(holesParam, holes.text(span.First))
-		}
-	}
-	l.span = kept.Encode()
-	b := indexPlaylist(video, audio, l)
-	if !l.ffmpeg { // which would take it for an empty playlist's
-		b = append(b, startTag(span)...)
-	}
-	return playlistFile(b, time.Second), nil
-}
-
-// startTag makes a player begin at the start that it asked for, though the playlist is still growing.
-func startTag(s Span) string {
-	if s.Window > 0 {
-		return ""
-	}
-	return "#EXT-X-START:TIME-OFFSET=0.001\n" // Shaka takes 0 for none
-}
-
-func (h *recorded) header(n name, number media.Seq, id string) (*header, error) {
-	r, err := h.from.Header(n.channel, n.track, number, id)
-	if err != nil {
-		return nil, err
-	}
-	head, err := newHeader(r)
-	if err == nil {
-		head.id = id
-	}
-	return head, err
-}
-
-// list writes a media playlist. A segment's copy is in its query, since hls.js stops if a number's path changes, as when a gap is filled.
-func (h *recorded) list(ctx context.Context, n name, span Span, l links) (file, error) {
-	listing, err := h.from.List(ctx, n.channel, n.track, span)
-	if err != nil {
-		return file{}, err
-	}
-	entries, sequence := span.holes.skip(listing.Entries)
-	if len(entries) == 0 {
-		return file{}, fs.ErrNotExist
-	}
-	headers, homes, target := map[string]*header{}, map[string]media.Seq{}, time.Second
-	s := segment{header: &header{mp4: new(fmp4.Track)}, origin: time.Unix(0, 0)}
-	for _, e := range entries {
-		if target = max(target, e.Duration.Round(time.Second)); e.Copy == "" || headers[e.Header] != nil {
-			continue
-		}
-		head, err := h.header(n, e.Number, e.Header)
-		if errors.Is(err, fs.ErrNotExist) { // it is damaged, and another page may have it
-			continue
-		} else if err != nil {
-			return file{}, err
-		}
-		if len(headers) == 0 {
-			s.header = head
-		}
-		headers[e.Header], homes[e.Header] = head, e.Number
-	}
-	if len(headers) == 0 && !span.offered { // an index that offered the track gets its gaps
-		return file{}, fs.ErrNotExist
-	}
-	last := entries[len(entries)-1]
-	ranges := cues(listing.Cues).between(entries[0].Date.Sub(s.origin), last.Date.Add(last.Duration).Sub(s.origin))
-	b := append(playlistHeadAfter(entries[0].Run, target, sequence), startTag(span)...)
-	if !listing.Slides { // or else Shaka takes it to slide, and skips its first seconds
-		b = append(b, "#EXT-X-PLAYLIST-TYPE:EVENT\n"...)
-	}
-	b, mapped, present := slices.Grow(b, len(entries)*(180+len(l.token))), "", new(content)
-	for i, e := range entries {
-		s.number, s.duration, s.content = e.Number, e.Duration, nil
-		if head := headers[e.Header]; head != nil {
-			s.header, s.content = head, present
-		}
-		for range e.Run - entries[max(i-1, 0)].Run {
-			b, mapped = append(b, "#EXT-X-DISCONTINUITY\n"...), ""
-		}
-		if id := s.header.id; id != mapped && l.subtitles == "" && !l.packs(s.header) {
-			mapped = id
-			b = fmt.Appendf(b, "#EXT-X-MAP:URI=\"%s\"\n", withQuery(l.init(n.track, s.header), numberParam, strconv.FormatUint(uint64(homes[id]), 10)))
-		}
-		b = appendDate(b, e.Date)
-		for ; len(ranges) > 0 && (i == len(entries)-1 || ranges[0].Cue.At < entries[i+1].Date.Sub(s.origin)); ranges = ranges[1:] {
-			b = appendDateRange(b, ranges[0], &s)
-		}
-		b = appendSegment(b, &s, 0, withQuery(l.segment(n.track, &s), copyParam, e.Copy))
-	}
-	if listing.Ended {
-		return playlistFile(append(b, "#EXT-X-ENDLIST\n"...), endedLifetime), nil
-	}
-	return playlistFile(b, time.Second), nil
+	_ = zip.Close()
+	f.body = bytes.Clone(out.Bytes())
+	return f, err
 }
 
 func (h *recorded) media(ctx context.Context, n name, query url.Values) (f file, err error) {
-	f = file{contentType: mp4Type, lifetime: storedLifetime}
-	if n.kind == initSuffix {
-		number, _ := strconv.ParseUint(query.Get(numberParam), 10, 63)
-		r, err := h.from.Header(n.channel, n.track, media.Seq(number), n.header)
-		f.body, f.etag = r.Container.Init, strconv.Quote(n.header)
-		return f, err
-	}
 	if n.part > 0 {
 		return f, fs.ErrNotExist
+	} else if query.Has(silenceParam) {
+		return silentFile(n, query)
+	}
+	f = file{contentType: mp4Type, lifetime: storedLifetime}
+	load := func(number media.Seq, id string) (*header, error) {
+		r, err := h.from.Header(ctx, n.channel, n.track, number, id)
+		if err != nil {
+			return nil, err
+		}
+		return newHeader(r)
+	}
+	// ffmpeg ignores every header but the first, so its sound keeps one timescale.
+	converts := func(h *header) bool {
+		return n.timescale > 0 && n.timescale != h.mp4.Timescale && !h.mp4.Codec.IsVideo()
+	}
+	if n.kind == initSuffix {
+		number, _ := strconv.ParseUint(query.Get(numberParam), 10, 63)
+		head, err := load(media.Seq(number), n.header)
+		if err != nil {
+			return f, err
+		}
+		if f.body, f.etag = head.Container.Init, strconv.Quote(n.header); converts(head) {
+			f.body, err = fmp4.Init(head.mp4.As(head.mp4.ID, n.timescale))
+		}
+		return f, err
 	}
 	stored, err := h.from.Group(ctx, n.channel, n.track, n.number, query.Get(copyParam))
 	if err != nil {
 		return f, err
 	}
-	s := &segment{start: stored.Start, duration: stored.Duration, delay: stored.Delay}
+	s := &segment{number: n.number, start: stored.Start, duration: stored.Duration, delay: stored.Delay}
 	f.body, f.etag = stored.Data, strconv.Quote(query.Get(copyParam))
-	switch {
-	case n.subtitles != "":
+	if n.subtitles != "" {
 		f.contentType, f.body = subtitleType, s.webVTT(n, [][]byte{stored.Data})
+		return f, nil
+	} else if !n.packed && n.timescale == 0 {
+		return f, nil
+	}
+	if s.header, err = load(n.number, stored.Header); err != nil {
+		return f, err
+	}
+	if s.setBody(stored.Data); n.packed {
+		f.contentType = packedType
+		f.body, err = s.packed()
+	} else if converts(s.header) {
+		f.body, err = s.rescaled(n.timescale)
+	}
+	return f, err
+}
+
+// silentFile makes what a playlist has in place of sound that is missing. Its URL says all that that takes.
+func silentFile(n name, query url.Values) (f file, err error) {
+	f = file{contentType: mp4Type, lifetime: storedLifetime, etag: `"silence"`}
+	quiet, err := parseSilence(query)
+	if err != nil {
+		return f, err
+	} else if n.kind == initSuffix {
+		f.body = quiet.Container.Init
+		return f, nil
+	}
+	var start, duration uint64 // µs
+	_, err = fmt.Sscanf(query.Get(timeParam), timeFormat, &start, &duration)
+	if err != nil || start > 1<<53 || duration > uint64(media.MaxBudget.Microseconds()) {
+		return f, fs.ErrNotExist
+	}
+	s := (&segment{number: n.number, start: time.Duration(start) * time.Microsecond, duration: time.Duration(duration) * time.Microsecond}).silenceIn(quiet)
+	switch {
+	case s == nil:
+		err = fs.ErrNotExist
 	case n.packed:
-		if s.header, err = h.header(n, n.number, stored.Header); err == nil {
-			s.setBody(stored.Data)
-			f.contentType = packedType
-			f.body, err = s.packed()
-		}
+		f.contentType = packedType
+		f.body, err = s.packed()
+	default:
+		f.body, err = s.rescaled(quiet.mp4.Timescale)
 	}
 	return f, err
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -15,10 +16,28 @@ import (
 type Span struct {
 	Start, End time.Time
 	Window     time.Duration
-	First      media.Seq // the lowest number, which an index gives so that its playlists begin together
-	offered    bool      // it comes from an index
-	holes      Holes     // that its playlists leave out
+	First      media.Seq     // the lowest number, which an index gives so that its playlists begin together
+	Target     time.Duration // the least target duration, which an index gives too
+	Like       Like
+	Browser    bool  // it can't pass a gap
+	offered    bool  // it comes from an index
+	holes      Holes // that its playlists leave out
 }
+
+// Like is what an index says of a playlist's rendition. With the zero one, a playlist has only its track's own groups.
+type Like struct {
+	Family  string // see Family
+	Label   catalog.Label
+	Silence bool // that can stand in for it
+}
+
+// Family names a rendition's codec, without what may change while a player plays.
+func Family(r catalog.Rendition) string {
+	family, _, _ := strings.Cut(r.Format(), " ")
+	return strings.TrimSuffix(family, ",")
+}
+
+const targetParam, familyParam, browserParam = "target", "codec", "browser"
 
 // leastWindow leaves a player its three segments.
 const leastWindow = 6 * time.Second
@@ -27,6 +46,9 @@ const leastWindow = 6 * time.Second
 func parseSpan(query url.Values) (s Span, kept url.Values, err error) {
 	first, _ := strconv.ParseUint(query.Get("first"), 10, 63)
 	s.First, s.offered, kept = media.Seq(first), query.Has("first"), url.Values{}
+	target, _ := strconv.ParseUint(query.Get(targetParam), 10, 6)
+	s.Target, s.Browser = time.Duration(target)*time.Second, query.Has(browserParam)
+	s.Like = Like{Family: query.Get(familyParam), Label: catalog.ParseLabel(query.Get(languageParam))}
 	if s.holes, err = parseHoles(query.Get(holesParam), s.First); err != nil {
 		return s, nil, err
 	}

@@ -5,11 +5,16 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // unfinished begins the name of a file that is being written, or was at a crash.
@@ -17,8 +22,11 @@ const unfinished = ".unfinished-"
 
 // folder writes a file under another name, syncs it, and only then names it.
 type folder struct {
-	root string
-	sync func(*os.File) error
+	pin
+	clock
+	calls *semaphore.Weighted
+	root  string
+	sync  func(*os.File) error
 
 	mu      sync.Mutex
 	durable map[string]bool // folders whose own names have been synced
@@ -26,20 +34,62 @@ type folder struct {
 
 func openFolder(path string) (*folder, error) {
 	root, err := filepath.Abs(path)
-	return &folder{root: root, sync: (*os.File).Sync, durable: map[string]bool{}}, err
+	return &folder{calls: semaphore.NewWeighted(MostCalls), root: root, sync: (*os.File).Sync, durable: map[string]bool{}}, err
 }
 
 func (f *folder) path(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
 
-func (f *folder) Put(_ context.Context, key string, data []byte) error {
-	return f.write(key, data, os.Rename)
+// call does some work while the folder is the pinned one: a volume that is unmounted leaves another in its place.
+// It returns when ctx is done, though a file system that hangs keeps the thread.
+func call[T any](ctx context.Context, f *folder, work func() (T, error)) (none T, _ error) {
+	if err := f.calls.Acquire(ctx, 1); err != nil {
+		return none, err
+	}
+	var result T
+	done, read := make(chan error, 1), func(key string) ([]byte, error) { return os.ReadFile(f.path(key)) }
+	go func() {
+		defer f.calls.Release(1)
+		err := f.check(read)
+		if err == nil {
+			result, err = work()
+			err = cmp.Or(f.check(read), err)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return result, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 }
 
-func (f *folder) Create(_ context.Context, key string, data []byte) error {
-	return f.write(key, data, func(from, to string) error {
-		defer os.Remove(from)
-		return os.Link(from, to)
-	})
+func (f *folder) change(ctx context.Context, work func() error) error {
+	_, err := call(ctx, f, func() (any, error) { return nil, work() })
+	return err
+}
+
+// damage marks an error of reading, unless it is one that this process would get for any file.
+func damage(err error) error {
+	for _, other := range []error{nil, fs.ErrNotExist, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ETIMEDOUT} {
+		if errors.Is(err, other) {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+func (f *folder) Put(ctx context.Context, key string, data []byte) error {
+	return f.change(ctx, func() error { return f.write(key, data, os.Rename) })
+}
+
+func (f *folder) Create(ctx context.Context, key string, data []byte) error {
+	return f.change(ctx, func() error { return f.write(key, data, link) })
+}
+
+func link(from, to string) error {
+	defer os.Remove(from)
+	return os.Link(from, to)
 }
 
 func (f *folder) write(key string, data []byte, name func(from, to string) error) error {
@@ -54,15 +104,22 @@ func (f *folder) write(key string, data []byte, name func(from, to string) error
 		clear(f.durable) // somebody may have removed it
 		return err
 	}
+	began := time.Now()
 	_, err = file.Write(data)
+	if info, err := file.Stat(); err == nil {
+		const coarse = 20 * time.Millisecond // the kernel's clock for files
+		f.saw(info.ModTime(), began.Add(-coarse), time.Now())
+	}
 	if err = cmp.Or(err, f.sync(file), file.Close()); err == nil {
 		err = name(file.Name(), f.path(key))
 	}
 	if err != nil {
 		os.Remove(file.Name())
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) { // a name that is taken may not have been synced yet
 		return err
 	}
-	return f.syncFolder(dir)
+	return cmp.Or(f.syncFolder(dir), err)
 }
 
 // make creates a folder. It syncs one that is there too, since another process may have made it a moment ago.
@@ -101,37 +158,46 @@ func (f *folder) syncFolder(path string) error {
 }
 
 // Get and List sync the folder after they have read it, since a name shows before its writer has done so.
-func (f *folder) Get(_ context.Context, key string) ([]byte, error) {
-	data, err := os.ReadFile(f.path(key))
-	if err != nil {
-		return nil, err
-	}
-	return data, f.syncFolder(filepath.Dir(f.path(key)))
-}
-
-func (f *folder) List(_ context.Context, key string) (items []Item, err error) {
-	entries, err := os.ReadDir(f.path(key))
-	for _, e := range entries {
-		switch info, err := e.Info(); {
-		case strings.HasPrefix(e.Name(), unfinished), errors.Is(err, fs.ErrNotExist):
-		case err != nil:
-			return nil, err
-		default:
-			items = append(items, Item{Name: e.Name(), Size: info.Size(), Saved: info.ModTime(), Folder: e.IsDir()})
+func (f *folder) Get(ctx context.Context, key string) ([]byte, error) {
+	return call(ctx, f, func() ([]byte, error) {
+		data, err := os.ReadFile(f.path(key))
+		if err != nil {
+			return nil, damage(err)
 		}
-	}
-	if err == nil {
-		err = f.syncFolder(f.path(key))
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return items, err
+		return data, f.syncFolder(filepath.Dir(f.path(key)))
+	})
 }
 
-func (f *folder) Remove(_ context.Context, key string, items []Item) (err error) {
-	for _, item := range items {
-		err = cmp.Or(err, os.RemoveAll(filepath.Join(f.path(key), item.Name)))
-	}
-	return err
+func (f *folder) List(ctx context.Context, key string) ([]Item, error) {
+	return call(ctx, f, func() (items []Item, _ error) {
+		entries, err := os.ReadDir(f.path(key))
+		err = damage(err)
+		for _, e := range entries {
+			switch info, err := e.Info(); {
+			case strings.HasPrefix(e.Name(), unfinished), errors.Is(err, fs.ErrNotExist):
+			case errors.Is(damage(err), ErrDamaged):
+				items = append(items, Item{Name: e.Name(), Size: -1, Folder: e.IsDir()})
+			case err != nil:
+				return nil, err
+			default:
+				items = append(items, Item{Name: e.Name(), Size: info.Size(), Saved: info.ModTime(), Folder: e.IsDir()})
+			}
+		}
+		if err == nil {
+			err = f.syncFolder(f.path(key))
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		return items, err
+	})
+}
+
+func (f *folder) Remove(ctx context.Context, key string, items []Item) error {
+	return f.change(ctx, func() (err error) {
+		for _, item := range items {
+			err = cmp.Or(err, os.RemoveAll(filepath.Join(f.path(key), item.Name)))
+		}
+		return err
+	})
 }

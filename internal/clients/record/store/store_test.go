@@ -163,9 +163,9 @@ func TestWhatIsListedOutlastsAPowerLossAtAnyStep(t *testing.T) {
 					}
 				}()
 				if strings.Contains(key, "runs") {
-					return writer.Create(t.Context(), key, []byte(key))
+					return writer.write(key, []byte(key), link)
 				}
-				return writer.Put(t.Context(), key, []byte(key))
+				return writer.write(key, []byte(key), os.Rename)
 			}
 			for _, key := range keys {
 				if err := write(key); errors.Is(err, fault) {

@@ -1,0 +1,160 @@
+package record
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
+	"github.com/hitless/hitless/internal/session/hls"
+)
+
+// A playlist stops before the first number that may still change.
+const (
+	// groupWait is how long after it was saved a group is listed. By then so is any better copy, and any run that another track begins with it.
+	groupWait = 2 * time.Second
+	// gapWait is how long a missing group may come after a later one.
+	gapWait = 10 * time.Second
+	// outageWait is how long after its end it may come if nothing else has. No relay would send it later.
+	outageWait = media.MaxBudget + 2*time.Second
+
+	mostSegments = 50_000
+)
+
+// A view is the numbers that a span may have, with maxDrift to spare, and what the store has of them.
+type view struct {
+	*channel
+	span     hls.Span
+	known    runs
+	from, to media.Seq
+	lowest   media.Seq // a page before from, for the cues and the group that come before the span
+	start    time.Time // of the span, or of what is kept of it
+	pages    []page
+	headers  map[string]*rendition
+
+	storeNow time.Time
+	asOf     time.Time     // up to when this recorder has saved all that came
+	passed   media.Seq     // the numbers below it have had their gapWait,
+	lag      time.Duration // and the last of them was saved so long after its date
+}
+
+// channel returns one that this recorder names, or else any that the store may have.
+func (r *Recorder) channel(ctx context.Context, name string) (*channel, error) {
+	if c := r.channels[name]; c != nil {
+		return c, nil
+	} else if CheckChannel(name) != nil {
+		return nil, fs.ErrNotExist
+	}
+	return cached(ctx, r, "."+name, 10*time.Minute, func(ctx context.Context, _ *channel) (*channel, int, error) {
+		c := r.newChannel(name, r.unnamed)
+		known, err := c.listedRuns.current(ctx, fresh)
+		if err == nil && len(known) == 0 {
+			return nil, 0, fs.ErrNotExist
+		}
+		return c, 2048 + 256*len(known), err
+	})
+}
+
+func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *view, err error) {
+	v := &view{span: span, start: span.Start, headers: map[string]*rendition{}}
+	if v.channel, err = r.channel(ctx, name); err != nil {
+		return nil, err
+	}
+	now, delay := v.clock.now(), v.backlog.delay()
+	v.storeNow, v.asOf = r.Store.Now(), now.Add(-delay)
+	if v.known, err = v.listedRuns.current(ctx, fresh); err != nil {
+		return nil, err
+	} else if len(v.known) == 0 {
+		return nil, fs.ErrNotExist
+	}
+	if span.Window > 0 { // trim cuts it to its length
+		v.start = v.asOf.Add(-span.Window - 2*outageWait - 2*maxDrift*v.known.latest().Period)
+	}
+	if oldest := v.horizon(now); v.start.Before(oldest) {
+		v.start = oldest
+	}
+	end := now.Add(maxSlip)
+	if v.to = v.known.latest().numberAt(end); !span.End.IsZero() && span.End.Before(end) {
+		end, v.to = span.End, v.known.numberAt(span.End)
+	}
+	v.from, v.to = v.known.numberAt(v.start), v.to+maxDrift
+	v.from = max(v.from-min(v.from, maxDrift), v.known[0].Number, span.First)
+	v.lowest = max(v.from-min(v.from, pageSize), v.known[0].Number)
+	switch {
+	case v.from > v.to || !v.start.Before(end):
+		return nil, fs.ErrNotExist
+	case v.to-v.from > mostSegments:
+		return nil, fmt.Errorf("%w: a playlist has at most %d groups", hls.ErrLongSpan, mostSegments)
+	}
+	v.pages, err = readPages(ctx, v, "", func(ctx context.Context, number media.Seq, _ page) (p page, size int, err error) {
+		p, err = v.readPage(ctx, number)
+		for _, groups := range p {
+			size += 256 * cap(groups)
+		}
+		return p, size, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range slices.Backward(v.pages) {
+		for g := range p.all {
+			passes := g.number // not its own, since the store may have gone away between two tracks' writes
+			if g.damaged {
+				passes++
+			}
+			if passes > v.passed && v.storeNow.Sub(g.saved) >= gapWait+delay && v.known.holds(g.group) {
+				_, end := v.known.shown(g.group)
+				v.passed, v.lag = passes, min(max(now.Sub(end)-v.storeNow.Sub(g.saved), 0), media.MaxBudget)
+			}
+		}
+		if v.passed > 0 {
+			break
+		}
+	}
+	return v, nil
+}
+
+// sure reports whether a number that ends at some date has all the groups that it ever will.
+func (v *view) sure(number media.Seq, end time.Time) bool {
+	return number < v.passed || !end.Add(v.lag+outageWait).After(v.asOf)
+}
+
+// aged reports whether a group has had its groupWait. The store's clock may have gone back since.
+func (v *view) aged(g *listed) bool { return v.storeNow.Sub(g.saved).Abs() >= groupWait }
+
+// groups yields the best copy of each that a track has in a page of the view.
+func (v *view) groups(p page, track string) iter.Seq[*listed] {
+	return func(yield func(*listed) bool) {
+		var last *listed
+		for i := range p[track] {
+			g := &p[track][i]
+			if g.damaged || g.number < v.lowest || g.number > v.to || last != nil && last.number == g.number || !v.known.holds(g.group) {
+				continue
+			}
+			if last = g; !yield(g) {
+				return
+			}
+		}
+	}
+}
+
+// describe returns a group's header, or nil if no page of the view has it whole.
+func (v *view) describe(ctx context.Context, g *listed) (*rendition, error) {
+	r, known := v.headers[g.header]
+	if known {
+		return r, nil
+	}
+	r, err := v.header(ctx, g)
+	for _, p := range v.pages {
+		if i := slices.IndexFunc(p[g.track], func(o listed) bool { return r == nil && o.header == g.header }); r != nil || err != nil {
+			break
+		} else if i >= 0 {
+			r, err = v.header(ctx, &p[g.track][i])
+		}
+	}
+	v.headers[g.header] = r
+	return r, err
+}
