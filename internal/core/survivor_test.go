@@ -51,9 +51,6 @@ func TestAShortBudgetHoldsLongAfterTheEarlierSourceHasGone(t *testing.T) {
 	const budget = 2600 * time.Millisecond
 	for _, sawBoth := range []bool{true, false} {
 		t.Run(fmt.Sprint("saw both=", sawBoth), func(t *testing.T) {
-			if !sawBoth {
-				knownbug.Always(t, `came at the age of 2\.7`)
-			}
 			s, p := outlive(t, sawBoth, budget, 450*time.Millisecond, 300*time.Millisecond)
 			if s.wantNoOlderThan(t, p, budget); len(s.groups) < 15 {
 				t.Errorf("only %d groups came", len(s.groups))
@@ -150,5 +147,26 @@ func TestAShortBudgetHasRoomForTheFirstGroupsOfASkewedPair(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Nobody has watched the pair, and its earlier source has gone. The survivor's last group may be half a second older than it seems.
+func TestAJoinerWithAShortBudgetAllowsForTheWholeSkew(t *testing.T) {
+	for _, budget := range []time.Duration{2400 * time.Millisecond, 2600 * time.Millisecond, 2800 * time.Millisecond} {
+		for into := 460 * time.Millisecond; into < time.Second; into += 100 * time.Millisecond {
+			m, p := pair(t), cutBy(func(int) int { return 50 })
+			p.declared = byLibrary
+			early := m.airVideo("in1", "backup", 100, p)
+			p.sent = stepAt(0, 450*time.Millisecond)
+			m.airVideo("in2", "main", 0, p)
+			m.run(8 * time.Second)
+			early.leave(false)
+			m.run(4*time.Second + into)
+			s := m.view("video", budget)
+			m.run(8 * time.Second)
+			if s.wantNoOlderThan(t, p, budget); budget > 2500*time.Millisecond && len(s.groups) < 3 {
+				t.Errorf("with a budget of %v only %d groups came", budget, len(s.groups))
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package hubtest
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -86,6 +87,9 @@ type demand struct {
 func (r *Rig) Watch(_, track string, _ time.Duration, sink contract.Sink) (contract.Demand, error) {
 	r.Mu.Lock()
 	defer r.Mu.Unlock()
+	if _, live := sink.(contract.Attributor); !live {
+		return nil, errors.New("no past is kept upstream")
+	}
 	if r.Sinks[track] != nil {
 		r.Errorf("two sinks for %s", track)
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -27,13 +28,39 @@ type recall struct {
 	from media.Seq
 }
 
+// prolong sends again, for a longer Keep, the open groups that could outlast the old one. Their transfers can't
+// just be given more time: frames that wait already would expire and leave a hole.
+func (r *requester) prolong(now time.Time, old wire.Want) {
+	f := r.feed
+	for _, c := range f.open {
+		i, long := c.transferTo(r), f.upstream.Basis != media.Events && (f.upstream.Period == 0 || 2*f.upstream.Period > old.Keep+media.MaxSkew)
+		if f.stale(now, c.Born, old.Keep) || i >= 0 && long {
+			c.sends = slices.DeleteFunc(c.sends, func(t transfer) bool { return t.to == r })
+			r.offer(now, c)
+		}
+	}
+}
+
+// wouldOust reports whether a later group that is on its way to the requester has c's tag. The peer would give that
+// one up, for everybody who shares its feed.
+func (r *requester) wouldOust(c *Copy) bool {
+	return slices.ContainsFunc(r.feed.open, func(open *Copy) bool {
+		return open.tag() == c.tag() && open.Seq > c.Seq && open.Life == c.Life && open.transferTo(r) >= 0
+	})
+}
+
+// transferTo returns the index in c.sends of a requester's, or -1.
+func (c *Copy) transferTo(r *requester) int {
+	return slices.IndexFunc(c.sends, func(t transfer) bool { return t.to == r })
+}
+
 // reachBack follows a request for frames from some group on, where old was the one before.
 func (r *requester) reachBack(now time.Time, old wire.Want, from media.Seq) {
 	f, had := r.feed, r.past.at(now, old)
 	if r.past = had; old.Carry && (r.link == nil || from == maxSeq || r.want.Forgoes) {
 		return
 	}
-	if r.past = (reach{}); r.want.Keep == 0 || !f.upstream.Steady {
+	if r.past = (reach{}); r.want.Keep == 0 || !f.upstream.Steady && f.upstream.State != wire.Waiting {
 		return
 	}
 	for _, c := range f.Since(max(from, old.From)) {

@@ -56,6 +56,9 @@ func (r *requester) set(now time.Time, want wire.Want) {
 			}
 			r.offer(now, c)
 		}
+		if old.Carry && old.Keep > 0 && want.Keep > old.Keep {
+			r.prolong(now, old)
+		}
 		r.reachBack(now, old, from)
 	} else if old.Carry {
 		r.stop()
@@ -73,7 +76,7 @@ func (r *requester) stop() {
 // revise applies a new request to the transfers under way.
 func (r *requester) revise() {
 	for _, c := range r.feed.copies {
-		i := slices.IndexFunc(c.sends, func(t transfer) bool { return t.to == r })
+		i := c.transferTo(r)
 		switch {
 		case i < 0:
 		case r.want.Omit.Has(c.Seq) || c.Seq < r.want.From:
@@ -88,7 +91,7 @@ func (r *requester) revise() {
 // offer starts sending c if the requester is a peer that wants it.
 func (r *requester) offer(now time.Time, c *Copy) {
 	w := r.want
-	if r.link == nil || !w.Carry || c.Seq < w.From || w.Omit.Has(c.Seq) || c.Dead || r.feed.stale(now, c.Born, w.Keep) {
+	if r.link == nil || !w.Carry || c.Seq < w.From || w.Omit.Has(c.Seq) || c.Dead || r.feed.stale(now, c.Born, w.Keep) || r.wouldOust(c) {
 		return
 	}
 	t := transfer{to: r, outlet: r.link.outlet, id: r.id, timed: w.Timed}

@@ -8,23 +8,57 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// A track that is being spliced only moves forward. So if it has lately been started for shorter
-// budgets than a tap's, a second watch fetches its past, and ends where the track begins.
+// A track that is being spliced only moves forward. So if it has had shorter budgets than a tap's or a
+// mover's, a second watch fetches its past, and ends where the track begins.
 
-// recallWait bounds how long that may keep a tap from the groups that are here. Tuned HLS players wait for 1.5 s.
+// recallWait bounds how long that may keep either from the groups that are here. Tuned HLS players wait for 1.5 s.
 const recallWait = time.Second
 
-// recall returns a channel that is closed when the past has come or been given up, or nil if there is none to fetch. It needs Hub.mu.
+// ReachBack is for a viewer that needs every group from seq on. If its budget is a long one, it
+// waits until the track has as much of that past as can be had.
+func (c Hold) ReachBack(seq media.Seq) {
+	if v := c.Look(); c.Budget <= media.DefaultBudget || c.IsState || v.Events || v.reaches(seq) {
+		return
+	}
+	c.hub.reportDemand(c.Track) // so that it keeps what it gets
+	c.mu.Lock()
+	c.restore(nil)
+	has, kept := c.view.reaches(seq), time.Now().Add(-c.judgedBudget())
+	c.mu.Unlock()
+	if has {
+		return
+	}
+	c.hub.mu.Lock()
+	if kept.After(c.reach) && time.Since(c.recalledAt) > recallWait { // it has let go of what shorter budgets had no use for
+		c.reach = kept
+	}
+	done := c.recall(c.Budget)
+	c.hub.mu.Unlock()
+	if done != nil {
+		<-done
+	}
+}
+
+// reaches reports whether the track began no later than a group, or has no source to ask for it.
+func (v *View) reaches(seq media.Seq) bool {
+	if len(v.Groups) > 0 {
+		return v.Groups[0].Seq <= seq
+	}
+	return v.Open.Attempt != 0 && v.Open.Seq <= seq || v.Condition == contract.Unavailable || v.Condition == contract.Ended
+}
+
+// recall returns a channel that is closed when the past has come or been given up, or nil if none has been fetched. It needs Hub.mu.
 func (t *Track) recall(budget time.Duration) <-chan struct{} {
 	since := time.Now().Add(-budget)
 	if t.IsState || t.Look().Cues || !since.Before(t.reach) {
-		return nil
+		return t.recalling
 	}
 	sink, done := make(recalled, 256), make(chan struct{})
 	demand, err := t.hub.cfg.Edge.Watch(t.Key.Channel, t.Key.Name, budget, sink)
 	if t.reach = since; err != nil {
 		return nil
 	}
+	t.recalling, t.recalledAt = done, time.Now()
 	go func() {
 		defer close(done)
 		defer demand.Close()
@@ -45,7 +79,7 @@ func (t *Track) recall(budget time.Duration) <-chan struct{} {
 	return done
 }
 
-// prepend reports whether some groups have reached the track's first. If they lead up to it, those before become its past.
+// prepend reports whether some groups have reached the track's first. If they lead up to it, those before are put ahead of it.
 func (t *Track) prepend(groups []*media.Group) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -53,14 +87,16 @@ func (t *Track) prepend(groups []*media.Group) bool {
 	if len(held) == 0 || len(groups) == 0 || groups[len(groups)-1].Seq < held[0].Seq {
 		return false
 	}
-	if i := slices.IndexFunc(groups, func(g *media.Group) bool { return g.Seq == held[0].Seq }); i > 0 && t.past.memory != nil {
-		all := slices.Concat(groups[:i], t.past.groups)
-		t.past.clear()
-		for _, g := range all {
-			t.past.add(g, time.Time{})
-		}
+	if i := slices.IndexFunc(groups, func(g *media.Group) bool { return g.Seq == held[0].Seq }); i > 0 && !t.view.Events {
+		t.restore(groups[:i])
 	}
 	return true
+}
+
+// restore puts the past back among the track's groups, after some earlier ones. It needs t.mu.
+func (t *Track) restore(earlier []*media.Group) {
+	t.view.Groups = slices.Concat(earlier, t.past.groups, t.view.Groups)
+	t.past.clear()
 }
 
 // recalled is a contract.Sink that takes whole groups, as long as it has room.

@@ -1,0 +1,98 @@
+package feeds
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/client"
+)
+
+// unwatched runs a story on a lone source's channel that nobody at the edge watches.
+func unwatched(t *testing.T, period time.Duration, story func(*station)) {
+	t.Helper()
+	onAir(t, format{3600, int(period / (40 * ms)), period}, usualStart, func(st *station) {
+		st.viewer.watcher.Close()
+		st.viewer.excuse(0, time.Hour)
+		st.backup.kill()
+		st.play(4 * period)
+		story(st)
+	})
+}
+
+// wantFrom fails the test unless every group from a number on has come, and no signal.
+func (sc *screen) wantFrom(seq uint64) {
+	sc.st.t.Helper()
+	sc.want("main")
+	for _, track := range tracks {
+		got := sc.sources(track)
+		for i := range uint64(len(got)) {
+			if got[seq+i] == "" {
+				sc.st.t.Errorf("%s lacks group %d, of %v", track, seq+i, got)
+			}
+		}
+	}
+}
+
+func (sc *screen) latest() uint64 {
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	return sc.got["video"][len(sc.got["video"])-1].seq
+}
+
+func TestAMoverWithALongBudgetGetsEveryFreshGroup(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ period, away time.Duration }{{2 * s, 7 * s}, {2 * s, 13 * s}, {6 * s, 0}, {6 * s, 6 * s}} {
+		// The edge may have begun the track for a short budget: just before, or long ago.
+		for _, watchedFor := range []time.Duration{-1, 0, 100 * ms, 5 * s, 20 * s} {
+			t.Run(fmt.Sprint(c, watchedFor), func(t *testing.T) {
+				t.Parallel()
+				unwatched(t, c.period, func(st *station) {
+					long := client.SubscribeOptions{Budget: 20 * s}
+					elsewhere := st.newScreenWith(st.sites[0], long)
+					defer elsewhere.close()
+					comes := st.now() + 24*s + c.period/3
+					for short := false; st.now() < comes+c.away; st.play(20 * ms) {
+						if !short && watchedFor >= 0 && st.now() >= comes+c.away-watchedFor-20*ms {
+							short = true
+							defer st.newScreen(st.sites[2]).close()
+						}
+						if st.now() < comes && st.now() > comes-s {
+							long.Start = elsewhere.latest() + 1
+						}
+					}
+					sc := st.newScreenWith(st.sites[2], long)
+					defer sc.close()
+					st.play(14 * s)
+					sc.wantFrom(long.Start)
+				})
+			})
+		}
+	}
+}
+
+// The new source's first group has pictures that viewers have had, and stays fresh for as long as the longest budget.
+func TestALongBudgetKeepsNobodyOnASourceThatHangsJustAfterATake(t *testing.T) {
+	eachPhase(t, []time.Duration{1200 * ms, 2 * s, 2800 * ms, 3600 * ms, 4400 * ms}, func(t *testing.T, after, phase time.Duration) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.viewer.excuse(0, time.Hour)
+			st.backup.kill()
+			st.play(2*s + phase)
+			st.backup.otherBytes()
+			st.backup.startOwnEncoder(fromStart)
+			st.play(8 * s)
+			sc := st.newScreenWith(st.sites[2], client.SubscribeOptions{Budget: 16 * s})
+			defer sc.close()
+			st.play(4 * s)
+			taken := st.take("backup")
+			st.play(after)
+			st.must(<-taken)
+			st.backup.deaf = true
+			hung := st.now()
+			st.play(4500 * ms)
+			if got := sc.got["video"]; got[len(got)-1].at < hung+200*ms || got[len(got)-1].source != "main" {
+				t.Errorf("the source hung at %v, and viewers had %+v", hung, got[len(got)-2:])
+			}
+		})
+	})
+}
