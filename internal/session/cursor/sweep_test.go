@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session/cursor"
@@ -205,6 +204,5 @@ func TestEveryContractIsKeptOnAnyLine(t *testing.T) {
 func TestAStockStreamsSecondCopyIsConfirmed(t *testing.T) { check(t, 4676) }
 
 func TestAStockViewerWhoseLineCollapsesInAFailoverGetsNoOldGroup(t *testing.T) {
-	knownbug.Always(t, `group 7 came at the age of 4\.2`)
 	check(t, 29524)
 }

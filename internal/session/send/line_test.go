@@ -205,15 +205,15 @@ func TestOneSlowTrialDoesNotCostAStockViewerItsSubscription(t *testing.T) {
 }
 
 // The source dies as group 2 begins, and the line takes 0.95 s for a group.
-func TestAStockViewerSavesARoundTripWhenThePromiseToResumeIsAtRisk(t *testing.T) {
+func TestAStockViewersSecondCopyIsConfirmedThoughThePromiseToResumeIsAtRisk(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, c := r.Sink("video"), r.Connect(2.1, false)
 		c.RoundTrip = 80 * ms
 		c.Watch("video", lite.Terms{})
 		hubtest.Play(sink, 0, 1)
 		hubtest.FailOver(sink, 2, 0, 0)
-		if late := c.Lateness(2); len(late) != 3 || late[0] > time.Second || late[1] < late[0]+c.RoundTrip {
-			r.Errorf("the groups were late by %v; want only the first to go unconfirmed", late)
+		if late := c.Lateness(2); len(late) != 3 || (late[1]-late[0]).Abs() > c.RoundTrip/2 {
+			r.Errorf("the groups were late by %v; want each to be confirmed", late)
 		}
 	})
 }
