@@ -233,3 +233,18 @@ func TestARecordSaysWhetherAStillPictureHadEverMoved(t *testing.T) {
 		}
 	}
 }
+
+func TestABlackSourceThatRestartsGetsNoViewersBack(t *testing.T) {
+	m, main, _, viewer := filmed(t, lineup.Entry{Prefer: "main"}, 0)
+	main.picture = media.Empty
+	viewer.mustSee(13*time.Second, "main backup")
+	for _, picture := range []media.Content{media.Empty, media.Empty, media.Lively} {
+		viewer.mustSee(0, "main backup")
+		main.leave(false)
+		m.run(2 * time.Second)
+		main = m.film("in1", "main", 0, 0)
+		main.picture = picture
+		m.run(30 * time.Second)
+	}
+	viewer.mustSee(0, "main backup main")
+}

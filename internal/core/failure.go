@@ -59,6 +59,7 @@ type dropout struct {
 	under        uint64 // the version of the take when it began
 	// unseen: it ended as the source connected, so this relay does not know why the source was away.
 	unseen bool
+	left   bool // it began as the source disconnected, so its time is exact
 	// excused: this relay was draining or held up.
 	excused bool
 	alone   bool // another source worked on meanwhile
@@ -155,11 +156,11 @@ func (v *vigil) margin() time.Duration {
 
 // noteDropouts begins and ends them.
 func (r *Router) noteDropouts(now time.Time, channel string, v *vigil, seen []sighting) {
-	begin := func(p route.Presence, unseen bool) {
+	begin := func(p route.Presence, unseen, left bool) {
 		if len(v.dropouts) < maxDropouts {
 			v.dropouts = append(v.dropouts, &dropout{
 				source: p.Source, ingress: p.Ingress, cost: p.Cost, began: now, under: r.Routes.TakeOf(channel).Version,
-				unseen: unseen, excused: r.Routes.Draining() || now.Sub(r.outages.woke) < v.margin(),
+				unseen: unseen, left: left, excused: r.Routes.Draining() || now.Sub(r.outages.woke) < v.margin(),
 			})
 		}
 	}
@@ -176,18 +177,18 @@ func (r *Router) noteDropouts(now time.Time, channel string, v *vigil, seen []si
 		}
 		v.local = append(v.local, s.Presence)
 		if !slices.ContainsFunc(before, same(s.Presence)) && now.Sub(s.Listed) < movesWithin {
-			begin(s.Presence, true)
+			begin(s.Presence, true, false)
 		}
 		lasts := func(a *dropout) bool { return a.source == s.Source && a.ended.IsZero() }
 		if !fallsShort(s, seen, s.Source == r.Routes.Taken(channel)) && !r.Routes.Lacks(channel, s.Source) {
 			v.end(now, s.Source)
 		} else if !slices.ContainsFunc(v.dropouts, lasts) {
-			begin(s.Presence, false)
+			begin(s.Presence, false, false)
 		}
 	}
 	for _, p := range before {
 		if !slices.ContainsFunc(v.local, same(p)) {
-			if begin(p, false); v.has(p.Source) {
+			if begin(p, false, true); v.has(p.Source) {
 				v.end(now, p.Source)
 			}
 		}
@@ -242,7 +243,7 @@ func (r *Router) judge(now time.Time, channel string, v *vigil, a *dropout) (don
 		moment = a.began // it keeps its place through an outage of both, whichever is back first
 	}
 	for name, w := range v.working {
-		if name == a.source || moment.Before(a.began) || moment.Sub(w.since) < v.margin() {
+		if name == a.source || moment.Before(a.began) || moment.Sub(w.since) < v.margin() && (!a.left || w.since.After(a.began)) {
 			continue
 		}
 		order := cmp.Or(cmp.Compare(r.Routes.Place(channel, name), r.Routes.Place(channel, a.source)), cmp.Compare(w.cost, a.cost))

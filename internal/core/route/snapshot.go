@@ -10,6 +10,13 @@ import (
 // A Snapshot is the mesh's relays and links at one moment. It never changes, so any goroutine may use it.
 type Snapshot struct{ mesh mesh }
 
+// Drains reports whether one of some relays is draining.
+func (s *Snapshot) Drains(relays []string) bool {
+	return slices.ContainsFunc(relays, func(name string) bool {
+		return slices.ContainsFunc(s.mesh.byName[name], func(n *node) bool { return n.reachable && n.draining })
+	})
+}
+
 // Snapshot returns the mesh as it is now. It is the same value until a link or a relay changes.
 func (t *Table) Snapshot() *Snapshot {
 	if t.graph.snapshot != nil {

@@ -47,6 +47,17 @@ func (s *Splicer) otherPath(c *candidate) bool {
 	return c != s.active && c.Source == s.active.Source && c.healthy()
 }
 
+// crossesDrain reports whether a relay between this one and c's ingress is draining.
+func (c *candidate) crossesDrain() bool {
+	return c.splicer.channel.Drains(c.route.Hops[1:max(len(c.route.Hops)-1, 1)])
+}
+
+// onlyLends reports whether c is a detour that may bring groups but not take the track. It is about to break, and the active path has not.
+func (s *Splicer) onlyLends(c *candidate) bool {
+	a := s.active
+	return c.Role == dating.Detour && c.Source == a.Source && a.Usable() && !a.Report.Doubt && c.crossesDrain() && !a.crossesDrain()
+}
+
 // keepWitness watches a second path to the active source, unless the plan has one.
 func (s *Splicer) keepWitness(now time.Time) {
 	f, active := &s.failover, s.active

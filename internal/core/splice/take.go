@@ -28,13 +28,23 @@ type take struct {
 	obeyed     bool      // it has supplied a group, and not only from a cache
 	since      time.Time // from when it has supplied every group; zero if it did not supply the last
 	outage     bool      // no source has supplied the track for a time, since this one last did
+	cutOff     bool      // a path to it has broken since then
 	// trail is what its source is allowed. onAir is that of the last group's source, which keeps it until a planned move.
 	trail, onAir trail
 }
 
-func (k *take) note(plan []route.Route) {
-	if k.routed = len(plan) > 0 && plan[0].Taken != 0; k.routed && (plan[0].Taken != k.turn || plan[0].Source != k.source) {
-		*k = take{source: plan[0].Source, turn: plan[0].Taken, routed: true, byOperator: plan[0].ByOperator, onAir: k.onAir}
+// noteTake comes before the candidates follow a new plan.
+func (s *Splicer) noteTake(plan []route.Route) {
+	k := &s.take
+	if k.routed = len(plan) > 0 && plan[0].Taken != 0; !k.routed || plan[0].Taken == k.turn && plan[0].Source == k.source {
+		return
+	}
+	first, displaces := plan[0], k.source != "" && k.source != plan[0].Source && !k.byOperator
+	*k = take{source: first.Source, turn: first.Taken, routed: true, byOperator: first.ByOperator, onAir: k.onAir}
+	// A source that lost its place for being blank has it back when it reconnects, only because it has yet to be judged again.
+	connects := !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.route.Source == first.Source && c.healthy() })
+	if displaces && connects && !first.ByOperator && !s.channel.Bridge {
+		k.tries = takeTries
 	}
 }
 
@@ -90,6 +100,9 @@ func (s *Splicer) resumeOnTaken(now time.Time) {
 
 // opensBesideTaken reports whether c is opening the track after an outage, and the taken source is too, or may be about to.
 func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
+	if s.relinks(now, c) {
+		return true
+	}
 	if !s.take.routed || s.flows(now) || c.taken() || c == s.output.from || !s.opens(c) {
 		return false
 	}
@@ -101,6 +114,13 @@ func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
 		return !s.passed(now, by) // its ingress says that it is away until it has begun a group
 	}
 	return taken.opened().Before(by) && !taken.queues() && !s.passed(now, by.Add(s.edge.LikelyPeriod()+lateAllowance))
+}
+
+// relinks reports whether c is only the first to be back after a pause of this relay's own, in which its links may have dropped.
+func (s *Splicer) relinks(now time.Time, c *candidate) bool {
+	k, p := &s.take, &s.pauses
+	return k.byOperator && !k.since.IsZero() && c.route.Source != k.source &&
+		p.length >= starvedFor && s.output.At.Before(p.latest) && !s.passed(now, p.latest.Add(starvedFor))
 }
 
 // opens reports whether c's source has begun to send while viewers had nothing. A new track goes by its ingress's word.
@@ -133,10 +153,10 @@ func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
 }
 
 // rejoins reports whether the track can go back to the taken source, which has since finished a group on time. Reports don't show
-// that a link has room again. Under manual failback a source that failed by itself is about to lose its place.
+// that a link has room again. Under manual failback a source that failed by itself is about to lose its place, but not one whose path broke.
 func (s *Splicer) rejoins(now time.Time, c *candidate) bool {
 	past := s.penalty(c)
-	keepsPlace := !s.channel.Entry.Manual || s.take.outage && s.take.byOperator || s.siblingHears(now, c)
+	keepsPlace := !s.channel.Entry.Manual || s.take.byOperator && (s.take.outage || s.take.cutOff) || s.siblingHears(now, c)
 	return c.insisted() && keepsPlace && c.Planned() && past.queued != c.key() && c.DoneAt.After(past.at) && s.delay(now, c) <= c.allowing(lateAllowance)
 }
 
@@ -151,7 +171,7 @@ func (s *Splicer) noteSupply(now time.Time, c *candidate) {
 		k.since, k.outage = time.Time{}, k.outage || s.output.Started && !s.flows(now)
 		return
 	}
-	k.obeyed, k.outage = k.obeyed || c.DoneAt.Sub(c.answeredAt) > gapAllowance, false
+	k.obeyed, k.outage, k.cutOff = k.obeyed || c.DoneAt.Sub(c.answeredAt) > gapAllowance, false, false
 	if k.since = cmp.Or(k.since, now); now.Sub(k.since)+s.edge.Period >= takeProved-lateAllowance {
 		k.tries = 0
 	}
