@@ -52,10 +52,18 @@ func (c *candidate) crossesDrain() bool {
 	return c.splicer.channel.Drains(c.route.Hops[1:max(len(c.route.Hops)-1, 1)])
 }
 
-// onlyLends reports whether c is a detour that may bring groups but not take the track. It is about to break, and the active path has not.
-func (s *Splicer) onlyLends(c *candidate) bool {
-	a := s.active
-	return c.Role == dating.Detour && c.Source == a.Source && a.Usable() && !a.Report.Doubt && c.crossesDrain() && !a.crossesDrain()
+// lasting returns the route that takes the track if c wins it. That is c, unless it is a detour
+// that is about to break while the planned path to its source has not. It then only lends groups.
+func (s *Splicer) lasting(c *candidate) *candidate {
+	if c.Role != dating.Detour || !c.crossesDrain() {
+		return c
+	}
+	for _, planned := range s.candidates {
+		if planned.Planned() && planned.Source == c.Source && planned.Usable() && !planned.Report.Doubt && !planned.crossesDrain() {
+			return planned
+		}
+	}
+	return c
 }
 
 // keepWitness watches a second path to the active source, unless the plan has one.
