@@ -69,14 +69,16 @@ type header struct {
 // An arrival is a group of media that has no number yet, or a cue.
 type arrival struct {
 	group
-	track  string
-	seq    media.Seq
-	born   time.Time     // by the machine's clock
-	came   time.Time     // by the monotonic one
-	age    time.Duration // then
-	stated fmp4.Run
-	head   *header // nil for a cue
-	data   []byte
+	track    string
+	seq      media.Seq
+	born     time.Time     // by the machine's clock
+	came     time.Time     // by the monotonic one
+	age      time.Duration // then
+	stated   fmp4.Run
+	head     *header // nil for a cue
+	ownClock bool    // see fmp4.Seam
+	previous string  // the sum of its track's last
+	data     []byte
 }
 
 // Tracks takes a catalog, and returns the tracks of it that can be recorded.
@@ -148,7 +150,7 @@ func (c *channel) read(name string, g *client.Group) (a arrival, err error) {
 	if times.Start < 0 || times.Start > latest || times.Delay.Abs() > media.MaxBudget || a.seq > media.Seq(latest) {
 		return a, errors.New("its timestamps or its number are out of range")
 	}
-	a.data = bytes.Join(frames, nil)
+	a.data, a.ownClock = bytes.Join(frames, nil), fmp4.SeamOf(frames[0]).OwnClock
 	a.group = group{
 		start: times.Start, duration: times.Duration, delay: times.Delay,
 		size: int64(len(a.data)), header: a.head.sum, sum: sumOf(a.data), slate: g.Source == client.Slate,

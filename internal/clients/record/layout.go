@@ -130,15 +130,21 @@ func groupName(number media.Seq, copyName string) string {
 }
 
 func parseGroup(name string) (g group, ok bool) {
-	rest, slate := strings.CutSuffix(strings.TrimSuffix(name, groupSuffix), slateMark)
-	fields := strings.Split(rest, "_")
-	if len(fields) != 7 {
-		return g, false
+	rest, ok := strings.CutSuffix(name, groupSuffix)
+	rest, slate := strings.CutSuffix(rest, slateMark)
+	var fields [7]string
+	for i := range len(fields) - 1 {
+		fields[i], rest, _ = strings.Cut(rest, "_")
 	}
-	n := func(i int) int64 { v, _ := strconv.ParseInt(fields[i], 10, 64); return v }
+	fields[6] = rest
+	n := func(i int) int64 { // only as groupName writes it
+		v, _ := strconv.ParseInt(fields[i], 10, 64)
+		ok = ok && string(strconv.AppendInt(make([]byte, 0, 20), v, 10)) == fields[i] && (v >= 0 || i == 3)
+		return v
+	}
 	us := func(i int) time.Duration { return time.Duration(n(i)) * time.Microsecond }
 	g = group{media.Seq(n(0)), us(1), us(2), us(3), n(4), fields[5], fields[6], slate}
-	return g, isSum(g.header) && isSum(g.sum) && groupName(g.number, g.copyName()) == name
+	return g, ok && isSum(g.header) && isSum(g.sum)
 }
 
 func isSum(text string) bool { return len(text) == 8 && strings.Trim(text, "0123456789abcdef") == "" }

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
@@ -90,4 +92,54 @@ func TestRecordersThatDieInTurnLoseNothing(t *testing.T) {
 	if pictures := ffmpegtest.Decode(t, []byte(movie))[0]; pictures != 25*len(items) {
 		t.Errorf("%d pictures in %+v", pictures, items)
 	}
+}
+
+// A relay that restarts has forgotten which language each name had. Its next programme has one sound, where the last had two.
+func TestARecorderFollowsTheCatalogsLanguages(t *testing.T) {
+	m, folder := meshtest.Start(t, "a"), t.TempDir()
+	relay := m.Relay("a")
+	m.Hitless("recorder", "record", "--relay", relay.URL(), "--to", folder, news)
+	publish := func(languages ...string) *localmesh.Process {
+		args := "-re -f lavfi -i testsrc2=s=160x90:r=25 -f lavfi -i sine=r=48000 -c:v libx264 -preset ultrafast -threads 1 -g 25 -sc_threshold 0 -c:a aac -map 0"
+		for i, language := range languages {
+			args += fmt.Sprintf(" -map 1 -metadata:s:a:%d language=%s", i, language)
+		}
+		encoder, publisher := ffmpegtest.Command(t, args+" -f mpegts -"), m.Command("publish", "--relay", relay.URL(), "--group", "1s", news)
+		var err error
+		publisher.Stdin, err = encoder.StdoutPipe()
+		must(t, err)
+		m.Exec("encoder "+languages[0], encoder)
+		return m.Exec("publisher "+languages[0], publisher)
+	}
+	await := func(language string) {
+		meshtest.Eventually(t, func() error {
+			headers, _ := filepath.Glob(folder + "/*/*/audio*/*" + headerSuffix)
+			for _, header := range headers {
+				text, _ := os.ReadFile(header)
+				groups, _ := filepath.Glob(filepath.Join(filepath.Dir(header), "*_"+strings.TrimSuffix(filepath.Base(header), headerSuffix)+"_*"))
+				if strings.Contains(string(text), `"language":"`+language+`"`) && len(groups) > 1 {
+					return nil
+				}
+			}
+			return fmt.Errorf("no sound in %s is saved", language)
+		})
+	}
+	first := publish("eng", "fra")
+	await("fra")
+	first.Kill()
+	relay.Kill()
+	m.Restart("a")
+	publish("deu")
+	await("deu")
+	meshtest.Eventually(t, func() error {
+		answer, err := http.Get("http://" + relay.AdminAddr + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if metrics, _ := io.ReadAll(answer.Body); !regexp.MustCompile(`(?m)^hitless_subscriptions 3$`).Match(metrics) {
+			return fmt.Errorf("it wants more than the catalog, the picture and one sound: %q", regexp.MustCompile(`(?m)^hitless_subscriptions.*`).FindAll(metrics, -1))
+		}
+		return nil
+	})
 }

@@ -14,7 +14,7 @@ import (
 // trailing is by how many groups one track, or one recorder, may be behind another that is well.
 const trailing = 2
 
-var errMisplaced = errors.New("the channel's other tracks had changed to another count")
+var errMisplaced = errors.New("it has no place in the recording's count")
 
 // placed is a track's latest group.
 type placed struct {

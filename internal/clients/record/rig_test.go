@@ -44,6 +44,7 @@ type source struct {
 	cues      fmp4.Cues
 	subtitles []fmp4.Subtitle
 	captions  []string
+	ownClock  bool
 	padding   int
 	ahead     time.Duration // its clock
 }
@@ -88,6 +89,9 @@ func (s *source) group(t testing.TB, name string) *client.Group {
 	})
 	must(t, err)
 	frame = fmp4.WithInit(fmp4.WithRun(frame, fmp4.Run{ID: 1, Origin: s.origin.Add(s.ahead), Period: s.period, Cues: s.cues}), s.init(t, track))
+	if s.ownClock {
+		frame = fmp4.WithSeam(frame, fmp4.Seam{OwnClock: true})
+	}
 	for _, subtitle := range s.subtitles {
 		frame = fmp4.WithSubtitle(frame, subtitle)
 	}

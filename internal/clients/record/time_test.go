@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -265,4 +266,25 @@ func TestRandomStoriesLoseNothingAndKeepTheSpecification(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each recorder has one of two encoders, and the backup's groups of each number begin 0.8 s after the main's.
+func TestTwoRecordersOfSeparateEncodersRepeatNoPicture(t *testing.T) {
+	story(t, 0, func(t *testing.T, m *memory, a *rig, main *source, began time.Time) {
+		const later = 800 * time.Millisecond
+		b, backup := start(t, m, 0), newSource(t, time.Since(main.origin))
+		main.ownClock, backup.ownClock, backup.name = true, true, "backup"
+		play := func(first, second []*rig) {
+			var both sync.WaitGroup
+			both.Go(func() { time.Sleep(later); backup.play(t, 8*s, second...) })
+			main.play(t, 8*s, first...)
+			t.Cleanup(both.Wait)
+		}
+		play([]*rig{a}, []*rig{b})
+		play(nil, []*rig{b})
+		a = start(t, m, 0)
+		play([]*rig{a}, []*rig{b})
+		play([]*rig{a}, nil)
+		a.expect(settled(began), "mmmm"+"bbbb"+"bbbb"+".mmm")
+	})
 }

@@ -52,32 +52,31 @@ func (c *channel) write(ctx context.Context) {
 		if a == nil {
 			return
 		}
-		finish := func(reason string, err error) {
-			if c.backlog.finish(a); err != nil {
-				c.drop(reason, a.track, err)
+		finish := func(err error) {
+			if c.backlog.finish(a); errors.Is(err, errMisplaced) {
+				c.drop(misplaced, a.track, err)
+			} else if err != nil {
+				c.drop(unsaved, a.track, err)
 			}
 		}
 		if a.head == nil {
 			w.cues = append(w.cues[max(0, len(w.cues)+1-mostCues):], a)
-			finish("", nil)
+			finish(nil)
 			continue
 		}
 		if last := w.last[a.track]; last != nil && last.seq == a.seq && last.sum == a.sum { // a new subscription begins with it
-			finish("", nil)
+			finish(nil)
 			continue
 		}
 		err := c.retry(ctx, a, attemptLimit, func(ctx context.Context) error { return w.prepare(ctx, a) })
 		if err == nil {
 			err = writes.Acquire(ctx, 1)
 		}
-		switch {
-		case errors.Is(err, errMisplaced):
-			finish(misplaced, err)
-		case err != nil:
-			finish(unsaved, err)
-		default:
-			saving.Go(func() { defer writes.Release(1); finish(unsaved, c.save(ctx, a)) })
+		if err != nil {
+			finish(err)
+			continue
 		}
+		saving.Go(func() { defer writes.Release(1); finish(c.save(ctx, a)) })
 	}
 }
 
@@ -85,6 +84,13 @@ func (c *channel) write(ctx context.Context) {
 func (c *channel) save(ctx context.Context, a *arrival) error {
 	folder, name, again := pageKey(c.name, a.number, escape(a.track)), groupName(a.number, a.copyName()), false
 	err := c.retry(ctx, a, retryFor, func(ctx context.Context) error {
+		if a.ownClock && !again {
+			ctx, cancel := context.WithTimeout(ctx, attemptLimit+2*a.duration)
+			defer cancel()
+			if taken, err := c.yield(ctx, a); taken || err != nil {
+				return err
+			}
+		}
 		if err := c.writes.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -152,6 +158,9 @@ func (w *writer) prepare(ctx context.Context, a *arrival) error {
 	}
 	if last != nil && a.number > last.number+1 && w.health.listedSince(a.track).Before(last.came) {
 		w.counts.missed.Add(float64(a.number - last.number - 1))
+	}
+	if last != nil {
+		a.previous = last.sum
 	}
 	if last == nil || a.number > last.number {
 		last = &placed{*a, r, a.head.format}
