@@ -297,7 +297,7 @@ func TestTheSampleOfFormat1AndANewRecordingPlayAlike(t *testing.T) {
 				}
 			}
 			subtitles := parse(r.get(linkIn(r.get("index.m3u8?"+all), "video.deu.subtitles")))
-			if text := r.get(subtitles[1].link); !strings.HasSuffix(text, "MPEGTS:183960000,LOCAL:00:00:00.000\n\n00:00:00.500 --> 00:00:01.000\nGrüße &lt;3\n") {
+			if text := r.get(subtitles[1].link); !strings.HasSuffix(text, "MPEGTS:183960000,LOCAL:00:00:00.000\n\n00:00:00.500 --> 00:00:01.000\nGrüße &lt;3\n\n") {
 				t.Errorf("the subtitles are %q", text)
 			}
 		}
