@@ -49,7 +49,7 @@ func (s sighting) compareBlank(k health.Track, seen []sighting, b *status.Blanks
 		}
 	}
 	if refuted {
-		b.Outshone = append(b.Outshone, status.MarkedTrack{Source: s.Source, Track: k.Name, Video: k.Video, By: k.Blank.By})
+		b.Outshone = append(b.Outshone, status.MarkedTrack{Source: s.Source, Track: k.Name, Video: k.Video, Main: s.IsMainSound(k), By: k.Blank.By})
 	}
 }
 

@@ -163,6 +163,23 @@ func TestBlackCountsForMoreThanSilence(t *testing.T) {
 	viewer.mustSee(30*time.Second, "main backup main")
 }
 
+func TestASilentMainSoundCountsForMoreThanASilentSpare(t *testing.T) {
+	m := pair(t)
+	sound := func(name string) lineup.Track {
+		return lineup.Track{Name: name, Kind: lineup.Audio, Period: 2 * time.Second}
+	}
+	m.listNews(lineup.Entry{Tracks: []lineup.Track{everyTwoSeconds, sound("audio"), sound("audio-deu")}}, "in1", "in2")
+	main, backup := m.film("in1", "main", 0, 0), m.film("in2", "backup", 5, 0)
+	for c, german := range map[*camera]media.Content{main: media.Lively, backup: media.Empty} {
+		c.air("audio-deu", programme{declared: byLibrary, payload: c.looks(&german)})
+	}
+	m.run(9 * time.Second)
+	viewer := m.watch("edge", "news", "video")
+	viewer.mustSee(20*time.Second, "main")
+	main.sound = media.Empty
+	viewer.mustSee(18*time.Second, "main backup")
+}
+
 func TestATakeOverridesBlankness(t *testing.T) {
 	m, main, _, viewer := filmed(t, lineup.Entry{}, 0)
 	main.picture = media.Empty

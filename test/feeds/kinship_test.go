@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // These stories give a pair misleading evidence of whether its encoders share a clock.
@@ -71,5 +72,25 @@ func TestALossAtABreakCostsOnlyTheGroupThatItCut(t *testing.T) {
 		st.play(into)
 		st.encoder.splice(0)
 		st.play(8 * s)
+	})
+}
+
+// Each begins a count of its own, and the later then gives way.
+func TestUnlockedEncodersThatStartTogetherFailOver(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			st.state(media.SeparateEncoders)
+			st.backup.kill()
+			st.play(600*ms + d.upTo(380*ms))
+			ahead := time.Hour + d.upTo(2*s)
+			t.Logf("at %v the standby starts, %v ahead", st.now(), ahead)
+			st.backup.startOwnEncoder(st.encoder.next() + ahead)
+			heal := st.backup.site.cutOff()
+			st.play(2*s + d.upTo(4*s))
+			heal()
+			st.viewer.excuse(0, 10*s)
+			st.play(22 * s)
+			st.change(st.main, st.backup)
+		})
 	})
 }

@@ -175,6 +175,9 @@ func (e *Edge) countsApart(k, other *Clock) bool {
 	} else if k.own.Steady {
 		at, known = at.Add(e.Stride.Span(other.Seq, k.Seq, k.own.Period)), true
 	}
+	if k.OwnClock(other) {
+		at = at.Add(k.mostApart(other)) // their boundaries differ, however punctual each is
+	}
 	return known && k.leeway > 0 && e.agreed[k.Source] != k.leeway && k.Born.Sub(at) > k.leeway+maxSkew+LagStep
 }
 

@@ -74,6 +74,15 @@ func (r Record) Counterpart(other Record, track Track) (Track, bool) {
 	return r.Tracks[i], true
 }
 
+// IsMainSound reports whether one of its tracks is the sound that players start with.
+func (r Record) IsMainSound(t Track) bool {
+	main := catalog.Numbered(false, 0)
+	if i := slices.IndexFunc(r.Names, func(n Name) bool { return n.Main }); i >= 0 {
+		main = r.Names[i].Track
+	}
+	return cmp.Or(t.Supplies, t.Name) == main
+}
+
 // sounds returns the sound tracks that may have some language and role.
 func (r Record) sounds(l catalog.Label) []Track {
 	return slices.DeleteFunc(slices.Clone(r.Tracks), func(t Track) bool { return t.Video || t.Format == "" || !t.Label().Fits(l) })

@@ -20,7 +20,7 @@ type Marked []MarkedTrack
 // MarkedTrack is one of those.
 type MarkedTrack struct {
 	Source, Track string
-	Video         bool
+	Video, Main   bool // Main is for the sound that players start with
 	By            media.Seq
 }
 
@@ -39,16 +39,19 @@ func (b Blanks) Equal(other Blanks) bool {
 	return slices.Equal(b.Asked, other.Asked) && slices.Equal(b.Outshone, other.Outshone)
 }
 
-// Lack is 2 for a source whose picture is outshone, 1 if only its sound is, and else 0.
-func (b Blanks) Lack(source string) (lack uint64) {
+// Lack is from 0 to 7. A picture that is outshone counts for most, then the main sound, and then how many others are.
+func (b Blanks) Lack(source string) uint64 {
+	var main, others uint64
 	for _, o := range b.Outshone {
 		switch {
 		case o.Source != source:
 		case o.Video:
-			return 2
+			return 7
+		case o.Main:
+			main = 4
 		default:
-			lack = 1
+			others++
 		}
 	}
-	return lack
+	return main + min(others, 2)
 }
