@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -218,4 +219,38 @@ func TestThePictureGoesWithItsSoundBetweenEncodersThatShareNoClock(t *testing.T)
 			st.viewer.wantTogether(lost + 2*s)
 		})
 	})
+}
+
+// The sound may have begun its way back by then. A long budget keeps the group that it passed over in play.
+func TestAFailbackThatThePictureCallsOffLeavesTheSoundPlaying(t *testing.T) {
+	each(t, []time.Duration{13 * s, 13700 * ms, 14400 * ms, 15100 * ms, 15800 * ms}, func(st *station, after time.Duration) {
+		recorder, err := client.NewWatcher(client.WatcherConfig{Mesh: st.sites[2].mesh("recorder")})
+		st.must(err)
+		defer recorder.Close()
+		_, err = recorder.Subscribe("tv", "audio", client.SubscribeOptions{Budget: 12 * s})
+		st.must(err)
+		st.state(media.SeparateEncoders)
+		st.main.kill()
+		st.play(4200 * ms)
+		st.main.startOwnEncoder(9000 * s)
+		st.play(after)
+		st.main.loses = func(sample *fmp4.Sample) bool { return sample.Track.Codec.IsVideo() }
+		st.play(300 * ms)
+		st.main.hearAgain()
+		st.play(16 * s)
+		st.viewer.excuse(0, time.Hour)
+		st.viewer.wantNoSkipOver(2600 * ms) // a change of encoder
+	})
+}
+
+func (v *viewer) wantNoSkipOver(most time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for track, groups := range v.got {
+		for i, g := range groups[1:] {
+			if last := groups[i]; g.from-last.to > most {
+				v.st.t.Errorf("%s skips from %v to %v", track, last.to.Round(ms), g.from.Round(ms))
+			}
+		}
+	}
 }
