@@ -108,17 +108,19 @@ func TestASourceThatHasMovedStillEndsTheChannel(t *testing.T) {
 // A source dies without a word, and is started again under a new name before its ingress has given it up.
 func TestASourceThatIsRestartedQuicklyStillEndsTheChannel(t *testing.T) {
 	for name, c := range map[string]struct {
+		first  string
 		silent bool
 		cost   uint32
 		want   contract.Condition
 	}{
-		"it is restarted":                  {true, 0, contract.Ended},
-		"a standby starts":                 {true, 100, contract.Unavailable},
-		"it outlives the newcomer's start": {false, 0, contract.Unavailable},
+		"it is restarted":                  {"source-k3vq7z2m", true, 0, contract.Ended},
+		"it had a name of its own":         {"main", true, 0, contract.Unavailable},
+		"a standby starts":                 {"source-k3vq7z2m", true, 100, contract.Unavailable},
+		"it outlives the newcomer's start": {"source-k3vq7z2m", false, 0, contract.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := pair(t)
-			first, s := m.encode("in1", "news", "one", 0, map[string]*encoded{"video": {declared: true}}), m.watch("edge", "news", "video")
+			first, s := m.encode("in1", "news", c.first, 0, map[string]*encoded{"video": {declared: true}}), m.watch("edge", "news", "video")
 			m.run(9 * time.Second)
 			first.gone = c.silent
 			m.run(time.Second)

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -116,4 +117,30 @@ func TestTheNoticesPathIsNoChannel(t *testing.T) {
 			p.expectClose(lite.CodeLimit)
 		})
 	}
+}
+
+func TestARefusedChannelLeavesItsSessionsOthersOnTheAir(t *testing.T) {
+	r := newRig(t, nil)
+	r.barred.Store(new("news/two"))
+	p := &publisher{peer: r.dial("ws", "/news?source=main&cost=3", lite.V05, lite.RolePublisher)}
+	must(p.announce("two").Write(lite.Announce{Active: true, Suffix: "one"}.Append(nil)))
+	r.expect("attach news/one main 3")
+	first := receive(t, r.pullers)
+	p.answer()
+	time.Sleep(time.Second)
+	_ = p.begin().Close()
+	r.expect("end 7")
+
+	r.barred.Store(nil)
+	r.expect("attach news/two main 3")
+	second := receive(t, r.pullers)
+	p.answer()
+	first.(contract.Refuser).Refuse(errors.New("its sound is in another format"))
+	r.expect("leave false")
+	time.Sleep(time.Second)
+	_ = p.begin().Close()
+	r.expect("end 7")
+
+	second.(contract.Refuser).Refuse(errors.New("so is this one's"))
+	p.expectClose(lite.CodeUnauthorized)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/session"
@@ -32,7 +33,8 @@ type rig struct {
 	pullers chan contract.Puller
 	sinks   chan contract.Sink
 
-	undescribed atomic.Bool // tracks have no info until the test gives it
+	undescribed atomic.Bool            // tracks have no info until the test gives it
+	barred      atomic.Pointer[string] // a channel that the line-up refuses
 }
 
 // newRig starts a server, after setUp has had it to itself.
@@ -92,6 +94,9 @@ func (r *rig) expect(calls ...string) {
 func (r *rig) note(words ...any) { r.calls <- strings.TrimSpace(fmt.Sprintln(words...)) }
 
 func (r *rig) Attach(channel, name string, cost uint32, p contract.Puller) (contract.Ingest, error) {
+	if barred := r.barred.Load(); barred != nil && *barred == channel {
+		return nil, lineup.ErrWrongName
+	}
 	r.note("attach", channel, name, cost)
 	p.Pull("video")
 	r.pullers <- p

@@ -130,6 +130,32 @@ func TestHowASourceEnds(t *testing.T) {
 			must(p.announcements.Write(lite.Announce{Suffix: "one"}.Append(nil)))
 			r.expect("leave false")
 		},
+		"an end with a track unfinished is not clean": func(r *rig, p *publisher) {
+			p.begin()
+			must(p.announcements.Write(lite.Announce{Suffix: "one"}.Append(nil)))
+			r.expect("abort 7", "leave false")
+		},
+		"nor is it if a disconnect follows": func(r *rig, p *publisher) {
+			_ = p.begin().Close()
+			r.expect("end 7")
+			must(p.announcements.Write(lite.Announce{Suffix: "one"}.Append(nil)))
+			time.Sleep(100 * time.Millisecond)
+			p.Close(0, "")
+			if call := receive(r.T, r.calls); call != "leave false" {
+				r.expect("leave false")
+			}
+		},
+		"nor before the first group": func(r *rig, p *publisher) {
+			must(p.announcements.Write(lite.Announce{Suffix: "one"}.Append(nil)))
+			r.expect("leave false")
+		},
+		"an end is clean if nobody was asking": func(r *rig, p *publisher) {
+			p.begin()
+			receive(r.T, r.pullers).Release("video")
+			r.expect("abort 7")
+			must(p.announcements.Write(lite.Announce{Suffix: "one"}.Append(nil)))
+			r.expect("leave true")
+		},
 		"a released track can be pulled again": func(r *rig, p *publisher) {
 			p.begin()
 			puller := receive(r.T, r.pullers)

@@ -1,9 +1,10 @@
 package ingress
 
 import (
-	"fmt"
 	"maps"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // vacantFor is longer than routing remembers a flap.
@@ -28,7 +29,7 @@ func (t *Table) nameFor(channel string, cost uint32) string {
 	if delete(t.vacant, at); vacant && t.sources[sourceKey{channel, v.name}] == nil {
 		return v.name
 	}
-	return fmt.Sprintf("%.100s-%x", t.cfg.Name, uint64(t.newLife()))
+	return media.MadeUpName(t.cfg.Name, uint64(t.newLife()))
 }
 
 func (t *Table) vacate(now time.Time, s *Source) {
@@ -44,8 +45,8 @@ func (t *Table) forgetVacancies(now time.Time) {
 // succeed gives a lost source's place to one that came, at its cost, after its last frame, and reports whether there is one.
 // A silent death takes seconds to show, so a restart can come first.
 func (t *Table) succeed(lost *Source) bool {
-	if len(t.cfg.Entry(lost.key.channel).Sources) > 0 {
-		return false // a listed source restarts under its own name
+	if len(t.cfg.Entry(lost.key.channel).Sources) > 0 || !media.IsMadeUp(lost.key.name, t.cfg.Name) {
+		return false // any other restarts under its own name
 	}
 	for _, s := range t.channels[lost.key.channel] {
 		if s != lost && s.cost == lost.cost && !lost.heard.IsZero() && s.came.After(lost.heard) && lost.silent {

@@ -80,7 +80,7 @@ func (d departures) absent(since time.Time) []string {
 }
 
 // Lost reports whether one of a channel's sources has vanished without finishing, and nothing has taken its place: its own name
-// anywhere, or else a newcomer, once it is known to be gone. A flapping source counts too, since it may be away. So does an unheededSource.
+// anywhere, or a newcomer if it had none, once it is known to be gone. A flapping source counts too, since it may be away. So does an unheededSource.
 func (t *Table) Lost(channel string) bool {
 	if c := t.channels[channel]; c != nil && slices.ContainsFunc(c.records, func(r *record) bool { return r.unstable }) {
 		return true

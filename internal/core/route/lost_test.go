@@ -114,7 +114,7 @@ func TestARelayThatRestartsQuicklyIsNoTwinOfItself(t *testing.T) {
 		}
 		link("t", "u")
 		link("t", "a1")
-		_ = tables["a1"].Publish(now, "c", "main", 0)
+		_ = tables["a1"].Publish(now, "c", madeUp, 0)
 		run(5 * time.Second)
 		link("u", "a2")
 		run(overlap)
@@ -145,10 +145,32 @@ func TestRestartsDoNotKeepADeadChannelsLossAlive(t *testing.T) {
 	}
 }
 
-// play runs a mesh with two sources through some events.
+// madeUp is the name of a source that was given none.
+const madeUp = "source-k3vq7z2m"
+
+func TestOnlyANamelessSourceIsReplacedByANewcomerOfItsCost(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		cost uint32
+		lost bool
+	}{{madeUp, 0, false}, {"a-9f3c01d2", 0, false}, {madeUp, 100, true}, {"main", 0, true}, {"a-1", 0, true}, {"main", 100, true}} {
+		m := start(t, "e-t-a t-b", c.name+"@a")
+		m.Withdraw(m.source(c.name + "@a"))
+		m.Run(2 * time.Second)
+		_ = m.at("b").Publish(m.Now(), "c", "new", c.cost)
+		m.Run(8 * time.Second)
+		m.at("b").Finish(m.Now(), "c", "new")
+		if m.Run(5 * time.Second); m.at("e").FinishedAt("c").IsZero() != c.lost {
+			t.Errorf("%+v: the words are %+v", c, m.at("e").Words("c"))
+		}
+	}
+}
+
+// play runs a mesh with two sources through some events. The one that they call main has a made-up name.
 func play(t *testing.T, events string) mesh {
 	t.Helper()
-	m := start(t, "e-t-a t-b", "main@a", "spare@b")
+	m := start(t, "e-t-a t-b", madeUp+"@a", "spare@b")
+	events = strings.ReplaceAll(events, "main@", madeUp+"@")
 	for event := range strings.SplitSeq(events, ", ") {
 		verb, name, _ := strings.Cut(event, " ")
 		switch s := m.source(name); verb {

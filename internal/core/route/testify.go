@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // This file is how an ingress writes its sources' words. A name may be connected at two ingresses, as when a source
@@ -155,14 +157,15 @@ func (t *Table) replaceOne(key sourceKey) {
 }
 
 // predecessor returns the word that a newcomer replaces, or nil. It is most likely the last to go, under a new name,
-// and else may be a finished source. No source that a line-up names is another under a new name.
+// and else may be a finished source. One that was lost must have had no name, and the same cost: any other may only be standing in for it.
 func (t *Table) predecessor(channel string, newcomer *Word) *Word {
 	if !newcomer.newcomer || t.words.bereft[channel] == 0 {
 		return nil
 	}
 	var gone []*Word
 	for _, w := range t.words.byChannel[channel] {
-		if !w.Present && !w.Replaced && w.Source != newcomer.Source && t.precedes(w, newcomer) {
+		mayBe := w.Fate == Finished || w.Cost == newcomer.Cost && media.IsMadeUp(w.Source, w.Ingress)
+		if mayBe && !w.Present && !w.Replaced && w.Source != newcomer.Source && t.precedes(w, newcomer) {
 			gone = append(gone, w)
 		}
 	}

@@ -188,16 +188,7 @@ func (l *life) Replaced() {
 	l.cancel(errReplaced)
 	go func() {
 		l.leave(false, false)
-		s := l.session
-		s.mu.Lock()
-		current := s.channels[l.path] == l
-		if current {
-			delete(s.channels, l.path)
-			s.published.Store(int32(len(s.channels)))
-		}
-		last := current && len(s.channels) == 0
-		s.mu.Unlock()
-		if last {
+		if s := l.session; s.drop(l) && s.Channels() == 0 {
 			s.Session.Close(transport.Code(lite.CodeReplaced), "a newer connection took this source's name")
 		}
 	}()
@@ -223,12 +214,27 @@ func (l *life) leave(ended, connected bool) {
 	l.cancel(errReleased)
 
 	l.tell(func(ingest contract.Ingest) {
-		clean := (ended || l.finishedItsTracks()) && len(l.broken) == 0
+		clean := (ended && l.leftNothingOpen() || l.finishedItsTracks()) && len(l.broken) == 0
 		ingest.Leave(clean)
 		l.unenrol()
 		l.ingest = nil
 		l.session.Log.Debug("source left", "channel", l.channel, "source", l.session.Name, "clean", clean)
 	})
+}
+
+// leftNothingOpen reports whether a publisher that has announced its end had finished. A stock one also announces that when it
+// fails, so its media must have had a FIN, unless nobody was asking for it. Our library announces it only when it has finished.
+func (l *life) leftNothingOpen() bool {
+	if l.session.isLibrary() {
+		return true
+	}
+	sorter, sorts := l.ingest.(contract.Sorter)
+	for track, asked := range l.running {
+		if asked && (!sorts || !sorter.HoldsEvents(track)) {
+			return false
+		}
+	}
+	return !l.hasMedia || l.stated || !l.finished.IsZero() || len(l.running) > 0
 }
 
 // finishedItsTracks reports whether a publisher that has hung up had finished. Some say it in no other way.

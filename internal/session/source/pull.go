@@ -87,7 +87,10 @@ func (p *pull) run() {
 	clear(p.open)
 	switch released := p.ctx.Err() != nil && !errors.Is(context.Cause(p.ctx), errCrowdedOut); {
 	case released || l.ingest == nil:
-		if l.running[p.track] && l.ctx.Err() == nil {
+		if err == nil && !p.isState { // its FIN had come
+			delete(l.running, p.track)
+			l.finished = time.Now()
+		} else if l.running[p.track] && l.ctx.Err() == nil {
 			l.running[p.track] = false // the core let it go
 		}
 		return

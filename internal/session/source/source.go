@@ -74,10 +74,13 @@ type Session struct {
 
 	published atomic.Int32 // the length of channels
 
+	announcing sync.Mutex // orders announcements and refusals; it is taken before mu
+
 	// The core takes mu with its own lock held, so it is never held in a call to the core.
 	mu       sync.Mutex
-	channels map[string]*life // by the path on the wire
-	pulls    map[uint64]*pull // by subscription id
+	channels map[string]*life    // by the path on the wire
+	refused  map[string]*refusal // likewise: the rest of those that are announced
+	pulls    map[uint64]*pull    // by subscription id
 	nextID   uint64
 }
 
@@ -92,6 +95,9 @@ func New(cfg Config) *Session {
 
 // MarkLibrary says that the publisher is our library, which subscribes to notices.
 func (s *Session) MarkLibrary() { s.library.Store(true) }
+
+// isLibrary does not wait for MarkLibrary, which an announcement may overtake.
+func (s *Session) isLibrary() bool { return s.Process != 0 || s.library.Load() }
 
 // Channels returns how many channels the session publishes. It takes no lock.
 func (s *Session) Channels() int { return int(s.published.Load()) }
@@ -140,9 +146,11 @@ func (s *Session) await(stream transport.Stream, expectOK bool) {
 		s.check(err)
 		hangUp(stream, lite.CodeCancel)
 		// The end of the stream withdraws everything, but does not say that it finished.
+		s.announcing.Lock()
+		defer s.announcing.Unlock()
 		s.mu.Lock()
 		channels := s.channels
-		s.channels = nil
+		s.channels, s.refused = nil, nil
 		s.published.Store(0)
 		s.mu.Unlock()
 		for _, l := range channels {
@@ -160,9 +168,12 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 	if err != nil {
 		return err
 	}
+	s.announcing.Lock()
+	defer s.announcing.Unlock()
 	s.mu.Lock()
-	l, count := s.channels[m.Suffix], len(s.channels)
+	l, refused, count := s.channels[m.Suffix], s.refused[m.Suffix] != nil, len(s.channels)+len(s.refused)
 	if !m.Active {
+		delete(s.refused, m.Suffix)
 		delete(s.channels, m.Suffix)
 		s.published.Store(int32(len(s.channels)))
 	}
@@ -174,11 +185,16 @@ func (s *Session) readAnnouncement(r *lite.Reader, expectOK bool) error {
 		}
 	case !m.Active && l != nil:
 		go l.depart()
-	case m.Active && l == nil && !slices.Contains(m.Hops, s.Hop):
+	case m.Active && l == nil && !refused && !slices.Contains(m.Hops, s.Hop):
 		if count >= MaxChannels {
 			return fmt.Errorf("%w: a session may publish %d channels", ErrLimit, MaxChannels)
 		}
-		return s.attach(m.Suffix)
+		if len(m.Suffix) > media.MaxPath { // too long to be remembered
+			return s.attach(m.Suffix)
+		}
+		if err := s.attach(m.Suffix); err != nil {
+			s.refuse(m.Suffix, err, true)
+		}
 	}
 	return nil
 }
@@ -204,9 +220,11 @@ func (s *Session) attach(path string) error {
 	s.channels[path] = l
 	s.published.Store(int32(len(s.channels)))
 	s.mu.Unlock()
-	switch err := l.attach(); {
-	case err == nil:
+	err := l.attach()
+	if err == nil {
 		return nil
+	}
+	switch s.drop(l); {
 	case errors.Is(err, contest.ErrShared):
 		return fmt.Errorf("%w: %w", ErrLimit, SharedName{channel})
 	case errors.Is(err, lineup.ErrWrongName): // publishers give up at this, and try their other relays after a limit
@@ -214,6 +232,18 @@ func (s *Session) attach(path string) error {
 	default:
 		return fmt.Errorf("%w: channel %q: %w", ErrLimit, channel, err)
 	}
+}
+
+// drop takes a life off the session's channels, and reports whether it was one.
+func (s *Session) drop(l *life) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	current := s.channels[l.path] == l
+	if current {
+		delete(s.channels, l.path)
+		s.published.Store(int32(len(s.channels)))
+	}
+	return current
 }
 
 // Setup takes note of the stream that the publisher's first group follows.
