@@ -11,7 +11,7 @@ import (
 
 func TestAnotherSourcesPastIsTakenOnlyAsFarAsItFits(t *testing.T) {
 	type made struct {
-		track  fmp4.Track
+		track  fmp4.Description
 		run    fmp4.Run
 		seq    media.Seq
 		start  time.Duration
@@ -19,7 +19,7 @@ func TestAnotherSourcesPastIsTakenOnlyAsFarAsItFits(t *testing.T) {
 	}
 	for name, change := range map[string]func(*made){
 		"another language":  func(m *made) { m.track.Language = "fra" },
-		"another format":    func(m *made) { m.track = *mpegHeader(48000, 2).mp4; m.track.Language = "eng" },
+		"another format":    func(m *made) { m.track.Codec = mpegHeader(48000, 2).mp4.Codec },
 		"another period":    func(m *made) { m.run.Period /= 2 },
 		"other times":       func(m *made) { m.start -= time.Second },
 		"an older count":    func(m *made) { m.behind = 3 * time.Second },
@@ -28,12 +28,13 @@ func TestAnotherSourcesPastIsTakenOnlyAsFarAsItFits(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var groups []*media.Group
 			for seq := media.Seq(101); seq <= 105; seq++ {
-				m := made{*testTrack, runFrom(1, 100), seq, time.Duration(seq) * period, 0}
-				if m.track.Language = "eng"; seq == 101 {
+				m := made{fmp4.Description{ID: 1, Timescale: 48000, Codec: testTrack.Codec, Language: "eng"}, runFrom(1, 100), seq, time.Duration(seq) * period, 0}
+				if seq == 101 {
 					change(&m)
 				}
-				frame := must(fmp4.Fragment(1, fmp4.Sample{Track: &m.track, DTS: m.track.Ticks(m.start), Duration: 96000, Key: true, Data: []byte{0}}))
-				frame = fmp4.WithRun(fmp4.WithInit(frame, must(fmp4.Init(&m.track))), m.run)
+				track := must(fmp4.NewTrack(m.track))
+				frame := must(fmp4.Fragment(1, fmp4.Sample{Track: track, DTS: track.Ticks(m.start), Duration: 96000, Key: true, Data: []byte{0}}))
+				frame = fmp4.WithRun(fmp4.WithInit(frame, must(fmp4.Init(track))), m.run)
 				born := time.Now().Add(time.Duration(seq)*period - m.behind)
 				groups = append(groups, &media.Group{Seq: m.seq, Born: born, Frames: []media.Frame{media.AppendFrame(nil, 0, frame)}})
 			}
