@@ -124,13 +124,13 @@ test("hls.js goes on past a short token, and each freeze that a player reports c
   const freezes = async (): Promise<number> => Number(/player_freezes_total\{.*\} (\d+)/.exec(await (await fetch(`http://${admin}/metrics`)).text())?.[1]);
   const viewer = token();
   await until("the channel to play", async () => (await status(url(viewer, "video.list.m3u8?delay=low"))) === 200);
-  for (const file of ["index.m3u8", "video.list.m3u8", "video.list.m3u8?delay=low", "video.init.mp4"]) {
+  for (const file of ["index.m3u8", "video.list.m3u8", "video.list.m3u8?delay=low", "video.init.mp4", "access"]) {
     await status(url(viewer, file), { headers: { "CMCD-Status": "bs,rtp=100" } });
     await status(url(viewer, `${file}${file.includes("?") ? "&" : "?"}CMCD=bl%3D0%2Cbs%2Cot%3Dv`));
     await status(url(viewer, `${file}${file.includes("?") ? "&" : "?"}CMCD=bl%3D0`));
   }
-  await until("the reports", async () => (await freezes()) >= 8);
-  assert.equal(await freezes(), 8);
+  await until("the reports", async () => (await freezes()) >= 10);
+  assert.equal(await freezes(), 10);
 
   const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
   const short = run("token", "--watch", "news", "--expires", "8s", "--hls-session", "1h");

@@ -99,6 +99,11 @@ test("players get the picture, the sound and the subtitles, before and after a f
     await playsOn(row, read, 7);
   });
 
+  for (const { row } of audience.filter(({ row }) => row.browser && row.fault === "outage")) {
+    const metrics = await text(`http://${(row.way === "steered" ? steering : plain).admin}/metrics`);
+    assert.match(metrics, new RegExp(`player_freezes_total\\{channel="${row.channel}"\\} [1-9]`), `${row.name} has reported no freeze`);
+  }
+
   for (const publisher of [slate, ...sources.flatMap(({ main, standby }) => [main, standby])]) publisher?.kill("SIGTERM");
   await stage((row, read) => until(`${row.name} to end`, async () => (await sleep(500), (await read()).ended)));
 });

@@ -50,3 +50,22 @@ export function shakaPreset(delay: Delay): ShakaPreset {
   const further = delay === "low" ? { defaultPresentationDelay: partHoldBack + 0.5 } : {}; // it counts the part that is only hinted at
   return { manifest: { retryParameters, hls: { liveSegmentsDelay: 4 }, ...further }, streaming: { retryParameters } };
 }
+
+/**
+ * Tells the relay or cache of an index each time that a player runs out of media, until `signal` aborts. Shaka never says so
+ * in CMCD, nor does hls.js for radio. Leave the player's own CMCD off, or hls.js's freezes count twice.
+ */
+export function reportFreezes(element: HTMLMediaElement, index: string | URL, signal?: AbortSignal): void {
+  const url = new URL(index, element.baseURI);
+  url.pathname = url.pathname.replace(/[^/]*$/, "access");
+  url.searchParams.set("CMCD", "bs");
+  let playing = false;
+  const on = (type: string, listener: () => void): void => element.addEventListener(type, listener, signal && { signal });
+  on("playing", () => (playing = true));
+  for (const type of ["seeking", "emptied"]) on(type, () => (playing = false));
+  on("seeked", () => (playing = element.readyState >= element.HAVE_FUTURE_DATA));
+  on("waiting", () => {
+    if (playing) fetch(url, { cache: "no-store" }).catch(() => undefined); // a relay that is gone counts nothing
+    playing = false;
+  });
+}

@@ -29,7 +29,7 @@ export function startPlayer(t: TestContext, name: string, player: Player, url: s
 const rate = 8000;
 
 async function inBrowser(name: string, player: Player, url: string, open: Open): Promise<() => Promise<Shown>> {
-  const page = await open(name, `test/interop/pages/${player}.html?later&subtitles&url=${url}`);
+  const page = await open(name, `test/interop/pages/${player}.html?later&subtitles&patient&freezes&url=${url}`);
   const record = await within("the page to answer", page.locator("video").evaluateHandle((video: HTMLVideoElement, hertz) => {
     const seen = { lumas: [] as [number, number, string][], heard: 0, decoded: 0, ended: false };
     const [canvas, context] = [new OffscreenCanvas(2, 1).getContext("2d", { willReadFrequently: true }), new AudioContext()];

@@ -1,7 +1,7 @@
 // Shaka on ?url=, with its defaults or, given &impatient, with the preset for a relay that goes silent.
 // &retrying adds its setting for an outage, and &language= is the viewer's choice, as is &subtitles. With &later it waits for the event go.
 import shaka from "shaka-player";
-import { shakaPreset } from "../../../web/src/hls.ts";
+import { shakaPreset, reportFreezes } from "../../../web/src/hls.ts";
 
 const query = new URLSearchParams(location.search);
 const player = new shaka.Player();
@@ -11,6 +11,7 @@ const language = query.get("language");
 if (language) player.configure({ preferredAudio: [{ language }] });
 player.addEventListener("error", (event) => console.log(`Shaka: ${JSON.stringify((event as CustomEvent).detail)}`));
 for (const video of document.querySelectorAll("video")) {
+  if (query.has("freezes")) reportFreezes(video, query.get("url") ?? "");
   await player.attach(video);
   video.addEventListener("timeupdate", () => (video.dataset.delay = String((Date.now() - Number(player.getPlayheadTimeAsDate())) / 1000)));
 }
