@@ -99,6 +99,16 @@ func (e *engine) LastLost(channel string) (source string, at time.Time) {
 	return source, at
 }
 
+// Interrupted implements hls.Mesh.
+func (e *engine) Interrupted(channel string) media.Timeline {
+	return readRouter(e.router, func(c *core.Router) (t media.Timeline) {
+		if !c.Routes.Has(channel) && c.Routes.FinishedAt(channel).IsZero() {
+			t = c.Timeline(time.Now(), channel, "")
+		}
+		return t
+	})
+}
+
 // InView implements hls.Mesh.
 func (e *engine) InView(channel string) bool {
 	sources := e.Entry(channel).Sources

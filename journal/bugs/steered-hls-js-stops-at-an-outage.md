@@ -20,7 +20,10 @@ without a source. It answers the playlist with 503 after 6 s, and the player run
 The tests are in `internal/session/hls/steered_outage_test.go`, with "behind a balancer whose relay restarts in an outage" in `test/interop/hls-trouble.test.ts`.
 A player on the last pathway is not told if the channel ended while no relay that it could reach had it.
 
-**Open.** A player with no steering still gets 503 if it sends no tag: it is no browser, is behind a cache, or had seen no gap. Its request is the same after a minute of watching as after a day, and it needs other numbers in each case.
+**The mesh does know the numbers.** A source's last word says where its times stopped, and every relay has that for ten minutes. So a player with no steering or tag now gets the true gaps (`outageOf`). With the gaps alone hls.js resumed, but Shaka stopped for good, where it had outlasted the 503s. The playlist therefore begins three segments before them, as `holdStart` has it.
+Behind the packaged cache, with a relay that restarted 0.5 or 7 s into an outage of over 30 s, both players resumed, in whole segments and in parts. hls.js had stopped each time. The test is `TestARelayThatNeverHadTheChannelListsTheGapsOfItsOutage`, in `test/feeds`.
+
+**Open.** Where no relay has such a word, as after a lone relay's restart or for a source other than `hitless publish`, a player with no steering still gets 503 if it sends no tag: it is no browser, is behind a cache, or had seen no gap. Its request is the same after a minute of watching as after a day, and it needs other numbers in each case.
 `TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage` is marked as expected to fail.
 
 **Tried for those.** A proxy gave other answers throughout an outage of 25 s, in one run each. ffmpeg resumed after all of them.

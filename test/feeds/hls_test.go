@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"testing"
 	"time"
 
@@ -102,6 +103,36 @@ func TestAPlayerOfPartsIsNotOfferedTheRestOfAnotherCopy(t *testing.T) {
 					t.Error("later groups are not in parts")
 				}
 			})
+		})
+	}
+}
+
+func TestARelayThatNeverHadTheChannelListsTheGapsOfItsOutage(t *testing.T) {
+	for phase := time.Duration(0); phase < 2*s; phase += 900 * ms {
+		onAir(t, pal, 1000*s, func(st *station) {
+			cold, warm := st.sites[1], st.sites[2]
+			lists := regexp.MustCompile(`(video|audio)\.list[^"\n]*`).FindAllString(warm.getHLS("index.m3u8").Body.String(), -1)
+			st.play(4*s + phase)
+			st.main.kill()
+			st.backup.kill()
+			stopped := st.now()
+			st.play(10 * s)
+			for _, list := range lists {
+				got, want := cold.playlist(list), warm.playlist(list)
+				end := func(m playlist.Media) int { return m.MediaSequence + len(m.Segments) }
+				if got.MediaSequence < want.MediaSequence || end(got) > end(want) || end(got) < end(want)-1 || got.TargetDuration != want.TargetDuration {
+					t.Fatalf("it lists %d to %d, and a relay that saw the outage %d to %d", got.MediaSequence, end(got), want.MediaSequence, end(want))
+				}
+				for i, entry := range got.Segments {
+					same := want.Segments[got.MediaSequence+i-want.MediaSequence]
+					if entry.Gap != same.Gap || entry.URI != same.URI || entry.DateTime.Sub(*same.DateTime).Abs() > 100*ms || entry.Gap && i < 3 {
+						t.Errorf("it lists %+v, and a relay that saw the outage %+v", entry, same)
+					}
+				}
+			}
+			st.main.start()
+			st.backup.start()
+			st.viewer.excuse(stopped-2*s, st.now()+4*s)
 		})
 	}
 }

@@ -219,7 +219,13 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	} else {
 		f, err = h.open(b, n, p.links, a)
 	}
-	switch unknown := errors.Is(err, errUnavailable) && n.kind == listSuffix; {
+	unknown := errors.Is(err, errUnavailable) && n.kind == listSuffix
+	if unknown && p.waits == "" && !knowsOfOutage(r) {
+		if gaps, known := outageOf(h.table.edge.Interrupted(n.channel), n, p.links); known {
+			f, err, unknown = gaps, nil, false
+		}
+	}
+	switch {
 	case unknown && knowsOfOutage(r):
 		w.Header().Set("ETag", r.Header.Get("If-None-Match"))
 		w.WriteHeader(http.StatusNotModified)

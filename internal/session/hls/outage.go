@@ -2,6 +2,7 @@ package hls
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -126,6 +127,42 @@ func unknownOutage(n name, l links) file {
 	f := playlistFile(appendSegment(playlistHead(target, gap.number), gap, 0, l.to(n.track, "."+strconv.FormatUint(uint64(gap.number), 10)+l.suffix(segmentSuffix))), 0)
 	f.substitute = true
 	return f
+}
+
+// outageOf is the playlist of a relay that knows a channel only from its sources' last words: the gaps that one which had it lists.
+func outageOf(t media.Timeline, n name, l links) (f file, known bool) {
+	quiet, err := n.absentHeader() // whose links are those of the player's codec
+	if err != nil || t.Period < minPeriod || n.period == 0 || otherPeriod(t.Period, n.period) {
+		return f, false
+	}
+	numberAt := func(at time.Duration) media.Seq { return t.Seq + media.Seq(max(0, at-t.At)/t.Period) }
+	// The latest gap is one that no source can still bring.
+	stop, end := numberAt(cmp.Or(t.Last, t.Reached-t.Idle)), numberAt(t.Reached-time.Second)
+	if end <= stop || stop < max(n.floor, runUp) || (count{start: t.At}).inUnixTime() != n.count().inUnixTime() {
+		return f, false
+	}
+	origin := time.UnixMilli(t.Origin)
+	if origin.Sub(time.Unix(0, 0)).Abs() < unixSlack {
+		origin = time.Unix(0, 0)
+	}
+	l.variant, l.subtitles = n.variant, n.subtitles
+	// It begins with segments that the player has had, for the reason that holdStart gives.
+	first := stop - runUp
+	if n.joined < stop {
+		first = max(first, n.joined)
+	}
+	b := playlistHead(targetFor(t.Period), first)
+	if l.subtitles == "" && !l.packs(quiet) {
+		b = fmt.Appendf(b, "#EXT-X-MAP:URI=\"%s\"\n", l.to(n.track, ".init"+initSuffix))
+	}
+	for number := first; number < end; number++ {
+		s := &segment{number: number, header: quiet, gapsFrom: stop, duration: t.Period}
+		if number < stop {
+			s.content, s.counted = new(content), n.period
+		}
+		b = appendSegment(appendDate(b, origin.Add(t.At+time.Duration(number-t.Seq)*t.Period)), s, 0, l.segment(n.track, s))
+	}
+	return playlistFile(b, time.Second), true
 }
 
 // outageTag begins the entity tag of every playlist that ends in a gap. A relay that has not had the channel can say that such

@@ -81,6 +81,7 @@ func TestARelayThatNeverHadTheChannelLetsAPlaylistWithAnOutageStand(t *testing.T
 	})
 }
 
+// No relay has a last word of the source, as when the only one has restarted.
 func TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage(t *testing.T) {
 	knownbug.Always(t, "status 503, want 200: the channel is unavailable: it has no source")
 	onAir(t, func(t *testing.T, own *relay) {
