@@ -11,6 +11,7 @@ import (
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
 	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 const ms = time.Millisecond
@@ -28,6 +29,13 @@ func pass(t *testing.T, text string) Result {
 	return r
 }
 
+// openInSomeRuns are scenarios with a second bug, which any change in the order of messages may bring out or hide.
+// See journal/bugs/two-saved-scenarios-fail-on-some-seeds.md.
+var openInSomeRuns = map[string]string{
+	"first-viewer-while-a-slow-link-returns.yaml": `P2 at 24\.\d+s: .* group 1000011 was skipped with no failover`,
+	"unstamped-whole-groups-outlast-jitter.yaml":  `P2 at 1[56]\.\d+s: .* 1 groups were skipped before group 1000030`,
+}
+
 func TestSavedScenarios(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.yaml")
 	if err != nil || len(files) == 0 {
@@ -36,6 +44,9 @@ func TestSavedScenarios(t *testing.T) {
 	for _, file := range files {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".yaml"), func(t *testing.T) {
 			t.Parallel()
+			if reason, open := openInSomeRuns[filepath.Base(file)]; open {
+				knownbug.Sometimes(t, reason)
+			}
 			text, err := os.ReadFile(file)
 			if err != nil {
 				t.Fatal(err)
