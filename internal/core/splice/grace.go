@@ -13,8 +13,7 @@ import (
 // False alarms lengthen it, whichever source they were about. No penalty limits those, and sources
 // would otherwise take turns at each stall. See journal/one-grace.md.
 const (
-	// shortGrace outlasts TCP's least timeout of 200 ms, so that a packet which is lost twice changes no source.
-	shortGrace = 270 * time.Millisecond
+	shortGrace = 190 * time.Millisecond
 	longGrace  = overdueAfter
 	// playersWait bounds a grace. It runs from the group's end at the earliest source.
 	playersWait = 800 * time.Millisecond
