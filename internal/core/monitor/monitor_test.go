@@ -327,3 +327,20 @@ func TestARecordSaysHowLateGroupsUsuallyAre(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceIsJudgedByItsOwnPeriodWhateverIsListed(t *testing.T) {
+	for _, listed := range []time.Duration{20 * time.Millisecond, 500 * time.Millisecond, lineup.MaxPeriod} {
+		b := newBench(t)
+		b.entry.Tracks = []lineup.Track{{Name: "audio", Kind: lineup.Audio, Period: listed}}
+		b.table.Relist()
+		b.wait(reviewEvery)
+		b.play(3, 0, "audio")
+		told := len(b.records)
+		if b.play(20, 0, "audio"); len(b.records) > told {
+			t.Errorf("with %v listed, a healthy source's record changed %d times", listed, len(b.records)-told)
+		}
+		b.expect("audio")
+		b.wait(2*period + reviewEvery)
+		b.expect("audio!")
+	}
+}
