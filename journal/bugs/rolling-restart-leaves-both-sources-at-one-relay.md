@@ -1,0 +1,11 @@
+# A rolling restart leaves both sources at one relay
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** With main listing relays a and b, and backup b and a, the runbook's loop left both at a for good, and every channel had `shared_path`.
+
+**Cause.** A publisher moved at a drain or a failure, and nothing took it back.
+
+**Fix.** A pair's source sends a spare copy to its first relay, and turns to it once it has kept up. [Going home](../going-home.md) has the options and the costs.
+
+**Tests.** `TestAfterARollingRestartEachSourceGoesHomeUnnoticed` in internal/check/world, and internal/policy/supply/home_test.go.
