@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,5 +92,34 @@ func TestARecordFromBeforeASourceHasDeclaredAnythingIsNotFinalAtOnce(t *testing.
 		}
 		source.leave(false)
 		m.run(time.Second)
+	}
+}
+
+// In a ring, the active path may lead through the standby's ingress. The edge then holds the other way round too.
+func TestAPathIsSharedOnlyIfOneRelayIsOnEveryRoute(t *testing.T) {
+	for _, c := range []struct {
+		links, main, backup string
+		shared              bool
+	}{
+		{"edge-a edge-b a-far b-far", "far", "a", false},
+		{"edge-a edge-b a-far b-far", "far", "b", false},
+		{"edge-a edge-b a-far b-far", "far", "far", true},
+		{"edge-a edge-b a-far", "far", "a", true},
+		{"edge-a a-b a-far b-far", "far", "b", true},
+	} {
+		m := newMesh(t, "edge", "a", "b", "far")
+		for link := range strings.FieldsSeq(c.links) {
+			from, to, _ := strings.Cut(link, "-")
+			m.link(from, to)
+		}
+		m.encodeNews(c.main, "main", 0)
+		m.run(5 * time.Second)
+		m.watch("edge", "news", "video")
+		m.run(10 * time.Second)
+		m.encodeNews(c.backup, "backup", 100)
+		m.run(30 * time.Second)
+		if k := m.at("edge").Tracks()[0]; k.SharedPath != c.shared || k.NoStandby || len(m.at("edge").switches) > 0 {
+			t.Errorf("%+v: the track is %+v, after the switches %v", c, k, m.at("edge").switches)
+		}
 	}
 }

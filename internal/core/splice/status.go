@@ -1,6 +1,8 @@
 package splice
 
 import (
+	"slices"
+
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
@@ -23,8 +25,14 @@ func (s *Splicer) Status() status.Track {
 		Channel: s.path, Track: s.track, Viewers: s.viewers, Condition: s.ConditionName(),
 		Feeds: make([]status.Route, 0, len(s.candidates)), NoStandby: true,
 	}
-	disjoint := false
+	var shared []string // the relays whose loss would break every route that is held
+	if s.active != nil {
+		shared = slices.Clone(s.active.route.Hops[1:])
+	}
 	for _, c := range s.candidates {
+		if s.active != nil && c.Role != dating.Retired && s.standing(c) && c.Aligned() && !s.tooLate(c, 0) {
+			shared = slices.DeleteFunc(shared, func(hop string) bool { return !slices.Contains(c.route.Hops, hop) })
+		}
 		if !s.inUse(c) {
 			continue
 		}
@@ -36,10 +44,9 @@ func (s *Splicer) Status() status.Track {
 			t.LateStandby = c.Source.Name
 		case s.standing(c):
 			t.NoStandby = false
-			disjoint = disjoint || !c.meets(s.active)
 		}
 	}
-	t.SharedPath = !t.NoStandby && !disjoint
+	t.SharedPath = !t.NoStandby && len(shared) > 0
 	return t
 }
 

@@ -63,7 +63,7 @@ type Track struct {
 	NoStandby bool `json:"no_standby"`
 	// LateStandby names a source that trails too far for the shortest budget, and so does not count.
 	LateStandby string `json:"late_standby,omitempty"`
-	// SharedPath: every working standby shares a relay or link with the active route.
+	// SharedPath: one relay is on every working route that is held, a second path to the active source included.
 	SharedPath bool `json:"shared_path"`
 	// Misaligned: the sources' group numbers disagree.
 	Misaligned bool `json:"misaligned"`
