@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -15,9 +14,9 @@ type Share struct {
 	idle  float64 // seconds, of the cores that it may run on
 }
 
-// NewShare returns a Share of the cores that the runtime uses now. It must precede Frugal.
+// NewShare returns a Share of the process's Cores. It must precede Frugal.
 func NewShare() *Share {
-	return &Share{cores: float64(runtime.GOMAXPROCS(0))}
+	return &Share{cores: Cores()}
 }
 
 // Read returns both figures since the last call, and at first all the cores. Those that other processes keep busy

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"math"
 	"net"
 	"runtime"
 	"time"
@@ -39,9 +40,12 @@ type Machine struct {
 func ThisMachine() *Machine {
 	machine.SteadyHeap()
 	collector := new(machine.Collector)
+	// A limit of 1.5 cores counts as two slower ones, on which all work takes a third longer.
+	cores := math.Ceil(machine.Cores())
+	spent := func() time.Duration { return time.Duration(float64(machine.Spent()) * cores / machine.Cores()) }
 	return &Machine{
-		Cores: runtime.GOMAXPROCS(0), Memory: machine.Memory(), Files: socket.FileLimit,
-		CPU: machine.Spent, Stolen: new(machine.Steal).Read, Transmitted: machine.Transmitted,
+		Cores: int(cores), Memory: machine.Memory(), Files: socket.FileLimit,
+		CPU: spent, Stolen: new(machine.Steal).Read, Transmitted: machine.Transmitted,
 		Runnable: machine.Waiting, Held: machine.Held, Collect: runtime.GC, Lull: collector.Lull, Arrived: collector.Arrived,
 		Bind: transport.Bind, Listen: net.Listen, Dial: new(net.Dialer).DialContext, Names: names.System,
 	}
