@@ -118,6 +118,22 @@ func TestAnIngestTakesUpAKeysNewTokenWithoutCuttingOffItsEncoder(t *testing.T) {
 	}
 }
 
+func TestTheRunbookRetiresAChannelWhoseEncoderIsConnected(t *testing.T) {
+	o := operate(t, "", "in,edge")
+	keys := o.dir.Path("keys.yaml")
+	key, _ := o.issue("--publish", "news/one", "--source", "main", "--stream-key", keys)
+	d := o.openDoor("--keys", keys, "--input-timeout", "0")
+	encoder, err := call(t, d.addr, key, "")
+	o.check(err)
+	o.WaitRoutes("edge", "news/one", 1)
+
+	text, err := os.ReadFile(keys)
+	o.check(err)
+	o.check(os.WriteFile(keys, append(text, "  finish: true\n"...), 0o600))
+	o.check(encoder.Close())
+	o.awaitText("edge", "/metrics", "\nhitless_channels 0\n")
+}
+
 func TestARelayTellsOfASourcesTokenThatIsNearItsEnd(t *testing.T) {
 	o := operate(t, "", "a,b")
 	soon, id := o.issue("--publish", "news", "--subject", "main", "--expires", "24s")

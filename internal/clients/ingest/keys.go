@@ -177,6 +177,14 @@ func (f *keyFile) resolve(o order) (order, error) {
 	return o, nil
 }
 
+// finishes reports whether a sender's hang-up is its source's end. Its key may have come to say so since it connected.
+func (f *keyFile) finishes(o order) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	k := f.keys[o.key]
+	return o.finish || k.Finish && k.Channel == o.channel
+}
+
 // tokenFor returns the token that a connected sender's key now has, or else the one that it has had.
 func (f *keyFile) tokenFor(o order) string {
 	f.mu.Lock()

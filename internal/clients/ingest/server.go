@@ -346,7 +346,7 @@ func (s *Server) publish(ctx context.Context, f *feed, o order, p *client.Publis
 	context.AfterFunc(running, func() { f.stop(errors.New("this ingest is stopping")) })
 	go s.followToken(running, o, p, cfg.Log)
 	err := f.run(context.WithoutCancel(ctx), cfg, s.cfg.Timeout)
-	if o.finish && errors.Is(err, errHungUp) {
+	if s.refreshKeys(); s.keys.finishes(o) && errors.Is(err, errHungUp) {
 		closing, cancel := context.WithTimeout(ctx, finishTime)
 		defer cancel()
 		if err = p.Close(closing); err == nil {
