@@ -63,6 +63,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.channel }} has sources that disagree on group numbers (relays that see it: {{ $value }})"
+      # A take outlasts its programme, and holds a source on the air even when that is black.
+      - alert: HitlessTakeStanding
+        expr: time() - max without (instance) (hitless_take_timestamp_seconds) > 6 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.source }} of {{ $labels.channel }} was taken {{ $value | humanizeDuration }} ago"
       - alert: HitlessGroupsSkipped
         expr: increase(hitless_groups_skipped_total[5m]) > 0
         labels: {severity: warning}

@@ -147,3 +147,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, token: K7, subject: main}
             exp_annotations: {summary: "The token K7 (main) of a source or a service expires at 1970-01-02 00:00:00 +0000 UTC"}
+  - name: a take raises one alert once it has stood for six hours
+    interval: 1m
+    input_series:
+      - {series: 'hitless_take_timestamp_seconds{instance="a",channel="tv",source="backup"}', values: 0x420}
+      - {series: 'hitless_take_timestamp_seconds{instance="b",channel="tv",source="backup"}', values: 0x420}
+    alert_rule_test:
+      - {alertname: HitlessTakeStanding, eval_time: 5h}
+      - alertname: HitlessTakeStanding
+        eval_time: 7h
+        exp_alerts:
+          - exp_labels: {severity: warning, channel: tv, source: backup}
+            exp_annotations: {summary: backup of tv was taken 7h 0m 0s ago}

@@ -91,7 +91,9 @@ func channelRows(r report.Report) [][]any {
 	rows := [][]any{{"CHANNEL", "VIEWERS", "RISK", "SOURCE", "STATE", "HEALTH", "TIMING", "HOPS"}}
 	for _, c := range r.Channels {
 		row := []any{c.Name, c.Viewers, orDash(strings.Trim(fmt.Sprint(c.Risks), "[]"))}
-		if len(c.Routes) == 0 {
+		if c.Ended {
+			rows, row = append(rows, append(row, "-", "ended", "-", "-", "-")), []any{"", "", ""}
+		} else if len(c.Routes) == 0 {
 			rows = append(rows, append(row, "-", "-", "-", "-", "-"))
 		}
 		for _, route := range c.Routes {

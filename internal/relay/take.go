@@ -51,6 +51,11 @@ func (r *Relay) TakeOf(channel string) status.Take {
 	return take
 }
 
+// Choices returns every take and failure, ended ones too.
+func (r *Relay) Choices() status.Choices {
+	return readRouter(r.engine.router, func(c *core.Router) status.Choices { return c.Routes.Choices() })
+}
+
 // sealedTakes implements session.Takes.
 type sealedTakes struct {
 	*Relay
@@ -99,7 +104,7 @@ func (r *Relay) keepSaved(ctx context.Context, save func(status.Choices) error, 
 		case <-r.unsaved:
 		case <-again:
 		}
-		all := readRouter(r.engine.router, func(c *core.Router) status.Choices { return c.Routes.Choices() })
+		all := r.Choices()
 		if len(all.Takes)+len(all.Failures) == 0 { // as when the router has stopped
 			continue
 		}

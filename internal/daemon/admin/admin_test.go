@@ -35,6 +35,7 @@ type fakeRelay struct {
 	lost, finished  []string
 	lostSources     int // all of the first lost channel
 	take            status.Take
+	failures        []status.Failure
 	players         int // of each channel that has a track
 	topology        route.Topology
 	switches        []status.Switch
@@ -65,6 +66,10 @@ func (f fakeRelay) Audiences() map[string]status.Audience {
 
 func (f fakeRelay) TakeOf(string) status.Take { return f.take }
 
+func (f fakeRelay) Choices() status.Choices {
+	return status.Choices{Takes: []status.Take{f.take}, Failures: f.failures}
+}
+
 func (f fakeRelay) LostSourcesOf(channels []string) int {
 	if len(f.lost) > 0 && slices.Contains(channels, f.lost[0]) {
 		return f.lostSources
@@ -75,7 +80,9 @@ func (f fakeRelay) LostSourcesOf(channels []string) int {
 func (f fakeRelay) Digest() status.Digest { return facts{routes: f.routes, tracks: f.tracks}.digest() }
 
 func (f fakeRelay) Unsupplied(channels []string) []string {
-	return slices.DeleteFunc(channels, func(name string) bool { return len(f.Routes(name)) > 0 || slices.Contains(f.finished, name) })
+	return slices.DeleteFunc(channels, func(name string) bool {
+		return slices.ContainsFunc(f.Routes(name), func(r status.Route) bool { return !r.Slate }) || slices.Contains(f.finished, name)
+	})
 }
 
 func (f fakeRelay) Routes(channel string) []status.Route {
@@ -158,7 +165,9 @@ func TestMetricsCountRisksAndNameTheirChannels(t *testing.T) {
 }
 
 func TestAlertsAndManualAgreeWithMetrics(t *testing.T) {
-	_, metrics := get(t, troubled(), "/metrics")
+	relay := troubled()
+	relay.take = status.Take{Channel: "fine", Source: "s1", Holder: "ann", Version: 1}
+	_, metrics := get(t, relay, "/metrics")
 	read := func(path string) string {
 		data, err := os.ReadFile("../../../" + path)
 		if err != nil {

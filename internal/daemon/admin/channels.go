@@ -18,12 +18,16 @@ const startsWithin = 6 * time.Second
 
 // facts is what a relay knows of one channel.
 type facts struct {
-	known  bool           // it has a source or viewers here, was lately lost, or is awaited
-	lost   bool           // see lostChannels
-	routes []status.Route // to its real sources
-	slates []status.Route
-	tracks []status.Track
-	take   status.Take // the latest, which outlasts the routes
+	known bool // it has a source or viewers here, was lately lost, or is awaited
+	lost  bool // see lostChannels
+	ended bool // every source has finished
+	// offDuty: it is between programmes, and the line-up does not await it, so no source is owed.
+	offDuty bool
+	routes  []status.Route // to its real sources
+	slates  []status.Route
+	tracks  []status.Track
+	take    status.Take // the latest, which outlasts the routes
+	failed  string      // so does the latest source that has lost its place under manual failback
 }
 
 // setRoutes takes all of a channel's, of which its slates' are the last.
@@ -57,6 +61,25 @@ func (s *server) gather(own *lineup.Lineup) map[string]facts {
 	return all
 }
 
+// noteEnds finds the channels that are between programmes. A slate, a recorder or a take keeps such a one listed.
+func (s *server) noteEnds(all map[string]facts, own *lineup.Lineup) {
+	var sourceless []string
+	for name, f := range all {
+		if len(f.routes) == 0 {
+			sourceless = append(sourceless, name)
+		}
+	}
+	slices.Sort(sourceless)
+	unfinished, awaited := s.relay.Unsupplied(slices.Clone(sourceless)), slices.Sorted(slices.Values(own.Awaited()))
+	for _, name := range sourceless {
+		f := all[name]
+		_, isUnfinished := slices.BinarySearch(unfinished, name)
+		_, isAwaited := slices.BinarySearch(awaited, name)
+		f.ended, f.offDuty = !isUnfinished, !isAwaited && (!isUnfinished || !f.known)
+		all[name] = f
+	}
+}
+
 // lostChannels returns, sorted, those that have no source and have not finished, if they lately had one or the line-up awaits one.
 func (s *server) lostChannels(own *lineup.Lineup) []string {
 	lost, awaited := s.relay.LostChannels(), own.Awaited()
@@ -87,7 +110,10 @@ func (s *server) channels() (list []report.Channel, totals report.Totals) {
 	list, totals = []report.Channel{}, report.Totals{Risks: map[report.Risk]int{}, Sources: map[string]int{"lost": s.relay.LostSources()}}
 	audiences := s.relay.Audiences()
 	var lacking []string
-	for name, f := range s.gather(own) {
+	all := s.gather(own)
+	addChoices(all, s.relay.Choices(), own)
+	s.noteEnds(all, own)
+	for name, f := range all {
 		f.take = s.relay.TakeOf(name)
 		c := describeChannel(name, f, own, now)
 		c.Audience = audiences[name]
@@ -109,7 +135,10 @@ func describeChannel(name string, f facts, own *lineup.Lineup, now time.Time) re
 	} else if f.lost {
 		c.Risks, c.Reasons = []report.Risk{report.OffAir}, []string{"No source is connected, and the channel is not known to have finished."}
 	}
-	c.Take, c.Choice = describeChoice(f.take, slices.Concat(f.routes, f.slates), entry)
+	c.Take, c.Choice = describeChoice(f, entry)
+	if c.Ended = f.ended; f.offDuty {
+		entry.Sources = nil
+	}
 	checkSources(&c, f, entry)
 	for _, listed := range entry.Sources {
 		c.Up[listed.Name] = false
@@ -235,9 +264,9 @@ func count(t *report.Totals, c report.Channel, routes []status.Route) {
 	}
 }
 
-// byUrgency puts the channels at risk first, and then those that most people watch.
+// byUrgency puts the channels at risk first, then those with a take, and then those that most people watch.
 func byUrgency(a, b report.Channel) int {
-	return cmp.Or(urgency(a)-urgency(b), b.Viewers-a.Viewers, cmp.Compare(a.Name, b.Name))
+	return cmp.Or(urgency(a)-urgency(b), min(len(b.Take.Source), 1)-min(len(a.Take.Source), 1), b.Viewers-a.Viewers, cmp.Compare(a.Name, b.Name))
 }
 
 func urgency(c report.Channel) int {

@@ -41,6 +41,7 @@ type Relay interface {
 	LostSources() int
 	LostSourcesOf(channels []string) int
 	TakeOf(channel string) status.Take
+	Choices() status.Choices
 	Unsupplied(channels []string) []string
 	Tracks() []status.Track
 	Digest() status.Digest

@@ -142,7 +142,7 @@ func stampedAt(k status.Take) time.Time { return time.UnixMilli(int64(k.Version)
 // Took notes a take that has come into force. One that the relay learns of late, as after a restart, says so.
 func (h *History) Took(k status.Take) {
 	now, text := time.Now(), report.DescribeTake(k)
-	if made := stampedAt(k); now.Sub(made) > clocksAgree && made.Year() > 2000 { // a relay of protocol version 5 counts from 1
+	if made := stampedAt(k); now.Sub(made) > clocksAgree && made.Year() > 2000 { // an old file of takes counts from 1
 		text = fmt.Sprintf("This relay learnt what was decided at %s: %s", made.UTC().Format(time.RFC3339), text)
 	}
 	h.add(report.Event{At: now, Channel: k.Channel, Kind: report.Took, Text: text})
@@ -155,19 +155,48 @@ func (h *History) Failed(f status.Failure) {
 	}
 }
 
+// addChoices adds the channels whose next programme a take or a manual failover will decide, whether or not they have a source.
+func addChoices(all map[string]facts, choices status.Choices, own *lineup.Lineup) {
+	versions := map[string]uint64{}
+	for _, k := range choices.Takes {
+		if versions[k.Channel] = k.Version; inForce(k, own.Find(k.Channel)) {
+			all[k.Channel] = all[k.Channel]
+		}
+	}
+	slices.SortFunc(choices.Failures, func(a, b status.Failure) int { return cmp.Compare(a.Place, b.Place) })
+	for _, failure := range choices.Failures {
+		if f := all[failure.Channel]; !failure.Cleared && failure.Under == versions[failure.Channel] && own.Find(failure.Channel).Manual {
+			f.failed = failure.Source
+			all[failure.Channel] = f
+		}
+	}
+}
+
+func inForce(k status.Take, entry lineup.Entry) bool {
+	return k.Source != "" && (k.Holder != "" || entry.Manual)
+}
+
+// collectTakes names the operators' takes of the most urgent channels.
+func collectTakes(out samples, list []report.Channel) {
+	taken := slices.DeleteFunc(slices.Clone(list), func(c report.Channel) bool { return c.Take.Holder == "" })
+	for _, c := range taken[:min(len(taken), maxSeries)] {
+		out.gauge("take_timestamp_seconds", "When an operator made a take that still stands.", float64(stampedAt(c.Take).Unix()), "channel", c.Name, "source", c.Take.Source)
+	}
+}
+
 // describeChoice returns the take in force, if any, and sentences about whatever outranks the costs of a channel's sources.
-func describeChoice(latest status.Take, routes []status.Route, entry lineup.Entry) (take status.Take, text string) {
+func describeChoice(f facts, entry lineup.Entry) (take status.Take, text string) {
 	var says []string
-	if latest.Source != "" && (latest.Holder != "" || entry.Manual) {
-		take, says = latest, []string{report.DescribeTake(latest)}
+	if inForce(f.take, entry) {
+		take, says = f.take, []string{report.DescribeTake(f.take)}
 	} else if entry.Prefer != "" {
 		says = []string{"The line-up prefers source " + entry.Prefer + "."}
 	}
-	var s status.Standing
-	if len(routes) > 0 {
-		s = routes[0].Standing
+	s := status.Standing{Failed: f.failed}
+	if len(f.routes) > 0 {
+		s = f.routes[0].Standing
 	}
-	switch others := onAirInstead(routes, take.Source); {
+	switch others := onAirInstead(slices.Concat(f.routes, f.slates), take.Source); {
 	case s.Stays != "":
 		says = append(says, fmt.Sprintf("This relay failed over to source %s and stays there, as the channel's failback is manual.", s.Stays))
 	case s.Failed != "":

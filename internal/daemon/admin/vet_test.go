@@ -60,7 +60,7 @@ func TestStatusSaysWhatOverrulesATake(t *testing.T) {
 		"failed over from source backup":       {Source: "main", Standing: status.Standing{Failed: "backup"}},
 		"This relay failed over to source two": {Source: "two", Standing: status.Standing{Stays: "two"}},
 	} {
-		if _, got := describeChoice(take, []status.Route{first}, lineup.Entry{Manual: true}); !strings.Contains(got, want) {
+		if _, got := describeChoice(facts{take: take, routes: []status.Route{first}}, lineup.Entry{Manual: true}); !strings.Contains(got, want) {
 			t.Errorf("no %q in %q", want, got)
 		}
 	}

@@ -65,13 +65,14 @@ type Peer struct {
 	Error string        `json:"error"`
 }
 
-// Channel is a channel that has a source or viewers here, that lately lost its last source, or that the line-up awaits.
+// Channel is a channel that has a source, a take or viewers here, that lately lost its last source, or that the line-up awaits.
 type Channel struct {
 	Name     string          `json:"name"`
 	Sources  int             `json:"sources"`
 	Viewers  int             `json:"viewers"`
 	Audience status.Audience `json:"audience"` // the same, by protocol
 	Risks    []Risk          `json:"risks"`
+	Ended    bool            `json:"ended,omitempty"` // every source has finished
 	// Reasons are sentences about the risks that the sources' health records show, and about a standby that is too late.
 	Reasons []string `json:"reasons,omitempty"`
 	// Take is the one in force, if any. Choice is a sentence about that, or about the source that the line-up prefers.
@@ -111,7 +112,7 @@ const (
 	MissingSource Risk = "missing_source" // a source that the line-up lists is not connected
 	Misaligned    Risk = "misaligned"     // its sources number their groups differently
 	Mismatched    Risk = "mismatched"     // its sources differ in their tracks or formats, so players can't follow a failover
-	SharedPath    Risk = "shared_path"    // every standby shares a relay or link with the active route
+	SharedPath    Risk = "shared_path"    // one relay is on every route that is held to its sources
 	Contradicted  Risk = "contradicted"   // a source's frames don't keep to the timing that it declares
 )
 
