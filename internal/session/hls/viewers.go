@@ -23,22 +23,31 @@ func (h *Handler) Viewers() map[string]int {
 	return counts
 }
 
-// viewers adds up the renditions, since a player takes one picture and one sound.
+// viewers adds up the renditions, since a player takes one picture and one sound. One that changes language fetches the
+// same stretch again, so beside any pictures only the busiest sound counts, for those who just listen.
 func (c *channel) viewers() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var pictures, sounds [listedTargets]int // by distance from the newest
+	busiestSound := 0
 	for _, t := range c.tracks {
-		fetches := &sounds
-		if t.video {
-			fetches = &pictures
-		}
-		t.addFetches(fetches[:])
+		var own [listedTargets]int
+		t.addFetches(own[:])
 		for _, e := range slices.Concat(c.past, c.recut) {
-			e.window(t.name).addFetches(fetches[:])
+			e.window(t.name).addFetches(own[:])
+		}
+		for i, n := range own {
+			if t.video {
+				pictures[i] += n
+			} else {
+				sounds[i], busiestSound = sounds[i]+n, max(busiestSound, n)
+			}
 		}
 	}
-	return max(slices.Max(pictures[:]), slices.Max(sounds[:]))
+	if watchers := slices.Max(pictures[:]); watchers > 0 {
+		return max(watchers, busiestSound)
+	}
+	return slices.Max(sounds[:])
 }
 
 // addFetches may be called on nil.

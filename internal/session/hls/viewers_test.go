@@ -32,3 +32,15 @@ func TestEachPlayerIsCountedOnceWhicheverRenditionsItTakes(t *testing.T) {
 		equal(t, len(r.Viewers()), 0)
 	})
 }
+
+func TestAPlayerThatChangesLanguageIsCountedOnce(t *testing.T) {
+	watched(t, func(t *testing.T, r *relay) {
+		r.recatalog(func(c *catalog.Catalog) { c.Audio.Renditions["audio1"] = c.Audio.Renditions["audio"] })
+		r.outlineOf(t, "audio1")
+		play(103, 104, "a", r)
+		for _, track := range []string{"video", "audio", "audio1"} {
+			expect(t, r.get(track+".104.m4s"), http.StatusOK)
+		}
+		equal(t, r.Viewers()["news/one"], 1)
+	})
+}
