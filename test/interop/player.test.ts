@@ -87,6 +87,17 @@ test("the player tells of a change of source, an outage and the end, and plays a
   await until("the player to report its freeze", async () => /player_freezes_total\{.*\} [1-9]/.test(await (await fetch(`http://${relay.admin}/metrics`)).text()));
 });
 
+test("the player says in plain words why a channel is unavailable", async (t) => {
+  const open = await startBrowser(t, [example]);
+  const relay = await startRelay(t, "relay", []);
+  await Promise.all(([[relay.listen, /no source/], [await freeAddress(), /can't be reached/]] as const).map(async ([address, words], i) => {
+    const seen = await observe(await open(`page${i}`, playerPage({ relays: `http://${address}` })));
+    const told = async () => (await seen()).events.find(({ type }) => type === "unavailable");
+    await until("the signal", async () => (await told()) !== undefined);
+    assert.match(JSON.stringify((await told())?.detail), words);
+  }));
+});
+
 test("at low latency the bridge shows the standby while the source is stalled", async (t) => {
   const open = await startBrowser(t, [example]);
   const studio = await startStudio(t, 50, withBridge(t, ["video", "audio"]));

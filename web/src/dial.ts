@@ -59,7 +59,9 @@ export async function dial(url: URL, signal: AbortSignal, onRefusal: OnRefusal, 
     webSocketWon.add(url.host);
     return connection;
   };
-  return Promise.any([byWebTransport(), byWebSocket()]);
+  return Promise.any([byWebTransport(), byWebSocket()]).catch((cause: unknown) => {
+    throw new Error("the relay can't be reached, or its certificate is not trusted", { cause });
+  });
 }
 
 /** Takes the options that @moq/net does. That would keep the transport to itself, and hide the code that closes it. */

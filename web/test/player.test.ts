@@ -116,6 +116,18 @@ test("an outage is told within 10 s, though the player changes rendition meanwhi
   finish(theatre);
 });
 
+test("a page that wakes from a freeze is not told that a healthy channel is unavailable", async () => {
+  const theatre = new Theatre().open();
+  await theatre.run(10_000);
+  theatre.now += 60_000;
+  theatre.silent.add("near"); // while it connects again
+  await theatre.run(1000);
+  theatre.silent.clear();
+  await theatre.run(8000);
+  assert.deepEqual([theatre.states.includes("unavailable"), theatre.status?.state], [false, "playing"]);
+  finish(theatre);
+});
+
 for (const [mode, early] of modes) {
   const usual = (theatre: Theatre): number => (early ? 300 : wholeDelay(theatre));
 

@@ -34,6 +34,8 @@ interface Listener {
 
 /** A watch says `unavailable` after 8 s, but a change of rendition starts that count again. The promise is 10 s. */
 const unavailableAfter = 9500;
+/** A page that has not run for `frozen` has heard nothing through no fault of the channel's, and gets `recovery` to find it again. */
+const [frozen, recovery] = [2000, 4000];
 
 /** Watches the tracks that the menu and the ladder call for. */
 export class Programme {
@@ -55,6 +57,7 @@ export class Programme {
   #supplier: Supplier | undefined;
   /** When the lead last had a whole group, or when the wait for one began. */
   #heard: number | undefined;
+  #ticked = Infinity;
   /** The first copy of the lead's newest group. */
   #newest: Copy | undefined;
 
@@ -88,6 +91,8 @@ export class Programme {
     const [{ catalog, bridge }, ladder] = [this.#menu, this.#ladder];
     const now = this.#context.now();
     if (this.#intakes[this.lead]) this.#heard ??= now;
+    if (this.#heard !== undefined && now - this.#ticked > frozen) this.#heard = Math.max(this.#heard, now + recovery - unavailableAfter);
+    this.#ticked = now;
     if (now - (this.#heard ?? now) > unavailableAfter) this.signal ??= { type: "unavailable", detail: "no group has come within its budget" };
     const overload = this.#context.playback.takeOverload();
     if (overload !== undefined) ladder.overload(now, overload);
