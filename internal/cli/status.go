@@ -71,6 +71,9 @@ func printStatus(w io.Writer, r report.Report) error {
 	}
 	switches := [][]any{{"AGO", "CHANNEL", "TRACK", "CAUSE", "FROM", "TO", "HIT", "VIEWERS", "FAILED"}}
 	for _, s := range r.Switches {
+		if s.Paused {
+			s.Failed = "this relay, by a pause"
+		}
 		switches = append(switches, []any{
 			r.Now.Sub(s.At).Round(time.Second), s.Channel, s.Track, s.Cause, s.From.Source, s.To.Source, s.Hit.Round(time.Millisecond), s.Viewers,
 			orDash(s.Failed),

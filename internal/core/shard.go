@@ -41,7 +41,10 @@ type Shard struct {
 	counted  int               // of Sources, in common.sources
 	born     time.Time         // the first tick
 	awake    time.Time
+	woke     time.Time // from its last long pause
 	reviewed time.Time
+
+	underSlate bool // the viewers of the track that is being stepped have the slate
 }
 
 func newShard(c *common, out Output, index, count int) *Shard {
@@ -87,7 +90,9 @@ func (s *Shard) Tick(now time.Time) {
 
 func (s *Shard) noticePause(now time.Time) {
 	if asleep := now.Sub(s.awake); !s.awake.IsZero() && asleep > pauseAfter {
-		s.awake = now
+		if s.awake = now; asleep > longPause {
+			s.woke = now
+		}
 		s.Sources.Woke(now, asleep)
 		for _, w := range s.watches {
 			if w.splicer.Woke(now, asleep); w.filler != nil {
@@ -134,7 +139,7 @@ func (s *Shard) step(now time.Time) {
 			continue // a plan or a tick will wake it
 		}
 		before, renumbered, slated := w.condition(), w.renumbered(), w.showsSlate()
-		if w.filler != nil {
+		if s.underSlate = w.filler != nil && w.filler.HadSlate(); w.filler != nil {
 			w.filler.Begin(now)
 		}
 		sp.Step(now)

@@ -111,6 +111,7 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 		}
 	}
 	wanted, due := w.filler.Step(facts)
+	s.reportHandover(now, w)
 	if next, _ := w.filler.Next(); w.slates != nil {
 		w.slates.splicer.SetDemand(1, w.filler.Budget())
 		w.slates.splicer.ResumeLater(next)

@@ -29,10 +29,21 @@ func (s *Shard) Describe(watches []*Watch) []status.Track {
 		if i := w.splicer.Index; i < len(s.watches) && s.watches[i] == w && w.onAir() {
 			t := w.splicer.Status()
 			t.SlateFailed = w.filler != nil && w.filler.Failed()
+			for i := range t.Feeds {
+				t.Feeds[i].State = w.stateOf(t.Feeds[i])
+			}
 			tracks = append(tracks, t)
 		}
 	}
 	return tracks
+}
+
+// stateOf returns the State of one of a track's own feeds. None is active while viewers have the slate.
+func (w *Watch) stateOf(f status.Route) string {
+	if f.State == "active" && w.showsSlate() {
+		return "standby"
+	}
+	return f.State
 }
 
 // Tracks describes all the media tracks being spliced.
@@ -89,7 +100,7 @@ func (s *Shard) Held(r status.Route) status.Route {
 			continue
 		}
 		for f := range w.splicer.Feeds {
-			if f.Source == r.Source && f.Ingress() == r.Ingress() && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, r.State) {
+			if f.State = w.stateOf(f); f.Source == r.Source && f.Ingress() == r.Ingress() && slices.Index(stateOrder, f.State) > slices.Index(stateOrder, r.State) {
 				r.State, r.HeldHops, r.HeldCost = f.State, f.Hops, f.Cost
 			}
 		}

@@ -123,3 +123,21 @@ func TestAPathIsSharedOnlyIfOneRelayIsOnEveryRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestASwitchAfterARelaysOwnPauseSaysSo(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		m := pair(t)
+		edge := m.at("edge")
+		m.encodeNews("in1", "main", 0)
+		m.encodeNews("in2", "backup", 100)
+		m.watch("edge", "news", "video")
+		if m.run(10 * time.Second); paused {
+			m.now = m.now.Add(10 * time.Second)
+			m.run(2 * time.Second)
+		}
+		m.unlink("edge", "in1")
+		if m.run(3 * time.Second); len(edge.switches) != 1 || edge.switches[0].Paused != paused {
+			t.Errorf("paused %v: the switches are %+v", paused, edge.switches)
+		}
+	}
+}

@@ -47,7 +47,7 @@ func (s *Shard) noteSwitch(sw status.Switch) {
 	if sw.Cause == "failback" && s.blanks(sw.Channel).Lack(sw.From.Source) > s.blanks(sw.Channel).Lack(sw.To.Source) {
 		sw.Cause = "blank"
 	}
-	s.cfg.OnSwitch(sw)
+	s.reportSwitch(sw)
 	if sw.From.Source == sw.To.Source || sw.Planned() || !s.Entry(sw.Channel).Manual {
 		return
 	}

@@ -19,7 +19,7 @@ var pathCauses = []string{"path_broken", "silent", "late", "incomplete"}
 // failedPart names the relay of a switch's old route that failed at about that time, or else
 // the link. Of several it takes the nearest, since the rest may only have been behind it.
 func failedPart(sw status.Switch, failures map[route.Part]time.Time) string {
-	if !slices.Contains(pathCauses, sw.Cause) {
+	if sw.Paused || !slices.Contains(pathCauses, sw.Cause) {
 		return ""
 	}
 	failed := func(part route.Part) bool {

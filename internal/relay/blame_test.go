@@ -59,3 +59,10 @@ func TestASwitchKeepsWhatItNamedThoughThatFailsAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestASwitchAfterAPauseOfThisRelayBlamesNoOther(t *testing.T) {
+	now := time.Now()
+	if got := failedPart(status.Switch{At: now, Cause: "silent", From: oldRoute, Paused: true}, map[route.Part]time.Time{{A: "ingress"}: now}); got != "" {
+		t.Errorf("it blames %s", got)
+	}
+}

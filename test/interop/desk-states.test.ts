@@ -25,10 +25,32 @@ test("the desk shows only what is so now", async (t) => {
     await sees("#operated", channel.name);
   };
 
-  await t.test("the source on the air is marked, though nobody watches here", async () => {
+  await t.test("the source that a viewer would get is marked, though nobody watches here", async () => {
     await open(unwatched("idle", "hung", "main", "backup"));
-    assert.deepEqual(await page.locator("figure:has(.on_air) figcaption > b").allTextContents(), ["main"]);
+    assert.deepEqual(await page.locator("figure:has(.first_choice) figcaption > b").allTextContents(), ["main"]);
     await page.screenshot({ path: artifact(t, "desk.png") });
+  });
+
+  const slate = { source: "slate", cost: 0, hops: ["a"], state: "idle", slate: true };
+  const main = { source: "main", cost: 0, hops: ["a"], state: "idle", health: "working" };
+  const desks: [string, Partial<Channel>, string[]][] = [
+    ["a slate that is not needed is ready", { routes: [main, slate] }, ["working", "first choice", "ready"]],
+    ["a slate that is taken comes first", { routes: [main, { ...slate, preferred: true }] }, ["working", "ready", "first choice", "preferred"]],
+    ["so does one in an outage", { routes: [{ ...main, health: "stalled" }, slate] }, ["stalled", "ready", "first choice"]],
+    ["a blank source that is on the air says both", { routes: [{ ...main, state: "active", health: "blank" }] }, ["active", "blank"]],
+  ];
+  for (const [name, channel, want] of desks) {
+    await t.test(name, async () => {
+      await open({ ...unwatched(name), ...channel });
+      assert.deepEqual(await page.locator("figcaption .badge").allTextContents(), want);
+    });
+  }
+
+  await t.test("a channel that has ended says so, though its slate runs", async () => {
+    await open({ ...unwatched("over"), ended: true, routes: [slate] });
+    await sees(".channel .ended", "ended");
+    await sees("#choice", "The channel has ended.");
+    assert.equal(await page.locator(".first_choice").count(), 0);
   });
 
   await t.test("each button names its source", async () => {

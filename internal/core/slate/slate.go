@@ -83,6 +83,8 @@ type Filler struct {
 	served     time.Time // the sink's latest group, or since when it has awaited one
 	unheard    time.Time // the last at which no real frames were coming
 	renumbered time.Time
+	supplied   string // the source of the last group
+	handover   Handover
 }
 
 // mark is a group that has been seen. The zero value is none.
@@ -312,6 +314,7 @@ func (f *Filler) pass(in *input, g *media.Group) {
 		}
 	}
 	f.sink.Deliver(g)
+	f.noteSupplier(in, g.Seq)
 	f.served = f.now
 	f.shown, f.supplier, f.filled = nil, in, f.filled || in == &f.slate
 	if f.last = (mark{g.Seq, g.Born, f.now}); !f.count.at.Equal(f.now) {

@@ -96,6 +96,8 @@ type Switch struct {
 	Since time.Time `json:"-"`
 	// Failed names the relay or link of the old route that went down at that time, if any did.
 	Failed string `json:"failed,omitempty"`
+	// Paused: this relay had just been paused, or starved of CPU, so no other is to blame.
+	Paused bool `json:"paused,omitempty"`
 }
 
 // Planned reports whether the change was no failover.

@@ -251,7 +251,7 @@ func (t trouble) over(f facts) (report.EventKind, string) {
 var causeTexts = map[string]string{
 	"source_lost": "the source was lost", "source_ended": "the source finished", "path_broken": "the path broke",
 	"silent": "nothing came", "late": "groups came late", "incomplete": "a group was not whole",
-	"misaligned": "the group numbers disagreed", "failback": "the preferred route was back", "reroute": "a better path was found",
+	"misaligned": "the group numbers disagreed", "failback": "that route now ranked first", "reroute": "a better path was found",
 	"take": "that source was taken", "blank": "the first was blank",
 }
 
@@ -261,8 +261,13 @@ func describeSwitch(sw status.Switch) report.Event {
 		change = fmt.Sprintf("took another path to source %s, through %s", sw.To.Source, strings.Join(sw.To.Hops, ", "))
 	}
 	why := cmp.Or(causeTexts[sw.Cause], sw.Cause)
+	if sw.Cause == "failback" && sw.From.Slate {
+		why = "the slate was no longer needed"
+	}
 	if sw.Failed != "" {
 		why += " (" + sw.Failed + " failed)"
+	} else if sw.Paused {
+		why += " (this relay had been paused)"
 	}
 	text := fmt.Sprintf("Here %s %s, as %s. Group %d was %v late.", sw.Track, change, why, sw.Group, sw.Hit.Round(time.Millisecond))
 	return report.Event{At: sw.At, Channel: sw.Channel, Kind: report.Switched, Text: text}

@@ -52,6 +52,9 @@ func vetTake(c report.Channel, routes []status.Route, name string, now time.Time
 			}
 		}
 	}
+	if what := own[0].blankness(comparedSources(routes)); what != "" {
+		warnings = append(warnings, fmt.Sprintf("Source %s is blank: %s. The take keeps it on the air all the same.", name, what))
+	}
 	if slices.Contains(c.Risks, report.Misaligned) {
 		warnings = append(warnings, "The channel's sources are misaligned, so the picture may jump. 'hitless status' says how.")
 	}

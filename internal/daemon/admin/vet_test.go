@@ -20,6 +20,8 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 		k.Mark.Shift = time.Hour
 		return []health.Track{k}
 	}
+	black := video(0, 0)
+	black.Blank.By = 990
 	sound, silence := health.Track{Name: "audio"}, health.Track{Name: "audio", Stalled: true}
 	for name, c := range map[string]struct {
 		main, backup, third []health.Track
@@ -38,6 +40,7 @@ func TestATakeIsRefusedUnlessViewersWillGetItsSource(t *testing.T) {
 		"another count, on the air":   {backup: []health.Track{video(-time.Hour, 0)}, state: "active", want: "misaligned"},
 		"a third that is astray":      {backup: []health.Track{video(0, 0)}, third: []health.Track{video(-time.Hour, 0)}, want: "misaligned"},
 		"stalled":                     {backup: []health.Track{{Name: "video", Video: true, Stalled: true}}, want: "not sending", refused: true},
+		"black":                       {backup: []health.Track{black}, want: "backup is blank: video is black"},
 		"a track silent on both":      {main: []health.Track{silence}, backup: []health.Track{silence, video(0, 0)}},
 		"a track silent on the taken": {main: []health.Track{sound}, backup: []health.Track{silence, video(0, 0)}, want: "not sending audio"},
 	} {

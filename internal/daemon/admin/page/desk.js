@@ -3,7 +3,7 @@
 /** @import { EmbeddedPlayer } from "../../../../web/embedded/index.ts" */
 /** @import { Channel, Route, TakeResult } from "./report.js" */
 import { badge, html, name, show } from "./dom.js";
-import { shownState } from "./map.js";
+import { faults, shownState } from "./map.js";
 import { play, sleep } from "./picture.js";
 
 const desk = /** @type {HTMLElement} */ (document.getElementById("desk"));
@@ -109,13 +109,21 @@ function addMonitors(sources) {
   }
 }
 
-/** @type {(routes: Route[]) => Route | undefined} of a channel that nobody watches here, the route that a viewer would get */
-const wouldPlay = (routes) => (routes.every((route) => ["idle", "unstable"].includes(route.state)) ? routes.find((route) => route.health === "working") : undefined);
+/**
+ * Of a channel that nobody watches here, the route that a new viewer would get. Those at other relays may not have failed back to it yet.
+ * @type {(channel: Channel) => Route | undefined}
+ */
+function firstChoice({ ended, routes }) {
+  if (ended || !routes?.every((route) => ["idle", "unstable"].includes(route.state))) return undefined;
+  const sends = (/** @type {Route} */ route) => route.health === "working" || route.health === "blank";
+  return routes.find((route) => route.slate && route.preferred) ?? routes.find(sends) ?? routes.find((route) => route.slate);
+}
 
-/** @type {(routes: Route[], onAir: boolean) => Element[]} those of one source */
-function badges(routes, onAir) {
+/** @type {(routes: Route[], first: boolean, ended?: boolean) => Element[]} those of one source */
+function badges(routes, first, ended) {
   const best = routes.find((route) => route.state === "active") ?? routes[0];
-  return [best ? shownState(best) : "down", ...(onAir ? ["on_air"] : []), ...(best?.preferred ? ["preferred"] : [])].map(badge);
+  if (!best) return [badge(ended ? "ended" : "down")];
+  return [shownState(best), ...faults(best), ...(first ? ["first_choice"] : []), ...(best.preferred ? ["preferred"] : [])].map(badge);
 }
 
 /** @type {(chosen: Channel | undefined, asked: number) => void} */
@@ -143,12 +151,12 @@ export function drawDesk(chosen, asked) {
     show("answer");
   }
   const sources = Map.groupBy(chosen?.routes ?? [], (route) => route.source);
-  const onAir = wouldPlay(chosen?.routes ?? [])?.source;
+  const first = chosen && firstChoice(chosen)?.source;
   addMonitors(sources);
-  for (const [source, { state }] of monitors) state.replaceChildren(...badges(sources.get(source) ?? [], source === onAir));
+  for (const [source, { state }] of monitors) state.replaceChildren(...badges(sources.get(source) ?? [], source === first, chosen?.ended));
   dropOutdatedAnswer(chosen, asked);
   show("operated", name(channel));
-  show("choice", chosen?.choice ?? "The mesh chooses the source.");
+  show("choice", chosen?.ended ? "The channel has ended. " : "", chosen?.choice ?? "The mesh chooses the source.");
   automatic.disabled = !chosen; // it also ends a manual failover, which may be another relay's alone
 }
 

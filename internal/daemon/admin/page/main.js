@@ -1,7 +1,7 @@
 /** @import { Channel, Peer, Report, Route, Switch } from "./report.js" */
 import { drawDesk } from "./desk.js";
 import { badge, html, name, show, spaced, tellApart } from "./dom.js";
-import { drawMap, drawnRelays, shownState } from "./map.js";
+import { drawMap, drawnRelays, faults, shownState } from "./map.js";
 
 const filter = /** @type {HTMLInputElement} */ (document.getElementById("match"));
 const more = /** @type {HTMLButtonElement} */ (document.getElementById("more"));
@@ -100,7 +100,7 @@ function channelItem(channel, chosen) {
   return html(
     "a",
     { class: "channel", href: `#${encodeURIComponent(channel.name)}`, ...(chosen && { "aria-current": "true" }) },
-    html("div", {}, name(channel.name, "b"), ...[...(channel.take ? ["taken"] : []), ...(channel.risks ?? [])].map(badge), viewers),
+    html("div", {}, name(channel.name, "b"), ...[...(channel.ended ? ["ended"] : []), ...(channel.take ? ["taken"] : []), ...(channel.risks ?? [])].map(badge), viewers),
     ...(channel.reasons ?? []).map((reason) => html("p", {}, reason)),
     ...(channel.routes ?? []).map(routeLine),
   );
@@ -110,13 +110,14 @@ function channelItem(channel, chosen) {
 function routeLine(route) {
   const source = route.state === "spare_path" ? dim("to the same source:") : name(route.source);
   const timing = route.timing && route.timing !== "declared" ? [badge(route.timing)] : [];
-  return html("div", { class: "route" }, badge(shownState(route)), html("span", {}, source, " ", ...timing, " ", dim(path(route))));
+  return html("div", { class: "route" }, badge(shownState(route)), html("span", {}, source, " ", ...faults(route).map(badge), ...timing, " ", dim(path(route))));
 }
 
 /** @type {(s: Switch) => Element} */
 function change(s) {
   const what = s.from.source === s.to.source ? [name(s.to.source), `, now by ${path(s.to)}`] : [name(s.from.source), " → ", name(s.to.source)];
-  return html("span", {}, ...what, ...(s.failed ? [html("div", { class: "failed" }, `${s.failed} failed`)] : []));
+  const blame = s.paused ? "this relay was paused" : s.failed && `${s.failed} failed`;
+  return html("span", {}, ...what, ...(blame ? [html("div", { class: "failed" }, blame)] : []));
 }
 
 /** @type {(s: Switch, now: string) => Element} */

@@ -55,8 +55,14 @@ export const drawnRelays = () => [...relays.values()];
 /** @type {(route: Route) => string} a route's state, unless its source is to blame for that */
 const stateOf = (route) => (route.state === "failed" && route.health === "stalled" ? "stalled" : route.state);
 
+/** @type {(route: Route) => string} a slate has none, since it sends nothing until it is needed */
+const healthOf = (route) => (route.slate ? "ready" : (route.health ?? "unknown"));
+
 /** @type {(route: Route) => string} where nobody watches, the source's health is all that there is to say */
-export const shownState = (route) => (route.state === "idle" || (route.state === "standby" && route.health === "blank") ? (route.health ?? "unknown") : stateOf(route));
+export const shownState = (route) => (route.state === "idle" || (route.state === "standby" && route.health === "blank") ? healthOf(route) : stateOf(route));
+
+/** @type {(route: Route) => string[]} what else there is to say of one that viewers have */
+export const faults = (route) => (route.state === "active" && route.health === "blank" ? ["blank"] : []);
 
 /** @type {(report: Report, routes: Route[]) => void} */
 export function drawMap(report, routes) {

@@ -44,6 +44,7 @@ export interface Channel {
   name: string;
   viewers: number;
   risks: string[] | null;
+  ended?: boolean;
   reasons?: string[];
   take?: { source: string };
   choice?: string;
@@ -58,6 +59,7 @@ export interface Route {
   health?: string;
   timing?: string;
   preferred?: boolean;
+  slate?: boolean;
 }
 
 export interface Switch {
@@ -68,6 +70,7 @@ export interface Switch {
   to: Route;
   cause: string;
   failed?: string;
+  paused?: boolean;
   hit_ns: number;
   viewers: number;
 }
