@@ -33,7 +33,7 @@ func (l *language) refuses(f *flight) bool {
 }
 
 // insist replaces a request with one that names the subscription's language, and reports false if it is such a one already.
-// No request does so at first, since that keeps it from sharing a track with other viewers, and an older relay can't serve it.
+// No request does so at first, since that keeps it from sharing a track with other viewers.
 func (r *request) insist() bool {
 	s := r.sub
 	if r.track != s.track {

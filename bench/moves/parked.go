@@ -17,7 +17,7 @@ func measureParked(r *relay, scheme string) {
 	const count = 1000
 	d, ctx := transport.Dialer{TLS: r.tls, SharedSockets: 16}, context.Background()
 	defer d.Close()
-	path := "/?near=1&others=&park=1&purpose=spare&standby=other&jwt=" + r.token
+	path := "/?near=1&park=1&purpose=spare&standby=other&jwt=" + r.token
 	time.Sleep(3 * time.Second) // in which the relay forgets those that have closed
 	before := r.held()
 	for range count {

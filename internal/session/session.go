@@ -162,7 +162,7 @@ func (s *session) authorize(target string) bool {
 		s.source = source.New(source.Config{
 			Session: s.conn, Version: s.version, Grant: grant, Origin: srv.origin,
 			Declared: req.declared, Epoch: srv.hub.Epoch(),
-			Name: req.name(), Slate: req.slate, Yields: req.yields, Paired: req.paired, First: req.first, Process: req.process, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Publisher.Heard,
+			Name: req.name(), Slate: req.slate, Yields: req.yields, Paired: req.paired, Process: req.process, Cost: req.cost, Hop: srv.hub.Hop(), Fail: s.fail, Heard: s.viewer.Publisher.Heard,
 			Behind:   s.viewer.Publisher.TellBehind,
 			Departed: func(path string, told bool) { s.viewer.Publisher.TellWhether(lite.NoticeDeparted, path, told) },
 			Log:      srv.log.With("remote", s.conn.RemoteAddr().String()).With(grant.Identity()...),

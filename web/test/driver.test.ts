@@ -29,7 +29,7 @@ async function scene(t: TestContext, names = "x y", options: WatchOptions = {}, 
     dial: (url) => {
       if (state.offline) return Promise.reject(new Error("no network"));
       const relay = fakeRelay(() => state.now);
-      state.dialled.push(url.host + url.search.replace("&ahead=1&holds=1&near=1&park=1&others=", ""));
+      state.dialled.push(url.host + url.search.replace("&ahead=1&holds=1&near=1&park=1", ""));
       relays.set(url.host, relay);
       return Promise.resolve(relay.connection);
     },

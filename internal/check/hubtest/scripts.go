@@ -15,7 +15,7 @@ import (
 
 // WatchAhead adds a viewer like our libraries, whose line carries so many times the bitrate.
 func (r *Rig) WatchAhead(line float64, terms lite.Terms) *Client {
-	c := r.ConnectAs(line, viewer.Config{Ahead: true})
+	c := r.ConnectAs(line, viewer.Config{Ahead: true, Holds: true})
 	c.Subscribe(&Stream{Client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
 	c.Watch("video", terms)
 	return c
@@ -47,6 +47,16 @@ func (c *Client) Lateness(first media.Seq) (late []time.Duration) {
 			}
 			late = append(late, g.At-time.Duration(g.Seq+1)*Period)
 		}
+	}
+	return late
+}
+
+// Handed is Lateness at the application of a library, which keeps each group until it is at least so late.
+func (c *Client) Handed(first media.Seq) []time.Duration {
+	const kept = 2900*time.Millisecond - Period // client.UsualAge
+	late := c.Lateness(first)
+	for i := range late {
+		late[i] = max(late[i], kept)
 	}
 	return late
 }

@@ -28,7 +28,7 @@ func TestEveryRelayTellsALossFromAFinish(t *testing.T) {
 		"lose main@a, finish spare@b, wait spare@b":    false,
 		"lose main@a, publish main@a, finish main@a":   false,
 		// A source that has moved leaves a dead connection behind. Any other of its name counts.
-		"publish main@b, finish main@b, lose main@a":              false,
+		"send main@a, send main@b, finish main@b, lose main@a":    false,
 		"publish main@b, finish main@b, wait main@a, lose main@a": true,
 		"publish main@b, finish main@a, lose main@b":              true,
 		// A newcomer may be the finished source again, and a source that is out of reach may be live.
@@ -175,6 +175,9 @@ func play(t *testing.T, events string) mesh {
 		verb, name, _ := strings.Cut(event, " ")
 		switch s := m.source(name); verb {
 		case "publish":
+			m.Publish(s)
+		case "send": // as one process, wherever it does so
+			s.Process = 7
 			m.Publish(s)
 		case "lose":
 			m.Withdraw(s)

@@ -15,8 +15,6 @@ const (
 	deadConnection = 40 * time.Second
 	// handover is longer than a stock source sends to both relays when it moves.
 	handover = 5 * time.Second
-	// someProcess stands for one whose word has passed a relay of protocol version 6, which says only that it had an id.
-	someProcess = 1
 )
 
 // Heard notes that a local source has brought a frame. That shows it to have been alive at the
@@ -53,7 +51,7 @@ func (t *Table) identify(r *record) {
 func (t *Table) Namesake(channel, source string) string {
 	key := sourceKey{channel, source}
 	r := t.self.records.all[key]
-	if w, _ := t.words.of(key); r != nil && r.process != 0 && w.process > someProcess && w.process != r.process &&
+	if w, _ := t.words.of(key); r != nil && r.process != 0 && w.process != 0 && w.process != r.process &&
 		t.holds(w.life, key) && r.alive.Sub(w.connected) > handover {
 		return w.Ingress
 	}
@@ -70,21 +68,19 @@ func (r *record) silent() time.Time {
 
 // finishes reports whether w is the finish of the process that another word is of.
 func (w *Word) finishes(o *Word) bool {
-	return w.Fate == Finished && w.process > someProcess && w.process == o.process
+	return w.Fate == Finished && w.process != 0 && w.process == o.process
 }
 
 // covers reports whether w is a finish that also stands for the connection of another word: one of its own process, or one
-// that had fallen silent. If a publisher or a relay of protocol version 6 leaves the process unknown, times must tell a move.
+// that had fallen silent.
 func (w *Word) covers(o *Word) bool {
 	silent := !o.silent.IsZero() && o.silent.Before(w.At)
-	rival := w.process > someProcess || w.process == someProcess && o.alive.After(w.connected)
-	moved := !rival && o.connected.Before(w.connected) && o.alive.Before(w.At)
-	return w.finishes(o) || w.Fate == Finished && (silent || moved) && o.At.Sub(w.At) < deadConnection
+	return w.finishes(o) || w.Fate == Finished && silent && o.At.Sub(w.At) < deadConnection
 }
 
 // outlived reports whether r may be the dead connection of a source that has since finished elsewhere.
 func (t *Table) outlived(r *record, w *Word) bool {
-	return w.covers(&Word{At: cmp.Or(r.left, t.now), connected: r.connected, alive: r.alive, process: r.process, silent: r.silent()})
+	return w.covers(&Word{At: cmp.Or(r.left, t.now), process: r.process, silent: r.silent()})
 }
 
 // ownLast returns the finish or loss at this ingress that w tells of or holds back, if any.
@@ -123,7 +119,7 @@ func (t *Table) outlasts(channel string, own, theirs *Word) bool {
 	case own.Fate == Finished:
 		return theirs.Fate != Finished && own.covers(theirs)
 	case own.Fate == Lost:
-		return theirs.Fate == Finished && (own.alive.After(theirs.At) || theirs.process > someProcess && own.silent.After(theirs.At))
+		return theirs.Fate == Finished && (own.alive.After(theirs.At) || own.silent.After(theirs.At))
 	}
 	r := t.self.records.all[sourceKey{channel, own.Source}]
 	return theirs.connected.Before(own.connected) && (r == nil || !t.outlived(r, theirs))

@@ -18,7 +18,7 @@ func (s *story) send(source routing.Source) (stop func()) {
 			s.After(route.HeardEvery, frame)
 		}
 	}
-	s.step(func() { s.Publish(source); frame() }, "publish at", source.Host.Name)
+	s.step(func() { s.Publish(source); frame() }, "publish", source.Name, "of process", source.Process, "at", source.Host.Name)
 	return func() { stopped = true }
 }
 
@@ -76,10 +76,8 @@ func (s *story) playNamesakes(processes [2]uint64) (finished bool) {
 }
 
 func TestAFinishStandsForANamesakeOnlyIfThatHadStopped(t *testing.T) {
-	for _, processes := range [][2]uint64{{0, 0}, {7, 8}, {7, 0}, {0, 8}} {
-		play := func(s *story) bool { return s.playNamesakes(processes) }
-		playStories(t, play, 612, 21656, 40382, 61846, 61950) // a word waits at a paused relay, or a loss for damping
-	}
+	play := func(s *story) bool { return s.playNamesakes([2]uint64{7, 8}) }
+	playStories(t, play, 612, 21656, 40382, 61846, 61950) // a word waits at a paused relay, or a loss for damping
 }
 
 func TestAFinishStandsForEveryConnectionOfItsProcess(t *testing.T) {

@@ -32,7 +32,7 @@ type wordedItem struct {
 	seq  uint64
 }
 
-// detailItem comes just ahead of a word, with what protocol version 7 added to it.
+// detailItem comes just ahead of a word, with the rest of it.
 type detailItem struct {
 	wordID
 	process uint64
@@ -55,7 +55,7 @@ func (p *peer) putWord(e encodedWord) {
 }
 
 func (t *Table) encodeWord(channel string, w Word, flooded bool) (e encodedWord) {
-	if w.process > someProcess || len(w.reached) > 0 {
+	if w.process != 0 || len(w.reached) > 0 {
 		e.detail = detailItem{wordID{sourceKey{channel, w.Source}, w.life, w.generation}, w.process, w.reached}.append(nil)
 	}
 	it := wordItem{channel: channel, Word: w, flooded: flooded, span: max(t.now.Sub(cmp.Or(w.connected, w.At)), 0)}
@@ -132,7 +132,7 @@ func (t *Table) spreadLastWords(n *node) {
 func (t *Table) receiveWord(from *peer, it wordItem) {
 	key, theirs := sourceKey{it.channel, it.Source}, it.Word
 	id := wordID{key, it.life, it.generation}
-	theirs.process, theirs.reached = cmp.Or(from.detailed[id].process, theirs.process), from.detailed[id].reached
+	theirs.process, theirs.reached = from.detailed[id].process, from.detailed[id].reached
 	if delete(from.detailed, id); t.shuns(it.Ingress) {
 		return
 	}
@@ -156,11 +156,8 @@ func (t *Table) receiveWord(from *peer, it wordItem) {
 	if t.hasBetterHealth(&theirs, &ours) {
 		merged.Health, merged.HealthUntil = theirs.Health, theirs.HealthUntil
 	}
-	if known && order == 0 { // either copy may have passed an older relay, and lost its detail
-		if ours.process <= someProcess {
-			merged.process = max(ours.process, theirs.process)
-		}
-		if ours.reached == nil {
+	if known && order == 0 { // of two copies that are sent together, only the first has the detail
+		if merged.process = cmp.Or(ours.process, theirs.process); ours.reached == nil {
 			merged.reached = theirs.reached
 		}
 		theirs.process, theirs.reached = merged.process, merged.reached
@@ -237,7 +234,7 @@ func (it wordedItem) append(b []byte) []byte { return appendHead(b, kindWorded, 
 
 func (it wordItem) append(b []byte) []byte {
 	b = appendHead(b, kindWord, it.life, it.generation)
-	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.process != 0)<<5|bit(it.dismissed != 0)<<6)
+	b = append(b, byte(it.Fate), bit(it.flooded)|bit(it.Present)<<1|bit(it.Replaced)<<2|bit(it.newcomer)<<3|bit(it.partnered)<<4|bit(it.dismissed != 0)<<6)
 	if it.dismissed != 0 {
 		b = binary.BigEndian.AppendUint64(b, it.dismissed)
 	}
@@ -253,14 +250,11 @@ func (it wordItem) append(b []byte) []byte {
 func (r *reader) word() (it wordItem) {
 	it.life, it.generation = lifeID(r.fixed()), r.number("generation", math.MaxInt64)
 	it.Fate = Fate(r.number("fate of a source", uint64(Live)))
-	flags := r.number("flags of a word", 127)
+	flags := r.number("flags of a word", 127) // 32 says nothing that its detailItem doesn't
 	if flags&64 != 0 {
 		it.dismissed = r.fixed()
 	}
 	it.flooded, it.Present, it.Replaced, it.newcomer, it.partnered = flags&1 != 0, flags&2 != 0, flags&4 != 0, flags&8 != 0, flags&16 != 0
-	if flags&32 != 0 {
-		it.process = someProcess
-	}
 	it.channel, it.Source = r.text("length of a channel's path", media.MaxPath), r.text("length of a source's name", media.MaxName)
 	it.Ingress, it.Health.Record = r.text("length of a relay's name", media.MaxName), r.text("length of a health record", MaxHealth)
 	it.age, it.healthAge, it.healthIdle = r.age("age of a word"), r.age("age of a health record"), r.age("time since a health record")

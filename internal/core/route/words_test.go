@@ -22,8 +22,16 @@ var (
 // story is a random mesh in which two sources come and go at any relays, while relays and links fail.
 type story struct {
 	*routing.Mesh
-	rng  *rand.Rand
-	told []string
+	rng   *rand.Rand
+	told  []string
+	stops map[string]func() // of each source's frames
+}
+
+func (s *story) connect(source routing.Source) {
+	if s.stops == nil {
+		s.stops = map[string]func(){}
+	}
+	s.stops[source.Name] = s.send(source)
 }
 
 func (s *story) step(do func(), what ...any) {
@@ -39,13 +47,13 @@ func (s *story) toggle(name string, clean bool) {
 	i := slices.IndexFunc(s.Sources, func(o routing.Source) bool { return o.Name == name })
 	if i < 0 {
 		if h := s.anyHost(); h.Working() {
-			s.step(func() { s.Publish(routing.Source{Host: h, Channel: "c", Name: name}) }, "publish", name, h.Name)
+			s.connect(routing.Source{Host: h, Channel: "c", Name: name, Process: uint64(1 + len(s.told))})
 		}
 		return
 	}
 	if source := s.Sources[i]; source.Host.Working() {
 		s.step(func() {
-			if clean {
+			if s.stops[name](); clean {
 				routing.Table(source.Host).Finish(s.Now(), "c", name)
 			}
 			s.Withdraw(source)
@@ -62,12 +70,13 @@ func (s *story) move(name string) {
 	old := s.Sources[i]
 	s.Sources = slices.Delete(s.Sources, i, i+1)
 	s.After(s.Between(0, 20*time.Second), func() {
-		if !slices.Contains(s.Sources, old) {
+		if !slices.ContainsFunc(s.Sources, func(o routing.Source) bool { return o.Host == old.Host && o.Name == name }) {
 			s.told = append(s.told, fmt.Sprintln(s.Elapsed(), "dead connection", name, old.Host.Name))
 			s.Withdraw(old)
 		}
 	})
-	s.step(func() { s.Publish(routing.Source{Host: to, Channel: "c", Name: name}) }, "move", name, to.Name)
+	s.stops[name]()
+	s.connect(routing.Source{Host: to, Channel: "c", Name: name, Process: old.Process})
 }
 
 // eachEnd returns a step that changes both ends of all a relay's links.

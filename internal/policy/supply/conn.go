@@ -35,7 +35,6 @@ const (
 // Conn is a publisher's connection to one relay.
 type Conn struct {
 	Relay string
-	First bool // no other has been announced, or may yet be before it
 	// Leaving says where a relay that drains is no use: on some sides of a cut, with commas between them, or "1" for anywhere.
 	Leaving string
 
@@ -113,7 +112,7 @@ func (c *Conn) Down(now time.Time, f Failure) {
 
 // Announcing comes just before the channel is announced, and Announced after. In between, the relay may already have it.
 func (c *Conn) Announcing(now time.Time) {
-	if c.announced, c.behind, c.p.announced = now, c.moved, true; c.moved {
+	if c.announced, c.behind = now, c.moved; c.moved {
 		c.p.excused = now.Add(catchUp)
 	}
 }

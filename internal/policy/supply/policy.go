@@ -102,7 +102,6 @@ type Policy struct {
 	conns     []*Conn
 	past      []*Conn // those given up within inTransit
 	current   *Conn   // the last to come up, while it lasts
-	announced bool    // on any of them
 	connected bool    // one has been up
 	nextDial  time.Time
 	troubled  time.Time // when the current connection last changed its state or its side
@@ -392,7 +391,7 @@ func (p *Policy) dial(now time.Time) (again time.Time) {
 
 // open dials a relay. Sides are those of a partition that are served already.
 func (p *Policy) open(now time.Time, relay string, sides []string, spare bool) *Conn {
-	c := &Conn{p: p, Relay: relay, First: !p.announced && len(p.conns) == 0, dialled: now, moved: p.connected, served: sides, spare: spare}
+	c := &Conn{p: p, Relay: relay, dialled: now, moved: p.connected, served: sides, spare: spare}
 	c.Leaving = p.leaving(spare)
 	c.troubled, c.delivered = p.troubled, p.delivered(now, len(sides) > 0 || now.Sub(p.cutAt) < Budget)
 	if spare {

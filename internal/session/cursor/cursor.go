@@ -24,8 +24,7 @@ type Contract struct {
 	Terms lite.Terms
 	// Notices says that it takes those. It then checks ages, orders groups and raises `unavailable` itself.
 	Notices bool
-	// Holds says that it hands groups over at an age of its own, so it gets each end at once. Libraries before that
-	// have theirs held by the relay: see hold.
+	// Holds says that it hands groups over at an age of its own, so a wait takes nothing from its player's margin.
 	Holds bool
 	// State says that the track's latest group is never stale.
 	State bool

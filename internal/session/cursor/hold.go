@@ -7,8 +7,8 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// A library that does not hold groups itself sets its player's clock by their ends. So the relay keeps each
-// end back until about the age at which later ones hand it over. See journal/one-queue.md.
+// On a slow line with a long budget, a second copy comes after the age at which a library hands groups over. So the
+// relay keeps each end back by about the line's time, and the player's clock allows for it. See journal/one-queue.md.
 
 const (
 	// leastHold is the shortest hold that is worth a write of its own.
@@ -21,7 +21,7 @@ const (
 func (t *Turn) endTime() time.Time {
 	p, v := &t.Parcel, &t.View
 	end := t.endAt
-	if t.Holds && !t.outlastsAge() {
+	if !t.outlastsAge() {
 		return t.now
 	}
 	if t.SentAhead && (t.joined || t.resumes()) && t.Notices && p.Group == v.Latest() {
@@ -40,11 +40,11 @@ func usualHold(period time.Duration) time.Duration {
 	return max(min(room.ResumeWithin-period, period*9/10), 0)
 }
 
-// hold is the same at any load, unless a mover is used to less. It is longer if the line alone takes longer: whole delivery would be no sooner.
+// hold is the same at any load. It is longer if the line alone takes longer: whole delivery would be no sooner.
 func (t *Turn) hold() time.Duration {
 	const slack = 250 * time.Millisecond // what a player's margin leaves for a quick line
 	v, line := &t.View, t.lineTime(&t.View)
-	return max(min(usualHold(v.Period), t.statedWait(v)), min(line, 2*(line-slack), v.Period*9/10))
+	return max(usualHold(v.Period), min(line, 2*(line-slack), v.Period*9/10))
 }
 
 // outlastsAge reports whether a second copy could come within the budget, and yet too late for the age at which a library hands groups over.

@@ -37,18 +37,3 @@ func TestAThinGroupsResetGoesWithItsSecondCopy(t *testing.T) {
 		t.Errorf("with the second copy, the turn did %v", kinds)
 	}
 }
-
-func TestAMoverWhoseGroupWentAheadIsNotPutLast(t *testing.T) {
-	contract := cursor.Contract{Delivery: fanout.Ahead, Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1), Priority: lite.PacePriority(period)}, Notices: true, Mover: true}
-	asked := start.Add(2*period - tick)
-	r := run{Cursor: cursor.New(contract, asked, asked), now: asked}
-	r.StartAt(1)
-	r.lines[1] = 1e6
-	r.play()
-	r.turn(new(cursor.Turn))
-	r.now = asked.Add(tick)
-	r.play()
-	if _, by := r.Urgency(&r.track, r.now); r.has == 0 || by.After(r.now) {
-		t.Errorf("after %d frames, the rest is owed %v after the group is whole", r.has, by.Sub(r.now))
-	}
-}

@@ -38,7 +38,7 @@ func (c *Cursor) Urgency(v *fanout.View, now time.Time) (from, by time.Time) {
 	switch rest := v.From(c.next); {
 	case c.placed && c.Terms.MaxLatency > media.DefaultBudget && len(rest) > 1 && now.Sub(rest[0].Born) > media.DefaultBudget:
 		return now.Add(catchUpPatience), now.Add(catchUpPatience)
-	case !c.joined && c.Mover && !c.SentAhead && (c.Holds || c.Terms.Priority != 0) && c.awaited(v):
+	case !c.joined && c.Mover && !c.SentAhead && c.Holds && c.awaited(v):
 		return v.UsuallyWhole, c.groupDue(v, v.Latest().Born, v.UsuallyWhole, v.FailedAt)
 	case !c.joined && c.Mover && !c.Dark:
 		patience = -moverLead
@@ -75,14 +75,14 @@ func (c *Cursor) groupDue(v *fanout.View, born, whole, failed time.Time) time.Ti
 	const secondCopy = 850 * time.Millisecond
 	// afterStock is how far even a library that is in a hurry gives way. It takes a stock viewer to the head of a burst in a few groups.
 	const afterStock = 150 * time.Millisecond
-	place := min(c.statedWait(v), c.shortestWait)
+	place := c.shortestWait
 	if place >= lastTurn { // it has none yet
 		place = lastTurn / 2
 	}
 	due := whole.Add(place/2 - place/16) // with all of it, every other channel would overtake the end of a burst
 	switch {
 	case c.SentAhead:
-		due = due.Add(min(usualHold(v.Period), c.statedWait(v)))
+		due = due.Add(usualHold(v.Period))
 	case c.Holds && c.Mover && whole.Sub(c.asked) < room.ResumeWithin: // the promise to resume may rest on it
 		due = whole.Add(afterStock)
 	case c.Holds: // its player has no place to keep, and the longest wait is least if no channel overtakes another
@@ -96,15 +96,6 @@ func (c *Cursor) groupDue(v *fanout.View, born, whole, failed time.Time) time.Ti
 	}
 	// One who can't be in time overtakes no earlier group. Those whose deadlines are alike keep their places, whichever channel is a moment earlier.
 	return later(whole, earlier(due, last.Add(-c.lineTime(v)))).Add(place / 16)
-}
-
-// statedWait is how long after it is whole a group comes as early as a mover says that any has. Only libraries that hold no groups say so.
-func (c *Cursor) statedWait(v *fanout.View) time.Duration {
-	age, stated := c.Terms.Pace()
-	if g := v.Latest(); stated && g != nil && c.Notices {
-		return max(g.Born.Add(age).Sub(v.UsuallyWhole), 0).Truncate(waitGrain)
-	}
-	return lastTurn
 }
 
 // awaited reports whether a viewer who has been sent nothing yet asked for the latest group before that had ended.

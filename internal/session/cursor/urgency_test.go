@@ -60,7 +60,6 @@ func TestAGroupIsOwedWhenItsViewerNeedsIt(t *testing.T) {
 		"one who has always come last":          {watcher{waits: waited(0, 900*ms, 900*ms)}, 450 * ms},
 		"a newcomer":                            {watcher{waits: waited(0)}, 400 * ms},
 		"a library from the head of a burst":    {watcher{Contract: holding, waits: waited(0, 0)}, 900 * ms},
-		"one from its tail":                     {watcher{Contract: holding, waits: waited(0, 800*ms)}, 950 * ms},
 		"one that resumes with the group":       {watcher{Contract: holding, waits: waited(0, 0), failed: 1900 * ms}, 550 * ms},
 		"one whose groups go ahead":             {watcher{Contract: holding, sentAhead: true, waits: waited(0, 0)}, 750 * ms},
 		"the same from the tail":                {watcher{Contract: holding, sentAhead: true, waits: waited(0, 200*ms)}, 850 * ms},
@@ -74,24 +73,17 @@ func TestAGroupIsOwedWhenItsViewerNeedsIt(t *testing.T) {
 	}
 }
 
-func TestAMoversFirstGroupsAreOwedInTimeToResumeAndToKeepItsPace(t *testing.T) {
+func TestAMoversFirstGroupsAreOwedInTimeToResume(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		asked, pace, waits time.Duration // it states no pace if it holds groups itself
-		want               []time.Duration
+		asked time.Duration
+		want  []time.Duration
 	}{
-		"an older library from the head of a burst": {800 * ms, 100 * ms, 900 * ms, []time.Duration{50 * ms, 50 * ms, 50 * ms}},
-		"one from its tail":                         {100 * ms, 800 * ms, 900 * ms, []time.Duration{400 * ms, 400 * ms, 400 * ms}},
-		"one whose group is late":                   {period + 100*ms, 1 * ms, 900 * ms, []time.Duration{-1900 * ms, 0, 0}},
-		"one whose first group comes early":         {period, time.Second, 0, []time.Duration{-2000 * ms, 0, 0}},
-		"a library that asks as a group begins":     {100 * ms, 0, 0, []time.Duration{200 * ms, 900 * ms, 900 * ms}},
-		"one that asks just after a group's end":    {period + 100*ms, 0, 0, []time.Duration{-1900 * ms, 160 * ms, 900 * ms}},
+		"a library that asks as a group begins":  {100 * ms, []time.Duration{200 * ms, 900 * ms, 900 * ms}},
+		"one that asks just after a group's end": {period + 100*ms, []time.Duration{-1900 * ms, 160 * ms, 900 * ms}},
 	} {
 		asked := start.Add(period + c.asked)
-		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1)}, Notices: true, Mover: true, Holds: c.pace == 0}
-		if c.pace > 0 {
-			contract.Terms.Priority = lite.PacePriority(period + c.pace)
-		}
+		contract := cursor.Contract{Terms: lite.Terms{MaxLatency: media.DefaultBudget, Start: lite.At(1)}, Notices: true, Mover: true, Holds: true}
 		r := run{Cursor: cursor.New(contract, asked, asked)}
 		r.StartAt(1)
 		for i := range r.lines {
@@ -104,7 +96,6 @@ func TestAMoversFirstGroupsAreOwedInTimeToResumeAndToKeepItsPace(t *testing.T) {
 			if _, by := r.Urgency(&r.track, r.now); by.Sub(whole).Round(10*ms) != want {
 				t.Errorf("%s: group %d is owed %v after it is whole, want %v", name, i+1, by.Sub(whole), want)
 			}
-			r.now = r.now.Add(c.waits)
 			r.turn(new(cursor.Turn))
 		}
 	}

@@ -20,9 +20,9 @@ const ms = time.Millisecond
 // holding is a library that hands groups over at an age of its own.
 var holding = viewer.Config{Ahead: true, Holds: true}
 
-func TestBytesGoAheadAndOnlyAnOlderLibrarysEndIsHeld(t *testing.T) {
+func TestBytesGoAheadAndTheEndComesAtOnce(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, c, older, stock := r.Sink("video"), r.ConnectAs(0, holding), r.WatchAhead(0, lite.Terms{}), r.Connect(0, false)
+		sink, c, stock := r.Sink("video"), r.ConnectAs(0, holding), r.Connect(0, false)
 		c.WatchWithNotices(lite.Terms{})
 		stock.Watch("video", lite.Terms{})
 		hubtest.Play(sink, 0, 0)
@@ -38,8 +38,6 @@ func TestBytesGoAheadAndOnlyAnOlderLibrarysEndIsHeld(t *testing.T) {
 		if n := c.Notices(); n[len(n)-1].Kind != lite.NoticeGroup || n[len(n)-1].Period != hubtest.Period {
 			r.Errorf("the last notice is %+v", n[len(n)-1])
 		}
-		hubtest.Sleep(time.Second)
-		older.Expect("0:fin@2s 1:fin@4.8s")
 	})
 }
 
@@ -86,7 +84,7 @@ func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 				hubtest.FailOver(sink, 4, had, noticing)
 				maySkip := c.viewers / 7
 				for i, v := range viewers {
-					late := v.Lateness(2)
+					late := v.Handed(2)
 					if had == hubtest.Frames && c.viewers > 1 && len(late) >= 4 {
 						// Group 4 ended with the fault, so the promise rests on group 5, and may cost group 4.
 						if next := v.Lateness(5); len(next) != 2 || next[0] > time.Second {
@@ -111,9 +109,14 @@ func TestAFailoverCostsNobodyItsMargin(t *testing.T) {
 	}
 }
 
+// holdEnds adds a viewer whose line is so slow, and budget so long, that the relay holds its groups' ends.
+func holdEnds(r *hubtest.Rig) *hubtest.Client {
+	return r.WatchAhead(1.3, lite.Terms{MaxLatency: 6 * time.Second})
+}
+
 func TestAHeldEndIsAnnouncedAndTheNextGroupGoesMeanwhile(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, c := r.Sink("video"), r.WatchAhead(2, lite.Terms{})
+		sink, c := r.Sink("video"), holdEnds(r)
 		hubtest.Play(sink, 0, 2)
 		hubtest.Open(sink, 3, 3)
 		got, notices := c.Records(1), c.Notices()
@@ -121,18 +124,18 @@ func TestAHeldEndIsAnnouncedAndTheNextGroupGoesMeanwhile(t *testing.T) {
 		if len(got) != 4 || got[2].End != "" || len(got[2].Frames) != hubtest.Frames || len(got[3].Frames) == 0 {
 			r.Errorf("0.6 s into the hold the viewer has %+v", got)
 		}
-		if end := last.Now + last.Next; last.Kind != lite.NoticeOpen || last.Seq != 2 || last.Frames != hubtest.Frames || end < 7000*ms || end > 7100*ms {
+		if end := last.Now + last.Next; last.Kind != lite.NoticeOpen || last.Seq != 2 || last.Frames != hubtest.Frames || end < 7500*ms || end > 7600*ms {
 			r.Errorf("the hold was announced as %+v", last)
 		}
 		c.Stop(lite.CodeDraining)
 		hubtest.Sleep(time.Second)
-		c.Expect("0:fin@3s 1:fin@5s 2:draining@6.6s 3:draining@6.6s")
+		c.Expect("0:fin@3.5s 1:fin@5.5s 2:draining@6.6s 3:draining@6.6s")
 	})
 }
 
 func TestTheLastGroupIsNotLostInItsHold(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
-		sink, c := r.Sink("video"), r.WatchAhead(2, lite.Terms{})
+		sink, c := r.Sink("video"), holdEnds(r)
 		hubtest.Play(sink, 0, 2)
 		sink.Signal(contract.Ended, "")
 		hubtest.Sleep(hubtest.Period)

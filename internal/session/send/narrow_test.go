@@ -45,10 +45,10 @@ func TestOnlyANarrowLineIsSentModestGroupsInBatches(t *testing.T) {
 		far.RoundTrip = 200 * ms
 		playModest(sink, 0)
 		if late := narrow.Lateness(4); len(late) != 6 || slices.Max(late) > 760*ms {
-			r.Errorf("on a line that takes 667 ms for a group, they were late by %v, and are held for 750 ms", late)
+			r.Errorf("on a line that takes 667 ms for a group, they were late by %v", late)
 		}
 		for _, g := range narrow.Records(1)[4:] {
-			if g.Writes < 3 || g.Writes > 5 {
+			if g.Writes < 2 || g.Writes > 4 {
 				r.Errorf("group %d took %d writes on the narrow line", g.Seq, g.Writes)
 			}
 		}

@@ -35,7 +35,7 @@ func playSound(r *hubtest.Rig, each time.Duration) (stop func()) {
 
 // watchBoth adds a library viewer of video (subscription 1) and audio (3), which asks in the order given.
 func watchBoth(r *hubtest.Rig, gap time.Duration, order ...string) (c *hubtest.Client, video *hubtest.Stream) {
-	c = r.ConnectAs(0, viewer.Config{Ahead: true})
+	c = r.ConnectAs(0, viewer.Config{Ahead: true, Holds: true})
 	c.Subscribe(&hubtest.Stream{Client: c}, lite.Subscribe{ID: 2, Path: lite.NoticePath, Track: lite.NoticeTrack})
 	for _, track := range order {
 		control := &hubtest.Stream{Client: c}
@@ -68,7 +68,7 @@ func TestViewersWithSoundKeepTheirMargin(t *testing.T) {
 			hubtest.FailOver(sink, 8, hubtest.Frames-1, 250*ms)
 			froze, worst := 0, time.Duration(0)
 			for _, v := range viewers {
-				late := v.Lateness(6)
+				late := v.Handed(6)
 				hit := slices.Max(late) - slices.Min(late)
 				if worst = max(worst, hit); hit > time.Second || len(late) != 5 {
 					froze++

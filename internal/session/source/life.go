@@ -168,10 +168,10 @@ func (l *life) Behind(link string, all bool) {
 func (l *life) HadPartner() bool { return l.session.Paired }
 
 // Process implements contract.Identified. Only our library sends two copies at once, so any other
-// announcement is a process of its own. So is the first of a library that states no process.
+// announcement is a process of its own.
 func (l *life) Process() (id uint64, stated bool) {
 	s := l.session
-	if s.Process == 0 && (s.First || !s.library.Load()) {
+	if s.Process == 0 {
 		return l.id, false
 	}
 	return s.Process, true

@@ -40,7 +40,6 @@ type Config struct {
 	Name    string // of the source; may be empty
 	Yields  bool   // it replaces no source of that name that is sending
 	Paired  bool   // it has, or has had, a partner
-	First   bool   // its process has no earlier connection
 	Process uint64 // random, and the same on all of one publisher's connections; 0 if it is not stated
 	Cost    uint32
 	Slate   bool   // it publishes the slates of its channels
