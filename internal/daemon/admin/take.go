@@ -159,8 +159,9 @@ func (h *History) Failed(f status.Failure) {
 func addChoices(all map[string]facts, choices status.Choices, own *lineup.Lineup) {
 	versions := map[string]uint64{}
 	for _, k := range choices.Takes {
-		if versions[k.Channel] = k.Version; inForce(k, own.Find(k.Channel)) {
-			all[k.Channel] = all[k.Channel]
+		versions[k.Channel] = k.Version
+		if _, listed := all[k.Channel]; !listed && inForce(k, own.Find(k.Channel)) {
+			all[k.Channel] = facts{}
 		}
 	}
 	slices.SortFunc(choices.Failures, func(a, b status.Failure) int { return cmp.Compare(a.Place, b.Place) })
