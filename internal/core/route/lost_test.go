@@ -382,7 +382,7 @@ func TestASourceIsPrecededByAnotherThatWasInReachFirst(t *testing.T) {
 		"publish main@b, lose spare@b":                  false,
 		"lose main@a":                                   false,
 	} {
-		if got := play(t, events).at("b").Preceded("c", "main"); got != want {
+		if got := play(t, events).at("b").Preceded("c", madeUp); got != want {
 			t.Errorf("%s: b says %v", events, got)
 		}
 	}
@@ -393,7 +393,7 @@ func TestASourceIsPartneredWhileAnotherIsInReach(t *testing.T) {
 		"publish main@b":               true,
 		"lose spare@b, publish main@b": false, // its own copy does not count
 	} {
-		if got := play(t, events).at("b").Partnered("c", "main"); got != want {
+		if got := play(t, events).at("b").Partnered("c", madeUp); got != want {
 			t.Errorf("%s: b says %v", events, got)
 		}
 	}
