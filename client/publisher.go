@@ -72,7 +72,9 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	}
 	cfg.Source = cmp.Or(cfg.Source, "source-"+strings.ToLower(rand.Text()[:8]))
 	err = cmp.Or(err, checkName("channel", cfg.Channel, media.MaxPath), checkName("source", cfg.Source, media.MaxName))
-	if strings.ContainsFunc(cfg.Source, unicode.IsControl) { // every relay would refuse it, each time
+	if most := media.MaxPath - len(media.SlatePath("")); cfg.Slate && len(cfg.Channel) > most {
+		err = fmt.Errorf("a channel with a slate may have a name of only %d bytes", most)
+	} else if strings.ContainsFunc(cfg.Source, unicode.IsControl) { // every relay would refuse it, each time
 		err = fmt.Errorf("the source's name %q has a control character", cfg.Source)
 	} else if cfg.Source != strings.TrimSpace(cfg.Source) {
 		err = fmt.Errorf("the source's name %q starts or ends with a space", cfg.Source)

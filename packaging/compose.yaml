@@ -11,6 +11,7 @@ x-hitless: &hitless
   working_dir: /etc/hitless
   volumes: ["./mesh:/etc/hitless:ro", "takes:/var/lib/hitless"]
   restart: unless-stopped
+  stop_grace_period: 45s # longer than a drain
 
 volumes:
   takes:

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -108,6 +109,7 @@ func relayNames(mesh *config.Mesh, further ...string) (names []string) {
 // updateRelay leaves a relay with credentials that it can start with. A renewal is for hosts, if there are any.
 func updateRelay(out io.Writer, mesh *config.Mesh, r *config.Relay, renew bool, hosts []string) error {
 	dir := mesh.Dir()
+	before := trusted(dir, r.Name)
 	notes, err := dir.Share(r.Name)
 	for _, note := range notes {
 		fmt.Fprintln(out, note)
@@ -119,6 +121,9 @@ func updateRelay(out io.Writer, mesh *config.Mesh, r *config.Relay, renew bool, 
 		hosts = dir.RelayHosts(r.Name)
 	}
 	did := "kept"
+	if trusted(dir, r.Name) != before {
+		did = "edited"
+	}
 	lacks := slices.ContainsFunc(addressHosts(mesh, r), func(host string) bool { return !slices.Contains(hosts, host) })
 	if renew || lacks || dir.CheckRelay(r.Name) != nil {
 		if err := issueRelay(mesh, r, hosts); err != nil {
@@ -128,6 +133,15 @@ func updateRelay(out io.Writer, mesh *config.Mesh, r *config.Relay, renew bool, 
 	}
 	fmt.Fprintf(out, "%-6s %s\n", did, dir.RelayDir(r.Name))
 	return nil
+}
+
+// trusted returns the text of a relay's authorities and token keys.
+func trusted(dir auth.Mesh, relay string) (texts [2]string) {
+	for i, file := range []string{auth.CAFile, auth.TokenKeysFile} {
+		text, _ := os.ReadFile(filepath.Join(dir.RelayDir(relay), file)) // a new relay has none
+		texts[i] = string(text)
+	}
+	return texts
 }
 
 // ensureAuthority starts one for a mesh file that was written without init. It

@@ -258,3 +258,12 @@ links:
 		}
 	}
 }
+
+func TestCertsSaysWhichRelaysFilesItHasChanged(t *testing.T) {
+	d := newDesk(t)
+	d.run("init --config new/mesh.yaml unused=localhost", 0, "")
+	d.write("ca.crt", d.read("ca.crt")+d.read("new/ca.crt"))
+	d.run("certs", 0, "edited relays/a\nedited relays/b")
+	d.run("certs", 0, "kept   relays/a\nkept   relays/b")
+	d.run("certs --new-token-key", 0, "edited relays/a")
+}

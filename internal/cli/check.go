@@ -18,7 +18,7 @@ func newCheck() *cobra.Command {
 		Short: "Find mistakes and single points of failure in a mesh file",
 		Long: `Name the line and key of each mistake in a mesh file, and warn of each relay,
 link or site whose loss would split the mesh, or stop both sources of a channel.
-The exit code is 1 for a mistake.`,
+Notes ask for facts that the file lacks. The exit code is 1 for a mistake.`,
 		Example: `  hitless check
   hitless check /etc/hitless/mesh.yaml --name lon   # and lon's credentials`,
 		Args: cobra.MaximumNArgs(1),
@@ -44,6 +44,10 @@ The exit code is 1 for a mistake.`,
 		for _, w := range warnings {
 			w.Text = "warning: " + w.Text
 			fmt.Fprintln(out, w)
+		}
+		for _, note := range mesh.Notes() {
+			note.Text = "note: " + note.Text
+			fmt.Fprintln(out, note)
 		}
 		if *name != "" {
 			settings, err := mesh.Settings(*name)

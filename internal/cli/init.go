@@ -29,7 +29,11 @@ relays/NAME with each relay's credentials. HOST is where others reach the relay.
 	path := meshFileFlag(cmd)
 	egress := cmd.Flags().String("egress", "1Gbit/s", "the `RATE` of each relay's network towards viewers")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		text, err := meshFileText(args, *egress)
+		egressLine := config.AssumedEgress
+		if cmd.Flags().Changed("egress") {
+			egressLine = "egress: " + *egress
+		}
+		text, err := meshFileText(args, egressLine)
 		if err != nil {
 			return usageError{err}
 		}
@@ -77,7 +81,7 @@ func envOr(flag, fallback string) string {
 	return fallback
 }
 
-func meshFileText(relays []string, egress string) (string, error) {
+func meshFileText(relays []string, egressLine string) (string, error) {
 	var b strings.Builder
 	fmt.Fprintf(&b, `# Give this file to every relay. They reread it when it changes.
 # After an edit, run 'hitless check'; after adding a relay, 'hitless certs'.
@@ -85,7 +89,7 @@ func meshFileText(relays []string, egress string) (string, error) {
 # Any of these keys may also be set under one relay.
 defaults:
   # The rate of the network towards viewers. A relay fills about three fifths of it.
-  egress: %s
+  %s
   # Prefixes of the channels that anyone may watch without a token.
   public: []
   # A certificate that browsers trust, for sources and viewers.
@@ -93,7 +97,7 @@ defaults:
   # public-key: /etc/hitless/public/privkey.pem
 
 relays:
-`, egress)
+`, egressLine)
 	var names []string
 	sharing := map[string]int{} // relays so far on each host
 	for _, arg := range relays {

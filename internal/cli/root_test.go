@@ -157,7 +157,7 @@ func TestTheAdminPortMayBePastedAsAURL(t *testing.T) {
 }
 
 func TestTheLineupThatInitSuggestsLoads(t *testing.T) {
-	text, err := meshFileText([]string{"a=a.example", "b=b.example"}, "1Gbit/s")
+	text, err := meshFileText([]string{"a=a.example", "b=b.example"}, "egress: 1Gbit/s")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -168,7 +168,7 @@ func TestTheLineupThatInitSuggestsLoads(t *testing.T) {
 }
 
 func TestNoFirstPartOfTheFileThatInitWritesLoads(t *testing.T) {
-	text, err := meshFileText([]string{"a=a.example", "b=b.example"}, "1Gbit/s")
+	text, err := meshFileText([]string{"a=a.example", "b=b.example"}, "egress: 1Gbit/s")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"path/filepath"
 	"reflect"
@@ -20,14 +21,26 @@ func (d *daemon) closeUntrusted() {
 	d.relay.CloseUntrusted(d.auth)
 }
 
-// watchExpiries closes the links of peers whose certificates run out, until ctx ends.
+// watchExpiries closes the links of peers whose certificates run out, and tells when this relay's do, until ctx ends.
 func (d *daemon) watchExpiries(ctx context.Context) {
-	for tick := time.Tick(10 * time.Second); ; {
+	for tick, looked := time.Tick(10*time.Second), time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case now := <-tick:
 			d.relay.CloseUntrusted(d.auth)
+			mesh, public := d.auth.Expiry()
+			logExpiries(d.log, looked, now, mesh, public)
+			looked = now
+		}
+	}
+}
+
+// logExpiries tells of the certificates that have expired between two looks.
+func logExpiries(log *slog.Logger, looked, now, mesh, public time.Time) {
+	for use, expiry := range map[string]time.Time{"mesh": mesh, "public": public} {
+		if expiry.After(looked) && !expiry.After(now) {
+			log.Error("a certificate of this relay has expired, so whoever is shown it refuses to connect; renew it", "use", use)
 		}
 	}
 }

@@ -37,6 +37,7 @@ func (p *parser) channels(f field) {
 	if len(p.problems) > before {
 		return
 	}
+	p.askForEncoders(items)
 	all := lineup.New(lineup.Unstated, p.mesh.Channels...)
 	for i, item := range items {
 		if by, hidden := all.Hidden(i); hidden {

@@ -27,6 +27,7 @@ type Mesh struct {
 	defaults []entry
 	byName   map[string]*Relay
 	doubts   Problems // values that may not be what was meant
+	unstated Problems // see Notes
 
 	revokedSince []revocation // by later files, which were not taken whole
 }
