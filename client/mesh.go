@@ -22,8 +22,8 @@ type Mesh struct {
 	Relays []string
 	// InOrder prefers relays in the order listed, and such a viewer is never shed to even
 	// a site's load. It is off because a random order spreads clients over the list. Turn
-	// it on when the first relay is nearer or cheaper than the rest. The gain was not
-	// measured. journal/site.md has the spreading of viewers that it gives up.
+	// it on when the first relay is nearer or cheaper than the rest.
+	// journal/site.md has the spreading of viewers that it gives up.
 	InOrder bool
 	// Token is a JWT that grants the channels in use.
 	Token string

@@ -33,7 +33,7 @@ type TrackConfig struct {
 	// groups are numbered by that time and never rest, that timestamps are the media's own, and that Finish
 	// is called only for whole groups. Relays then know each group's age, and need not guess it.
 	//
-	// Of 5,000 simulated schedules with early faults, 169 failed with guessing and none with this.
+	// A guess can serve a stale group, or drop a fresh one, after an early fault.
 	// It is off because only the application knows whether those things hold. Set it whenever
 	// they do. See journal/declared-time.md.
 	Period time.Duration
@@ -41,7 +41,7 @@ type TrackConfig struct {
 	// relay that asks, however late. A track named "catalog.json" always is one. Any other
 	// name must also be in the relays' state-tracks setting, or they treat it as media.
 	// It is off because media must go stale. Turn it on for a track that every joiner needs
-	// and that seldom changes. It has no gain to measure. See
+	// and that seldom changes. See
 	// journal/bugs/state-track-goes-stale-under-another-name.md.
 	State bool
 }
