@@ -2,7 +2,11 @@
 
 package ingest
 
-import "syscall"
+import (
+	"syscall"
+
+	srt "github.com/datarhei/gosrt"
+)
 
 // onlyJoinedGroups has nothing to do: only Linux delivers other sockets' groups.
 func onlyJoinedGroups(string, string, syscall.RawConn) error { return nil }
@@ -11,3 +15,5 @@ func onlyJoinedGroups(string, string, syscall.RawConn) error { return nil }
 func srtSockets() int { return 1 }
 
 func sharePort(string, string, syscall.RawConn) error { return nil }
+
+func allowFragments(srt.Conn) error { return nil }

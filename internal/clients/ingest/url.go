@@ -64,6 +64,7 @@ type SRTEnd struct {
 	log           *slog.Logger
 	complaints    *rate.Limiter
 	dialled       time.Time
+	failures      int // of calls, which says whose turn it is among the host's addresses
 }
 
 // OpenSRT checks a URL's options, and opens the port of a listener. peer is what the log calls the other end.
@@ -106,7 +107,7 @@ func (e *SRTEnd) Call(ctx context.Context) (srt.Conn, error) {
 		case <-time.After(time.Until(e.dialled.Add(redialEvery))):
 		}
 		e.dialled = time.Now()
-		conn, err := srt.DialWithContext(ctx, "srt", e.address, e.cfg)
+		conn, err := e.dial(ctx)
 		if err == nil {
 			e.log.Info("connected to the "+e.peer, "remote", e.address)
 			return conn, nil
@@ -117,6 +118,30 @@ func (e *SRTEnd) Call(ctx context.Context) (srt.Conn, error) {
 		}
 	}
 }
+
+// dial tries one of the host's addresses. A listener often has only one of them, as libsrt's has IPv4.
+func (e *SRTEnd) dial(ctx context.Context) (srt.Conn, error) {
+	host, port, err := net.SplitHostPort(e.address)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := lookUpHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(addresses) // a name server may give them in turn too
+	conn, err := srt.DialWithContext(ctx, "srt", net.JoinHostPort(addresses[e.failures%len(addresses)], port), e.cfg)
+	if err != nil {
+		e.failures++
+		return nil, err
+	}
+	if err := allowFragments(conn); err != nil {
+		e.log.Warn("a path with a small MTU will break the connection", "error", err)
+	}
+	return conn, nil
+}
+
+var lookUpHost = net.DefaultResolver.LookupHost
 
 // Caller waits for one that has the listener's passphrase and stream id, and refuses the others.
 func (e *SRTEnd) Caller() (srt.ConnRequest, error) {

@@ -45,6 +45,11 @@ func TestAFileLosesNothingWhileItsDiskStalls(t *testing.T) {
 
 // connectSRT returns a listener that has a receiver with some latency.
 func connectSRT(t *testing.T, latency time.Duration) Destination {
+	to, _ := connectReceiver(t, latency)
+	return to
+}
+
+func connectReceiver(t *testing.T, latency time.Duration) (Destination, srt.Conn) {
 	address, claim, err := localmesh.ReserveAddr()
 	must(t, err)
 	t.Cleanup(func() { claim.Close() })
@@ -57,7 +62,7 @@ func connectSRT(t *testing.T, latency time.Duration) Destination {
 	must(t, err)
 	t.Cleanup(func() { receiver.Close() })
 	meshtest.Eventually(t, func() error { return map[bool]error{true: os.ErrNotExist}[to.receivers() == 0] })
-	return to
+	return to, receiver
 }
 
 func TestTheProgrammesEndWaitsForAnSRTReceiversLatency(t *testing.T) {
@@ -79,4 +84,10 @@ func TestAnSRTReceiverOutlastsTheLongestBurst(t *testing.T) {
 	to := connectSRT(t, 120*time.Millisecond)
 	must(t, to.send(make([]byte, 3000*datagramSize))) // half a second of 63 Mbit/s
 	want(t, "receivers", to.receivers(), 1)
+}
+
+func TestAnSRTReceiverThatLeavesBeforeTheProgrammeIsNotCounted(t *testing.T) {
+	to, receiver := connectReceiver(t, 120*time.Millisecond)
+	receiver.Close()
+	meshtest.Eventually(t, func() error { return map[bool]error{true: os.ErrExist}[to.receivers() > 0] })
 }

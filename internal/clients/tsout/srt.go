@@ -88,21 +88,31 @@ func (o *srtOutput) add(conn srt.Conn) {
 func (o *srtOutput) send(b []byte) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.conns = slices.DeleteFunc(o.conns, func(conn srt.Conn) bool {
+	o.dropWhere(func(conn srt.Conn) bool {
 		for datagram := range slices.Chunk(b, datagramSize) {
 			if write(conn, datagram) != nil {
-				o.log.Warn("a receiver has gone", "remote", conn.RemoteAddr().String(), "why", conn.CloseReason())
-				go conn.Close()
-				select {
-				case o.lost <- struct{}{}:
-				default:
-				}
 				return true
 			}
 		}
 		return false
 	})
 	return nil
+}
+
+// dropWhere needs the lock.
+func (o *srtOutput) dropWhere(gone func(srt.Conn) bool) {
+	o.conns = slices.DeleteFunc(o.conns, func(conn srt.Conn) bool {
+		if !gone(conn) {
+			return false
+		}
+		o.log.Warn("a receiver has gone", "remote", conn.RemoteAddr().String(), "why", conn.CloseReason())
+		go conn.Close()
+		select {
+		case o.lost <- struct{}{}:
+		default:
+		}
+		return true
+	})
 }
 
 // write waits for the library's queue of 1,024 datagrams, which gives the same error when it is full as when it is closed.
@@ -123,6 +133,7 @@ func (o *srtOutput) pace() pace {
 func (o *srtOutput) receivers() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.dropWhere(func(conn srt.Conn) bool { return conn.CloseReason() != nil }) // nothing is sent until the channel begins
 	return len(o.conns)
 }
 
