@@ -12,7 +12,7 @@ The clock counts packets, so each PCR is exact and never steps. Groups are put o
 | A step in the channel's times | A new shift | A discontinuity in the PCR, at which decoders flush. |
 | The rate | Constant, and without `--rate` it only rises | A variable rate has no PCR accuracy. A rate fixed from the first group fails if that is a still picture. |
 | A group that exceeds `--rate` | Left out whole | Sending it late makes every later one late. |
-| Drift | The pace follows the groups' ages over 2,000 s, within 100 ppm | None: 80 ppm uses up the spare 0.35 s in 73 minutes. |
+| Drift | The pace follows the groups' ages ([by a median](bugs/pcr-runs-fast-after-a-change-of-delay.md)), within 100 ppm | None: 80 ppm uses up the spare 0.35 s in 73 minutes. |
 | A PID with nothing to send | An empty packet twice a second | Silence is a first-priority error (1.6). The outage still shows as 2.5. Repeating pictures would hide it from a compliance recorder. |
 | A file that exists | Added to | Truncating it lets a restart wipe a recording. |
 

@@ -39,6 +39,12 @@ type cueSeen struct {
 // code with the multiplex. A PTS may be absent, as in an outage.
 func analyse(t *testing.T, ts []byte) analysis {
 	t.Helper()
+	return analyseWith(t, ts, 0)
+}
+
+// analyseWith expects the PCR to leap so many times, each with its flag.
+func analyseWith(t *testing.T, ts []byte, leaps int) analysis {
+	t.Helper()
 	a, errs := analysis{frames: map[int][]frameSeen{}}, 0
 	fail := func(format string, args ...any) {
 		if t.Errorf(format, args...); errs > 10 {
@@ -47,6 +53,7 @@ func analyse(t *testing.T, ts []byte) analysis {
 		errs++
 	}
 	packets := slices.Collect(slices.Chunk(ts, 188))
+	leapt := -1
 	const wrap = float64(1<<33) / 90_000
 	times, lastPCR, pcrPID := make([]float64, len(packets)), -1, -1
 	for i, p := range packets {
@@ -60,6 +67,11 @@ func analyse(t *testing.T, ts []byte) analysis {
 		times[i] = float64(field>>15*300+field&0x1ff) / 27e6
 		if pid := int(binary.BigEndian.Uint16(p[1:]) & 0x1fff); lastPCR < 0 {
 			pcrPID = pid
+		} else if p[5]&0x80 != 0 && leaps > 0 {
+			for j := lastPCR + 1; j < i; j++ {
+				times[j] = times[lastPCR] + float64(j-lastPCR)*1504/a.rates[len(a.rates)-1]
+			}
+			times[i], leaps, leapt = times[lastPCR]+math.Remainder(times[i]-times[lastPCR], wrap), leaps-1, i
 		} else {
 			gap := math.Remainder(times[i]-times[lastPCR], wrap)
 			if times[i] = times[lastPCR] + gap; gap <= 0 || gap > 0.04 || p[5]&0x80 != 0 || pid != pcrPID {
@@ -78,8 +90,8 @@ func analyse(t *testing.T, ts []byte) analysis {
 		}
 		lastPCR = i
 	}
-	if lastPCR < 0 {
-		t.Fatal("there is no PCR")
+	if lastPCR < 0 || leaps > 0 {
+		t.Fatal("there is no PCR, or it has not leapt")
 	}
 	for i := 1; i < len(a.rates); i++ {
 		if a.rates[i] == 0 && i+1 < len(a.rates) && a.rates[i-1] == a.rates[i+1] {
@@ -93,7 +105,9 @@ func analyse(t *testing.T, ts []byte) analysis {
 	for i, p := range packets[:lastPCR] {
 		now, pid, body := times[i], int(binary.BigEndian.Uint16(p[1:])&0x1fff), p[4:]
 		for listed, at := range seen {
-			if limit := map[bool]float64{true: 0.5, false: 2}[listed == 0 || listed == mapPID]; now-at > limit {
+			if i == leapt {
+				seen[listed] = now
+			} else if limit := map[bool]float64{true: 0.5, false: 2}[listed == 0 || listed == mapPID]; now-at > limit {
 				fail("1.3, 1.5, 1.6: PID %#x is missing at packet %d", listed, i)
 				seen[listed] = now
 			}
@@ -169,7 +183,7 @@ func analyse(t *testing.T, ts []byte) analysis {
 				held += frames[j].size
 			}
 			switch {
-			case pid == subtitlePID:
+			case pid == subtitlePID, leapt >= 0 && f.first < times[leapt] && f.last > times[leapt]: // or it had begun before the leap
 			case f.last > f.dts || f.dts-f.first > 1 || f.pts < f.dts || i > 0 && f.dts <= frames[i-1].dts:
 				fail("frame %d of PID %#x breaks the buffer model: %+v", i, pid, f)
 			case pid != picturePID && held > 3584:

@@ -65,7 +65,7 @@ func (p *Programme) placeCues() {
 			return false
 		}
 		u := section(c.Moved(c.section, c.at+shift), p.mux.now)
-		if u.entry = q.entry; !c.Timed { // it takes effect where it stands in the stream
+		if u.entry, u.pts = q.entry, c.at+shift; !c.Timed { // it takes effect where it stands in the stream
 			u.from, u.dts, u.after = c.at+shift, c.at+shift, p.mux.streams[0]
 		}
 		q.queue, q.sent = append(q.queue, u), q.sent+1

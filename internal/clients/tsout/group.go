@@ -3,6 +3,7 @@ package tsout
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,12 +16,12 @@ import (
 const (
 	// pictureLead lets a large keyframe be spread out. Every level's buffer holds a second at its highest rate.
 	pictureLead = 700 * ms
-	// soundLead is added to a block's length. At most three blocks then wait, which fits the usual 3,584 bytes.
-	soundLead = 40 * ms
+	// soundLead is added to a block's length. Large blocks go later, so that no more waits than the smallest usual buffer holds.
+	soundLead, soundBuffer = 40 * ms, 3584
 )
 
 // Why a group is left out.
-const unreadable, overlapping, overRate = "format", "overlap", "rate"
+const unreadable, overlapping, overRate, tooLate = "format", "overlap", "rate", "lateness"
 
 var mpegClock = &fmp4.Track{Timescale: second}
 
@@ -34,28 +35,85 @@ func (p *Programme) Group(name string, g *client.Group) {
 	if name == catalog.CueTrack {
 		p.hearCue(g)
 	} else if t := p.tracks[name]; t != nil {
-		if reason, err := p.place(t, g); err != nil {
-			p.dropped[reason]++
-			p.warn("leaving out a group for its "+reason, "track", name, "group", g.Seq, "why", err)
+		units, err := t.read(g, ticks(p.cfg.Budget)+second)
+		if a := (arrival{name, t, g, units, time.Now().Add(-g.Age)}); err != nil {
+			p.leaveOut(a, unreadable, err)
+		} else if p.paced.IsZero() {
+			p.opening = append(p.opening, a)
+			p.begin()
+		} else {
+			p.take(a)
 		}
 	}
 	p.placeCues()
 }
 
+// An arrival is a group that has been read.
+type arrival struct {
+	name  string
+	track *track
+	group *client.Group
+	units []unit
+	born  time.Time
+}
+
+func (p *Programme) leaveOut(a arrival, reason string, why error) {
+	p.dropped[reason]++
+	p.warn("leaving out a group for its "+reason, "track", a.name, "group", a.group.Seq, "why", why)
+}
+
+func (p *Programme) take(a arrival) {
+	if reason, err := p.place(a); err != nil {
+		p.leaveOut(a, reason, err)
+	}
+}
+
+// begin starts the programme, with the channel's own times, once every track has had a group or the first can wait no longer.
+// A feed may send its sound long after its picture, and each track needs the whole budget.
+func (p *Programme) begin() {
+	urgent := func(a arrival) bool { return time.Since(a.born) >= p.cfg.Budget }
+	lacking := func(t *track) bool {
+		return !slices.ContainsFunc(p.opening, func(a arrival) bool { return a.track == t })
+	}
+	if len(p.opening) == 0 || !slices.ContainsFunc(p.opening, urgent) && slices.ContainsFunc(slices.Collect(maps.Values(p.tracks)), lacking) {
+		return
+	}
+	p.paced = time.Now()
+	startFor := func(a arrival) int64 { return a.units[0].dts - p.wanted(time.Since(a.born)) }
+	first := startFor(p.opening[0])
+	now := first
+	for _, a := range p.opening[1:] {
+		start := startFor(a)
+		if a.track != p.picture {
+			start += pictureLead / 2 // which sound does not need
+		}
+		if start > first-2*astray { // or else the channel's times have stepped between them
+			now = min(now, max(start, first-astray*3/4))
+		}
+	}
+	p.mux.begin(now)
+	p.times.use(0)
+	p.times.end = now
+	for _, a := range p.opening {
+		p.take(a)
+	}
+	p.opening = nil
+	p.placeCues()
+}
+
 // place queues a group, or says why not.
-func (p *Programme) place(t *track, g *client.Group) (reason string, err error) {
-	units, err := t.read(g, ticks(p.cfg.Budget)+second)
-	if err != nil {
-		return unreadable, err
-	}
-	if p.paced.IsZero() { // the programme begins with the channel's own times
-		p.paced = time.Now()
-		p.mux.begin(units[0].dts - p.wanted(g.Age))
-		p.times.use(0)
-		p.times.end = p.mux.now
-	}
+func (p *Programme) place(a arrival) (reason string, err error) {
+	t, units := a.track, a.units
 	// A group needs time to be sent. Pictures must also follow the last, where sound gives up what overlaps.
-	ideal, least := p.wanted(g.Age)-units[0].dts, p.catchUp()+pictureLead/2-units[0].dts
+	now := p.catchUp()
+	ideal, least := p.wanted(time.Since(a.born))-units[0].dts, now+pictureLead/2-units[0].dts
+	if p.lost() > 0 { // the queues must not grow while a write is held up
+		p.dropLate(p.mux.now + p.lost())
+	}
+	// Sound that is late for once loses its first blocks. A step for it alone would part it from the picture.
+	if t != p.picture && p.picture != nil && !t.wasLate {
+		least = never
+	}
 	follows := int64(never)
 	if t == p.picture && t.lastPTS != never {
 		follows = t.lastPTS + ms - slices.MinFunc(units, func(a, b unit) int { return cmp.Compare(a.pts, b.pts) }).pts
@@ -71,6 +129,13 @@ func (p *Programme) place(t *track, g *client.Group) (reason string, err error) 
 		}
 	}
 	units = t.timed(units, shift, t == p.picture)
+	if all := len(units); t != p.picture {
+		units = slices.DeleteFunc(units, func(u unit) bool { return t.late(u, now) })
+		if t.wasLate = len(units) < all; t.wasLate {
+			p.leaveOut(a, tooLate, errors.New("its first blocks came after their picture's time"))
+		}
+		t.spaceOut(units)
+	}
 	if err := p.makeRoom(t, units); err != nil {
 		return overRate, err
 	}
@@ -82,10 +147,10 @@ func (p *Programme) place(t *track, g *client.Group) (reason string, err error) 
 		t.lastDTS, t.lastPTS, p.times.end = u.dts, max(t.lastPTS, u.pts), max(p.times.end, u.pts)
 	}
 	if t.queue = append(t.queue, units...); t.stream == p.mux.streams[0] {
-		p.times.steer(shift - ideal)
+		p.times.steer(now, shift-ideal)
 	}
 	if t == p.picture {
-		p.subtitles.place(g, shift, units[0].pts, t.lastPTS)
+		p.subtitles.place(a.group, shift, units[0].pts, t.lastPTS)
 	}
 	return "", nil
 }
@@ -151,4 +216,20 @@ func (t *track) timed(units []unit, shift int64, pictures bool) []unit {
 		last, kept = u.dts, append(kept, u)
 	}
 	return kept
+}
+
+// spaceOut holds back each block of sound until the decoder has room for it.
+func (t *track) spaceOut(units []unit) {
+	const header = 14 // of a PES packet
+	all := slices.Concat(t.queue, units)
+	for i := range units {
+		u := &units[i]
+		held := header + len(u.data)
+		for _, before := range slices.Backward(all[:len(t.queue)+i]) {
+			if held += header + len(before.data); before.dts <= u.from || held > soundBuffer {
+				u.from = max(u.from, before.dts)
+				break
+			}
+		}
+	}
 }

@@ -19,7 +19,7 @@ func (p *Programme) Metrics() prometheus.Collector {
 		add("cues_total", counter, "SCTE-35 cues.", float64(p.cues.sent), nil)
 		add("steps_total", counter, "Steps in the channel's times that were taken out.", float64(p.times.steps), nil)
 		add("late_frames_total", counter, "Frames that were sent after their decode time.", float64(p.mux.late), nil)
-		for _, reason := range []string{unreadable, overlapping, overRate} {
+		for _, reason := range []string{unreadable, overlapping, overRate, tooLate} {
 			add("dropped_groups_total", counter, "Groups and cues that were left out.", float64(p.dropped[reason]), prometheus.Labels{"reason": reason})
 		}
 		p.mu.Unlock()

@@ -2,6 +2,7 @@ package tsout
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/asticode/go-astits"
 )
@@ -46,6 +47,7 @@ type stream struct {
 	dts, pts int64  // of the last unit to begin
 	credit   float64
 	sent     int64 // when its last packet was
+	goesOn   bool  // a packet has told receivers that its counter, and any PCR, do not follow what they had before
 }
 
 // A multiplex fills one packet after another, and its clock counts them. So every PCR is exact.
@@ -81,6 +83,30 @@ func (m *multiplex) begin(now int64) {
 	}
 }
 
+// leap moves the clock past a time in which nothing could be sent. A unit that has begun is still finished, since half of one would be shown damaged.
+func (m *multiplex) leap(by int64) {
+	m.now, m.pcrDue, m.streams[0].goesOn = m.now+by, m.now+by, false
+}
+
+// late reports whether a unit can no longer be sent in time.
+func (s *stream) late(u unit, now int64) bool {
+	if s.pid == picturePID {
+		return u.dts < now+pictureLead/2
+	}
+	return max(u.dts, u.pts) < now+soundLead/2
+}
+
+// dropLate leaves out what is late and has not begun, and reports whether anything was. Pictures go on at a keyframe.
+func (s *stream) dropLate(now int64) (dropped bool) {
+	begun, broken := min(len(s.packets), 1), false
+	s.queue = slices.Concat(s.queue[:begun], slices.DeleteFunc(s.queue[begun:], func(u unit) bool {
+		broken = s.late(u, now) || broken && s.pid == picturePID && !u.key
+		dropped = dropped || broken
+		return broken
+	}))
+	return dropped
+}
+
 // next appends a packet.
 func (m *multiplex) next(b []byte) []byte {
 	const packetTime = packetBits * second
@@ -102,14 +128,16 @@ func (m *multiplex) next(b []byte) []byte {
 // payload appends a packet of a table, or else of the unit that is due first. Pictures have time, so they come last.
 func (m *multiplex) payload(b []byte) []byte {
 	for _, s := range m.psi {
-		if s.ready(m.now) {
+		if !s.goesOn {
+			return s.empty(b, m.now, nil)
+		} else if s.ready(m.now) {
 			return s.take(b, m.now)
 		}
 	}
 	var best, idle *stream
 	for _, s := range m.streams {
-		if !s.ready(m.now) {
-			if m.now-s.sent > idleEvery {
+		if !s.ready(m.now) || !s.goesOn {
+			if m.now-s.sent > idleEvery || !s.goesOn {
 				idle = s
 			}
 		} else if best == nil || best.pid == picturePID || s.pid != picturePID && s.queue[0].dts < best.queue[0].dts {
@@ -164,5 +192,6 @@ func (s *stream) take(b []byte, now int64) []byte {
 // empty appends a packet with no payload, which the counter does not count.
 func (s *stream) empty(b []byte, now int64, pcr *astits.ClockReference) []byte {
 	s.credit, s.sent = s.allowed(now), now
-	return s.packer.appendEmpty(b, s.counter, pcr)
+	b, s.goesOn = s.packer.appendEmpty(b, s.counter, pcr, !s.goesOn), true
+	return b
 }

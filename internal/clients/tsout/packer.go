@@ -54,8 +54,8 @@ func (p *packer) pack(u unit) []byte {
 }
 
 // appendEmpty appends a packet with no payload, and leaves those of pack as they are.
-func (p *packer) appendEmpty(b []byte, counter byte, pcr *astits.ClockReference) []byte {
-	field := &astits.PacketAdaptationField{HasPCR: pcr != nil, PCR: pcr, StuffingLength: payloadSize - 2}
+func (p *packer) appendEmpty(b []byte, counter byte, pcr *astits.ClockReference, afresh bool) []byte {
+	field := &astits.PacketAdaptationField{DiscontinuityIndicator: afresh, HasPCR: pcr != nil, PCR: pcr, StuffingLength: payloadSize - 2}
 	if pcr != nil {
 		field.StuffingLength -= 6
 	}

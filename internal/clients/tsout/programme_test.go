@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -91,26 +92,119 @@ func TestTheProgrammeIsSteadyThroughFaults(t *testing.T) {
 	}
 }
 
-// Most of the delay that a stall adds is given up, so that the queue stays bounded.
-func TestAnOutputThatIsHeldUpGoesOn(t *testing.T) {
-	c := encode(t, "16", plain)
+func TestAnOutputThatIsHeldUpGoesOnWithItsUsualDelay(t *testing.T) {
+	c := encode(t, "20", plain)
+	for _, stall := range []time.Duration{400 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second, 8 * time.Second} {
+		var took time.Duration
+		s := broadcast(t, Config{}, func(s *studio) {
+			s.pass = func(b []byte) { s.ts, took = append(s.ts, b...), time.Since(s.start) }
+			s.list(c)
+			s.play(c, epoch, 0, 6)
+			s.stall.Store(int64(stall))
+			for n := 6; n < 20; n++ {
+				s.play(c, epoch, n, n+1)
+				s.mu.Lock()
+				if waiting := len(s.picture.queue); waiting > 5*25 {
+					t.Errorf("%d pictures are waiting", waiting)
+				}
+				s.mu.Unlock()
+			}
+		})
+		a := analyseWith(t, s.ts, map[bool]int{true: 1}[stall > liveBurst])
+		if lost := 20*25 - len(a.frames[picturePID]); float64(lost) > 25*(stall.Seconds()+1) || stall < time.Second && lost > 0 {
+			t.Errorf("a stall of %v cost %d pictures", stall, lost)
+		}
+		if took > 25500*time.Millisecond || s.times.steps > 0 {
+			t.Errorf("after a stall of %v the programme ended at %v, with %d steps", stall, took, s.times.steps)
+		}
+		if all := pictures(t, c.movie); slices.ContainsFunc(pictures(t, s.ts), func(sum string) bool { return !slices.Contains(all, sum) }) {
+			t.Errorf("a stall of %v damaged a picture", stall)
+		}
+		last := func(pid int) float64 { return a.frames[pid][len(a.frames[pid])-1].pts }
+		want(t, "in step", math.Abs(last(picturePID)-last(firstSoundPID)) < 0.1, true)
+	}
+}
+
+func TestSoundThatTrailsItsPictureHasTheWholeBudget(t *testing.T) {
+	c := encode(t, "10", plain)
+	for _, trails := range []time.Duration{400 * time.Millisecond, 800 * time.Millisecond, 1800 * time.Millisecond} {
+		s := broadcast(t, Config{}, func(s *studio) {
+			s.list(c)
+			var tracks sync.WaitGroup
+			for _, name := range c.names {
+				one, born := *c, map[bool]time.Duration{true: trails}[name != "video"]
+				one.names = []string{name}
+				tracks.Go(func() {
+					for n := range 10 {
+						s.deliver(&one, n, epoch, born+time.Duration(n)*time.Second, map[bool]time.Duration{true: 3950 * time.Millisecond, false: 1100 * time.Millisecond}[n == 5])
+					}
+				})
+			}
+			tracks.Wait()
+		})
+		a := analyse(t, s.ts)
+		want(t, fmt.Sprint("pauses with ", trails), slices.Concat(a.pauses(picturePID, 0.05), a.pauses(firstSoundPID, 0.05)), nil)
+		want(t, "steps", s.times.steps, 0)
+	}
+}
+
+func TestSoundThatIsLateForOnceStaysInStep(t *testing.T) {
+	c := encode(t, "8", plain)
+	picture, sound := *c, *c
+	picture.names, sound.names = c.names[:1], c.names[1:]
 	s := broadcast(t, Config{}, func(s *studio) {
 		s.list(c)
 		s.play(c, epoch, 0, 4)
-		s.stall.Store(int64(6 * time.Second))
-		s.play(c, epoch, 4, 16)
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if waiting := duration(s.times.end - s.mux.now); waiting > 7*time.Second {
-			t.Errorf("%v of media is waiting", waiting)
+		s.play(&picture, epoch, 4, 8)
+		for n := 4; n < 8; n++ { // it has begun to trail by 1 s
+			s.deliver(&sound, n, epoch, time.Duration(n+1)*time.Second, map[bool]time.Duration{true: 4 * time.Second}[n == 4])
 		}
 	})
 	a := analyse(t, s.ts)
-	if n := len(a.frames[picturePID]); n < 10*25 || n%25 != 0 {
-		t.Errorf("%d pictures", n)
+	want(t, "steps", s.times.steps, 0)
+	want(t, "pauses in the sound", a.pauses(firstSoundPID, 0.05), []float64{0.3})
+}
+
+// The analyser holds every sound to a decoder's 3,584 bytes.
+func TestLargeBlocksOfSoundWaitForRoomInTheDecoder(t *testing.T) {
+	for _, options := range []string{"-c:a ac3 -b:a 640k", "-c:a ac3 -b:a 384k", "-c:a:0 eac3 -b:a:0 768k -c:a:1 mp2 -b:a:1 384k"} {
+		c := encode(t, "3", x264+"-ac 2 "+options)
+		radio := *c
+		radio.names, radio.list = c.names[1:], &catalog.Catalog{Audio: c.list.Audio}
+		for _, c := range []*clip{c, &radio} {
+			s := broadcast(t, Config{}, func(s *studio) { s.list(c); s.play(c, epoch, 0, 3) })
+			want(t, "pauses", analyse(t, s.ts).pauses(firstSoundPID, 0.05), nil)
+		}
 	}
-	last := func(pid int) float64 { return a.frames[pid][len(a.frames[pid])-1].pts }
-	want(t, "in step", math.Abs(last(picturePID)-last(firstSoundPID)) < 0.1, true)
+}
+
+func TestEachPIDBeginsWithADiscontinuity(t *testing.T) {
+	c := encode(t, "2", plain)
+	c.subtitle(fmp4.Subtitle{Name: "deu", Text: "Hallo"})
+	begun, clocked := map[uint16]bool{0x1fff: true}, false
+	for p := range slices.Chunk(broadcast(t, Config{}, func(s *studio) { s.list(c); s.play(c, epoch, 0, 2) }).ts, packetSize) {
+		pid, flags := uint16(p[1]&0x1f)<<8|uint16(p[2]), p[5]*(p[3]>>5&1)*min(p[4], 1)
+		if first := !begun[pid] || flags&0x10 != 0 && !clocked; first != (flags&0x80 != 0) {
+			t.Fatalf("a packet of PID %#x has the flags %#x", pid, flags)
+		}
+		begun[pid], clocked = true, clocked || flags&0x10 != 0
+	}
+	want(t, "PIDs", len(begun), 9)
+}
+
+func TestAFeedThatBeginsToComeSoonerLeavesTheClocksRateAlone(t *testing.T) {
+	for _, fast := range []float64{0, 20e-6} {
+		var l timeline
+		behind := 0.0
+		for n := range 10_000 {
+			if behind += 2 * second * (fast - l.haste); n%1500 == 7 {
+				behind += 90 * ms
+			}
+			if l.steer(int64(n)*2*second, int64(behind)+int64(n*7919%21-10)*ms); math.Abs(l.haste) > 30e-6 {
+				t.Fatalf("with an encoder %v fast, the clock is %v fast at group %d", fast, l.haste, n)
+			}
+		}
+	}
 }
 
 func TestTheRateRisesUnlessItIsSet(t *testing.T) {
@@ -192,7 +286,7 @@ func TestTheClockFollowsTheEncoders(t *testing.T) {
 		behind := 0.0
 		for n := range 43_200 { // a day of groups, whose ages are known to 10 ms
 			behind += 2 * second * (fast - l.haste)
-			l.steer(int64(behind) + int64(n*7919%21-10)*ms)
+			l.steer(int64(n)*2*second, int64(behind)+int64(n*7919%21-10)*ms)
 		}
 		if math.Abs(behind) > 200*ms || math.Abs(l.haste-fast) > 2e-6 {
 			t.Errorf("with an encoder %v fast, the clock is %v fast and %.0f ms behind", fast, l.haste, behind/ms)

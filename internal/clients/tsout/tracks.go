@@ -24,6 +24,7 @@ type track struct {
 
 	lastDTS, lastPTS int64 // the latest that have been placed
 	reorder          int64 // how far the channel's decode times have been after its presentation times
+	wasLate          bool  // its last group
 	peak             int64 // the most bits a second that a sound has needed
 }
 

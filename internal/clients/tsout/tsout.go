@@ -58,6 +58,7 @@ type Programme struct {
 	due       float64   // the ticks that are owed to the destination,
 	paced     time.Time // as of then; zero until the first group
 	tracks    map[string]*track
+	opening   []arrival // the groups that have come before the programme began
 	picture   *track
 	sounds    int
 	cues      cues
@@ -115,10 +116,17 @@ func (p *Programme) pace(ctx context.Context, ended <-chan struct{}) error {
 func (p *Programme) owed(b []byte) (_ []byte, over bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.paced.IsZero() {
-		return b, true
+	if p.begin(); p.paced.IsZero() {
+		return b, len(p.opening) == 0
 	}
-	for p.catchUp(); p.due > 0; {
+	p.catchUp()
+	if lost := p.lost(); lost > 0 {
+		p.warn("the output was held up; leaving out what is too late", "for", duration(int64(p.due)))
+		p.mux.leap(lost)
+		p.due -= float64(lost)
+		p.dropLate(p.mux.now)
+	}
+	for p.due > 0 {
 		before := p.mux.now
 		for range datagramSize / packetSize {
 			b = p.mux.next(b)
@@ -131,9 +139,20 @@ func (p *Programme) owed(b []byte) (_ []byte, over bool) {
 // catchUp returns the multiplex's time at this moment.
 func (p *Programme) catchUp() int64 {
 	now := time.Now()
-	p.due = min(p.due+now.Sub(p.paced).Seconds()*second*(1+p.times.haste), p.to.pace().burst.Seconds()*second)
-	p.paced = now
+	p.due, p.paced = p.due+now.Sub(p.paced).Seconds()*second*(1+p.times.haste), now
 	return p.mux.now + int64(p.due)
+}
+
+// lost returns how much of what is owed is more than the destination can take at once.
+func (p *Programme) lost() int64 { return int64(p.due) - ticks(p.to.pace().burst) }
+
+func (p *Programme) dropLate(now int64) {
+	for _, s := range p.mux.streams {
+		if s.dropLate(now) {
+			p.dropped[tooLate]++
+			clear(p.subtitles.showing)
+		}
+	}
 }
 
 // wanted returns when something of this age should be decoded. The oldest that the library delivers is just in time.
