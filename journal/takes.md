@@ -27,7 +27,7 @@ Publishers still keep their channel's take, since a container that was set up fo
 | **A failure that the ingress states, flooded and saved like a take** | It outlasts both, and the next take ends it. |
 
 An ingress states none if it was paused or draining, if the source turns up at another relay within 1 s or beyond a cut, or if no partner worked meanwhile.
-An edge that fails over for any other reason stays on the standby by itself. It does return to a source that an operator has taken, since the standby may be black.
+A [stall too short for that](bugs/short-stall-splits-the-mesh-under-manual-failback.md) counts once an edge has failed over for it. An edge that fails over for any other reason stays on the standby by itself. It does return to a source that an operator has taken, since the standby may be black.
 
 ## A taken source that trails
 

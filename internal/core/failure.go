@@ -2,12 +2,14 @@ package core
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/route"
+	"github.com/hitless/hitless/internal/core/status"
 )
 
 // Under "failback: manual" an ingress follows its own sources' dropouts, and states a route.Failure for one that was
@@ -21,6 +23,8 @@ const (
 	usualPeriod = 2 * time.Second
 	// movesWithin is how long word may take that a source which has left had only moved to another relay.
 	movesWithin = time.Second
+	// shownWithin is how far apart two sources' records may show a stall that they shared.
+	shownWithin = 2 * time.Second
 	// heldUpAfter is a gap between ticks that could make a source seem to have stalled.
 	heldUpAfter = 300 * time.Millisecond
 	// A dropout that comes to nothing is forgotten after dropoutFor, and a channel has at most maxDropouts.
@@ -40,14 +44,24 @@ type outages struct {
 type vigil struct {
 	entry    lineup.Entry
 	period   time.Duration
-	working  map[string]worker // by name, wherever it enters
+	working  map[string]worker    // by name, wherever it enters
+	stumbled map[string]time.Time // likewise: when its record last said so
 	local    []route.Presence
 	dropouts []*dropout
 }
 
 type worker struct {
-	since time.Time
+	since time.Time // its record has said that it sends
+	sent  time.Time // the same, or from just after it connected if it has waited only for its first group since
 	cost  uint32
+}
+
+// workedBefore reports whether the source was already at work when another dropped out, so that the two had no outage in common.
+func (w worker) workedBefore(a *dropout) bool {
+	if a.left {
+		return a.began.After(w.sent)
+	}
+	return !a.unseen && a.began.Sub(w.since) > shownWithin
 }
 
 // dropout is a time in which a local source was away, not sending, or blank beside one that was not.
@@ -59,7 +73,8 @@ type dropout struct {
 	under        uint64 // the version of the take when it began
 	// unseen: it ended as the source connected, so this relay does not know why the source was away.
 	unseen bool
-	left   bool // it began as the source disconnected, so its time is exact
+	// returned: it had left another relay then. left: it disconnected from this one.
+	returned, left bool
 	// excused: this relay was draining or held up.
 	excused bool
 	alone   bool // another source worked on meanwhile
@@ -96,6 +111,7 @@ func (r *Router) followOutages(now time.Time) {
 	for _, channel := range open {
 		v := o.channels[channel]
 		v.dropouts = slices.DeleteFunc(v.dropouts, func(a *dropout) bool { return r.judge(now, channel, v, a) })
+		r.vouch(now, channel)
 	}
 	o.judged = now
 }
@@ -107,12 +123,14 @@ func (r *Router) lookAt(now time.Time, channel string) {
 	switch {
 	case stated && !entry.Manual:
 		r.Routes.Forgive(channel)
-		delete(r.outages.channels, channel)
+		if delete(r.outages.channels, channel); v != nil {
+			r.vouch(now, channel)
+		}
 		return
 	case v == nil && (!stated || !r.Routes.HasLocal(channel) && !r.watched[channel]):
 		return
 	case v == nil:
-		v = &vigil{}
+		v = &vigil{stumbled: map[string]time.Time{}}
 		r.outages.channels[channel] = v
 	}
 	var seen []sighting
@@ -126,6 +144,26 @@ func (r *Router) lookAt(now time.Time, channel string) {
 	}
 	v.noteWorkers(seen)
 	r.noteDropouts(now, channel, v, seen)
+	r.vouch(now, channel)
+}
+
+// setHealth tells the mesh about a local source, and adds whether it keeps its place. An edge that has lost a taken source
+// can't tell a fault of the path, after which viewers go straight back, from the source's own, after which they stay away.
+func (r *Router) setHealth(now time.Time, channel, source, record string) {
+	v := r.outages.channels[channel]
+	keeps := v != nil && r.Routes.Taken(channel) == source && !slices.ContainsFunc(v.dropouts, func(a *dropout) bool {
+		return a.source == source && !a.excused && (!a.unseen || a.returned) && a.under == r.Routes.TakeOf(channel).Version
+	})
+	r.Routes.SetHealth(now, channel, source, health.WithKeepsPlace(record, keeps))
+}
+
+// vouch brings that word up to date.
+func (r *Router) vouch(now time.Time, channel string) {
+	for _, p := range r.Routes.Presences(channel) {
+		if p.Local {
+			r.setHealth(now, channel, p.Source, p.Health.Record)
+		}
+	}
 }
 
 func (v *vigil) noteWorkers(seen []sighting) {
@@ -134,20 +172,35 @@ func (v *vigil) noteWorkers(seen []sighting) {
 		if !s.Sends() {
 			continue
 		}
-		if _, counted := working[s.Source]; !counted {
-			working[s.Source] = worker{cmp.Or(v.working[s.Source].since, s.Health.Made), s.Cost}
-		}
 		for _, k := range s.Leading() {
 			v.period = cmp.Or(k.Count.Period, v.period)
 		}
+		if _, counted := working[s.Source]; !counted {
+			w, worked := v.working[s.Source]
+			if w.cost = s.Cost; !worked {
+				if w.since, w.sent = s.Health.Made, s.Health.Made; w.since.Sub(s.Listed) < v.margin() {
+					w.sent = s.Listed.Add(movesWithin)
+				}
+			}
+			working[s.Source] = w
+		}
+		if slices.ContainsFunc(s.Tracks, func(k health.Track) bool { return k.Stumbled }) {
+			v.stumbled[s.Source] = s.Health.Made
+		}
 	}
+	maps.DeleteFunc(v.stumbled, func(name string, _ time.Time) bool { return working[name].since.IsZero() })
 	v.working = working
 }
 
-// workedAt reports whether a source has sent without a break from a group before some time until now.
-func (v *vigil) workedAt(source string, at time.Time) bool {
-	w, works := v.working[source]
-	return works && at.Sub(w.since) > v.margin()-apartBy
+// stoodBy reports whether the source that an edge went to has sent without a break from before the other's last group, or a group before the change.
+func (v *vigil) stoodBy(sw status.Switch) bool {
+	w, works := v.working[sw.To.Source]
+	return works && (sw.At.Sub(w.since) > v.margin()-apartBy || sw.Since.After(w.sent))
+}
+
+// stumbledAt reports whether a source's ingress has said that it was a little late, at about some time.
+func (v *vigil) stumbledAt(source string, at time.Time) bool {
+	return v.stumbled[source].After(at.Add(-movesWithin))
 }
 
 func (v *vigil) margin() time.Duration {
@@ -156,12 +209,11 @@ func (v *vigil) margin() time.Duration {
 
 // noteDropouts begins and ends them.
 func (r *Router) noteDropouts(now time.Time, channel string, v *vigil, seen []sighting) {
-	begin := func(p route.Presence, unseen, left bool) {
+	begin := func(p route.Presence, a dropout) {
 		if len(v.dropouts) < maxDropouts {
-			v.dropouts = append(v.dropouts, &dropout{
-				source: p.Source, ingress: p.Ingress, cost: p.Cost, began: now, under: r.Routes.TakeOf(channel).Version,
-				unseen: unseen, left: left, excused: r.Routes.Draining() || now.Sub(r.outages.woke) < v.margin(),
-			})
+			a.source, a.ingress, a.cost, a.began, a.under = p.Source, p.Ingress, p.Cost, now, r.Routes.TakeOf(channel).Version
+			a.excused = r.Routes.Draining() || now.Sub(r.outages.woke) < v.margin()
+			v.dropouts = append(v.dropouts, &a)
 		}
 	}
 	same := func(p route.Presence) func(route.Presence) bool {
@@ -177,18 +229,18 @@ func (r *Router) noteDropouts(now time.Time, channel string, v *vigil, seen []si
 		}
 		v.local = append(v.local, s.Presence)
 		if !slices.ContainsFunc(before, same(s.Presence)) && now.Sub(s.Listed) < movesWithin {
-			begin(s.Presence, true, false)
+			begin(s.Presence, dropout{unseen: true, returned: s.Returned})
 		}
 		lasts := func(a *dropout) bool { return a.source == s.Source && a.ended.IsZero() }
 		if !fallsShort(s, seen, s.Source == r.Routes.Taken(channel)) && !r.Routes.Lacks(channel, s.Source) {
 			v.end(now, s.Source)
 		} else if !slices.ContainsFunc(v.dropouts, lasts) {
-			begin(s.Presence, false, false)
+			begin(s.Presence, dropout{})
 		}
 	}
 	for _, p := range before {
 		if !slices.ContainsFunc(v.local, same(p)) {
-			if begin(p, false, true); v.has(p.Source) {
+			if begin(p, dropout{left: true}); v.has(p.Source) {
 				v.end(now, p.Source)
 			}
 		}
@@ -243,8 +295,11 @@ func (r *Router) judge(now time.Time, channel string, v *vigil, a *dropout) (don
 		moment = a.began // it keeps its place through an outage of both, whichever is back first
 	}
 	for name, w := range v.working {
-		if name == a.source || moment.Before(a.began) || moment.Sub(w.since) < v.margin() && (!a.left || w.since.After(a.began)) {
+		if name == a.source || moment.Before(a.began) || moment.Sub(w.since) < v.margin() && !w.workedBefore(a) {
 			continue
+		}
+		if a.unseen && r.Routes.HasFailed(channel, name) {
+			continue // a relay that is slow to start does not undo a failover, as it undoes no take
 		}
 		order := cmp.Or(cmp.Compare(r.Routes.Place(channel, name), r.Routes.Place(channel, a.source)), cmp.Compare(w.cost, a.cost))
 		if a.alone = order > 0 || order == 0 && !a.unseen; !a.alone {

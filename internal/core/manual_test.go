@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 )
 
@@ -63,7 +62,6 @@ func TestManualFailbackHoldsAfterACrashJustAfterTheStandbysRestart(t *testing.T)
 }
 
 func TestUnderManualFailbackAShortStallLeavesAllEdgesOnOneSource(t *testing.T) {
-	knownbug.Always(t, `has seen "main", want "backup"`)
 	const from, until = 41300 * time.Millisecond, 42300 * time.Millisecond
 	m, p := pair(t), programme{declared: byLibrary}
 	m.add("late")
@@ -80,4 +78,49 @@ func TestUnderManualFailbackAShortStallLeavesAllEdgesOnOneSource(t *testing.T) {
 	viewer := m.watch("edge", "news", "video")
 	viewer.mustSee(30*time.Second, "main backup")
 	m.joinLate().mustSee(10*time.Second, "backup")
+}
+
+func TestUnderManualFailbackATakenSourceIsBackSoonAfterAFaultThatCostsItNoPlace(t *testing.T) {
+	m, _, _, viewer := onAir(t, lineup.Entry{Manual: true})
+	m.take("in1", "backup")
+	viewer.mustSee(10*time.Second, "main backup")
+	before := viewer.count("main")
+	m.heldUp[[2]string{"in2", "edge"}] = m.now.Add(2 * time.Second) // and the link stays up
+	if viewer.mustSee(30*time.Second, "main backup main backup"); viewer.count("main") > before+3 {
+		t.Errorf("%d groups came from the source that the operator had left", viewer.count("main")-before)
+	}
+}
+
+func TestManualFailbackHoldsAfterACrashInTheStandbysFirstGroup(t *testing.T) {
+	m, main, backup, viewer := onAir(t, lineup.Entry{Manual: true})
+	backup.leave(true)
+	m.run(2900 * time.Millisecond)
+	m.encodeNews("in2", "backup", 5)
+	m.run(1500 * time.Millisecond)
+	main.leave(false)
+	m.run(300 * time.Millisecond)
+	m.encodeNews("in1", "main", 0)
+	viewer.mustSee(30*time.Second, "main backup")
+	m.joinLate().mustSee(10*time.Second, "backup")
+}
+
+func TestAFailoverOutlastsARestartInWhichTheFailedSourcesRelayIsFirst(t *testing.T) {
+	m, main, _, _ := onAir(t, manual)
+	main.stallFor(10 * time.Second)
+	saved := m.at("edge").Routes.Choices()
+
+	m = newMesh(t, "in1")
+	m.listNews(manual, "in1")
+	m.at("in1").Routes.Restore(m.now, saved)
+	m.encodeNews("in1", "main", 0)
+	m.run(30 * time.Second)
+	m.add("edge")
+	m.add("in2")
+	m.listNews(manual, "in2")
+	m.link("edge", "in1")
+	m.link("edge", "in2")
+	m.run(500 * time.Millisecond)
+	m.encodeNews("in2", "backup", 5)
+	m.run(10 * time.Second)
+	m.watch("edge", "news", "video").mustSee(40*time.Second, "backup")
 }

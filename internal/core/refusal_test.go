@@ -128,3 +128,17 @@ func TestAMisfitThatComesLaterLeavesTheChannelOnTheAir(t *testing.T) {
 		t.Errorf("it was refused, or its record tells of no misfit: %v", second.refusal)
 	}
 }
+
+func TestAViewersRequestForASideTrackWithHugeNumbersRefusesNoSource(t *testing.T) {
+	m := listingFormats(t)
+	e := m.offer("in1", "main", programme{declared: byURL}, rightSound)
+	s := m.view("video", media.DefaultBudget)
+	m.view("telemetry", media.DefaultBudget)
+	m.run(5 * time.Second)
+	e.Info("telemetry", media.Info{Timescale: 1000})
+	e.Begin(m.now, "telemetry", 1<<60)
+	if m.run(10 * time.Second); e.refusal != nil {
+		t.Fatal(e.refusal)
+	}
+	s.wantUnbroken(t, 0)
+}

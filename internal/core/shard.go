@@ -63,7 +63,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 		Shard: index, Shards: count, MaxAsked: MaxFeedsPerLink / count, Memory: cfg.Memory,
 	})
 	s.monitor = monitor.NewTable(monitor.Config{
-		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Tell: s.setHealth,
+		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Silence: s.Sources.Silence, Tell: s.setHealth,
 		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse, Likely: s.likely, Blanks: s.blanks,
 	})
 	s.host = splice.Host{

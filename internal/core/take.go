@@ -33,9 +33,8 @@ func (r *Router) steering(channel string) (prefer string, manual bool) {
 
 // A stay is a failover that is to last at this relay, which tells nobody: the fault may be its own link's.
 type stay struct {
-	channel, source string
-	at              time.Time
-	under           uint64 // the version of the take
+	status.Switch
+	under uint64 // the version of the take
 }
 
 // staysAfter is how long an ingress's word may take, that the standby had been out too.
@@ -51,19 +50,30 @@ func (s *Shard) noteSwitch(sw status.Switch) {
 	if sw.From.Source == sw.To.Source || sw.Planned() || !s.Entry(sw.Channel).Manual {
 		return
 	}
-	s.ask(func(r *Router, now time.Time) {
+	s.ask(func(r *Router, _ time.Time) {
 		if r.Routes.Taken(sw.Channel) == "" {
-			r.outages.stays = append(r.outages.stays, stay{sw.Channel, sw.To.Source, now, r.Routes.TakeOf(sw.Channel).Version})
+			r.outages.stays = append(r.outages.stays, stay{sw, r.Routes.TakeOf(sw.Channel).Version})
 		}
 	})
 }
 
 // settleStays makes a failover last if the standby had been working, and was not merely the first to be back.
+//
+// An edge leaves a source sooner than its ingress would state a failure, since the whole mesh should not move for a stumble
+// that cost no viewer anything. Once one has, and the ingress confirms that the source was late, the other relays follow.
 func (r *Router) settleStays(now time.Time) {
-	for o := &r.outages; len(o.stays) > 0 && now.Sub(o.stays[0].at) >= staysAfter; o.stays = o.stays[1:] {
+	for o := &r.outages; len(o.stays) > 0 && now.Sub(o.stays[0].At) >= staysAfter; o.stays = o.stays[1:] {
 		s := o.stays[0]
-		if v := o.channels[s.channel]; v != nil && v.workedAt(s.source, s.at) && r.Routes.TakeOf(s.channel).Version == s.under {
-			r.Routes.Stay(s.channel, s.source)
+		from, to := s.From.Source, s.To.Source
+		switch v := o.channels[s.Channel]; {
+		case v == nil || !v.stoodBy(s.Switch) || r.Routes.TakeOf(s.Channel).Version != s.under:
+		case s.Cause != "silent" && s.Cause != "late" || !v.stumbledAt(from, s.At):
+			r.Routes.Stay(s.Channel, to)
+		case v.stumbledAt(to, s.At): // their feed did
+		case r.Routes.Place(s.Channel, from) <= r.Routes.Place(s.Channel, to):
+			r.Routes.Fail(now, s.Channel, from)
+		default:
+			r.Routes.Stay(s.Channel, to)
 		}
 	}
 }

@@ -144,3 +144,17 @@ func TestARefusedChannelLeavesItsSessionsOthersOnTheAir(t *testing.T) {
 	second.(contract.Refuser).Refuse(errors.New("so is this one's"))
 	p.expectClose(lite.CodeUnauthorized)
 }
+
+func TestAViewersRequestForAnEndlessSideTrackClosesNoSession(t *testing.T) {
+	const catalog = `{"video":{"renditions":{"video":{}}}}`
+	r := newRig(t, nil)
+	p := r.publish("ws", lite.V05)
+	puller := receive(t, r.pullers)
+	p.send(p.another(puller, "catalog.json").id, 8, []byte(catalog))
+	r.expect("begin 8", "frame "+catalog+" false", "end 8")
+	must(p.another(puller, "timeline").begin().Write([]byte{0, 0xbf, 0xff, 0xff, 0xff}))
+	r.expect("abort 7")
+	time.Sleep(100 * time.Millisecond)
+	_ = p.begin().Close()
+	r.expect("end 7")
+}

@@ -28,3 +28,11 @@ With `failback: manual` and no take, such a gap at the main source moved an edge
 **What failed.** At first any frame of another track counted. A sweep showed that a source which slowed down was then left later (`TestATakenSourceThatSlowsOnAllItsTracksGetsNoMoreTime`).
 
 **Cost.** Such a track's failover takes up to 700 ms. After a second long gap in ten minutes it waits out its hold, so that it doesn't oscillate.
+
+## The ingress still counted it
+
+**Found by** a change that made an ingress tell of a late group sooner, after which the last test above failed.
+
+**Cause.** The edge waited the gap out, but the ingress stated a failure for any track that was 0.45 s late. So under manual failback the whole mesh moved 6 s later, just after that test had ended.
+
+**Fix.** A track beside a picture counts only from 0.9 s. Below that it is a [stumble](short-stall-splits-the-mesh-under-manual-failback.md). The test now runs 10 s longer.

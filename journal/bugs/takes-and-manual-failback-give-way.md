@@ -9,6 +9,17 @@
 | Under manual failback, viewers went back by themselves if the main source crashed just after its standby had restarted. | The standby had to have worked for 5 s, since records can't time a stall closely. | A disconnection's time is exact, so it need only have been working by then. | `TestManualFailbackHoldsAfterACrashJustAfterTheStandbysRestart` |
 | Under manual failback, a transit's crash late in a group changed the source for good. | With little time left, the other source was asked before the other path. | The same source goes first, as under a take. With automatic failback it still changes, and comes back. | `TestUnderManualFailbackATransitsCrashChangesNoSource` |
 
-**Cost.** If a taken source dies while its edge is paused, the failover takes 1 s longer.
+## Other inputs of each kind
 
-**Open.** Under manual failback, a source's stall of about 1 s leaves edges that had viewers on the standby, and the rest on the main source. The ingress's record never shows so short a stall, so it states no failure. `TestUnderManualFailbackAShortStallLeavesAllEdgesOnOneSource` is marked. No fix was tried.
+The first three fixes above went by what the edge could see, and the last held only under manual failback. A seeded sweep of short pauses and cuts, and other timings, got round each. These replace them.
+
+| What was left | Fix | Test |
+|---|---|---|
+| A link that was slow and stayed up, or a stumble of the source, still cost the wait of 10 to 14 s. | Only the ingress knows whether it is weighing a failure, so its health record says that the taken source keeps its place. | `TestUnderManualFailbackATakenSourceIsBackSoonAfterAFaultThatCostsItNoPlace` |
+| An edge that was cut off for a second, and not paused, showed the other source, in over 24 of 300 seeds. | The wait follows any time in which the edge had no path at all. None of 1,500 seeds fails. | `TestAHiccupOfARelayDoesNotUndoATake` in `internal/check/sim` |
+| A crash during the standby's first group, or a stall just after it, still went back. | The standby counts from 1 s after it connected, and against a stall from 2 s after its first group. | `TestManualFailbackHoldsAfterACrashInTheStandbysFirstGroup` |
+| With automatic failback, a transit's late crash changed the source for 8 s or more. | After a break the same source always goes first. If the break was at its ingress, its other paths say so within moments. | `TestATransitsCrashKeepsTheSourceWhereverItFallsInAGroup` in `internal/check/sim` |
+
+**Cost.** If a taken source dies while its edge is paused or cut off, the failover takes 1 s longer. If an ingress crashes late in a group, the standby is asked only once the source's other path has broken too. An ingress of 2bde6d45 doesn't say that a source keeps its place, so edges wait for it as they did.
+
+[A short stall](short-stall-splits-the-mesh-under-manual-failback.md) has a file of its own.

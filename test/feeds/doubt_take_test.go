@@ -62,7 +62,7 @@ func TestAGapInTheSoundAcrossABoundaryIsNoFailoverUnderManualFailback(t *testing
 	each(t, []time.Duration{15700 * ms, 15900 * ms}, func(st *station, from time.Duration) {
 		st.failBackByHand()
 		st.main.mute(from, from+600*ms)
-		st.play(15 * s)
+		st.play(25 * s)
 		st.viewer.wantOnly("main", 0)
 	})
 }

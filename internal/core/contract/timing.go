@@ -14,6 +14,10 @@ type Content struct {
 	Cues               bool // the catalog lists this track as its cues
 }
 
+// Aside reports whether the track is left out of a catalog that lists others. A relay asks for such a one only
+// because a viewer has, so a fault in it must not cost the others their source.
+func (c Content) Aside() bool { return c.Catalogued && !c.Listed }
+
 // Voucher is a Puller that knows what its source says of its tracks. That may change, as catalogs do.
 type Voucher interface {
 	Content(track string) Content

@@ -12,6 +12,7 @@ type gaps struct {
 	since   time.Time     // start of the current window; zero until the opening burst is over
 	longest time.Duration // in that window
 	windows []time.Duration
+	worst   time.Duration // since Table.Silence was last called
 }
 
 const (
@@ -25,7 +26,7 @@ func (g *gaps) frame(now, counted time.Time) {
 	case g.last.Before(counted):
 		g.since, g.longest = now, 0
 	default:
-		g.longest = max(g.longest, now.Sub(g.last))
+		g.longest, g.worst = max(g.longest, now.Sub(g.last)), max(g.worst, now.Sub(g.last))
 	}
 	g.last = now
 }
@@ -42,4 +43,15 @@ func (g *gaps) usual(now time.Time) time.Duration {
 		return 0
 	}
 	return slices.Sorted(slices.Values(g.windows))[len(g.windows)/2].Truncate(time.Millisecond) + time.Millisecond
+}
+
+// Silence returns how much longer than is usual a local source's track has waited for a frame, at worst, since the last call.
+func (t *Table) Silence(channel, source, track string) (excess time.Duration) {
+	if k := t.tracks[sourceKey{channel, source}][track]; k != nil {
+		if k.report.Gap > 0 {
+			excess = k.gaps.worst - k.report.Gap
+		}
+		k.gaps.worst = 0
+	}
+	return excess
 }

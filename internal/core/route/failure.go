@@ -20,7 +20,7 @@ const maxFailures = 16
 // failureItem passes a failure on.
 type failureItem Failure
 
-// Fail ranks a source behind the rest of its channel, at every relay. This relay must have seen it fail.
+// Fail ranks a source behind the rest of its channel, at every relay. Its ingress must have seen it fail.
 func (t *Table) Fail(now time.Time, channel, source string) {
 	t.now = now
 	f := Failure{Channel: channel, Source: source, Under: t.takes[channel].Version, Place: 1}

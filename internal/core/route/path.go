@@ -22,6 +22,8 @@ type Route struct {
 	Taken uint64
 	// ByOperator: it is first because an operator has taken it.
 	ByOperator bool
+	// KeepsPlace: so it is, and under manual failback no ingress of its is weighing a failure that would end that.
+	KeepsPlace bool
 }
 
 // Ingress returns the relay that the source publishes to.
@@ -162,7 +164,7 @@ func (p path) route() Route {
 	r := p.record
 	return Route{
 		Channel: r.channel, Source: r.source, Cost: p.cost, Hops: hops, Unstable: r.unstable, OwnCost: r.cost, Draining: r.ingress.draining,
-		Place: r.place, Taken: r.taken, ByOperator: r.byOperator,
+		Place: r.place, Taken: r.taken, ByOperator: r.byOperator, KeepsPlace: r.keepsPlace,
 	}
 }
 

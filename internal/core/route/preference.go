@@ -102,6 +102,7 @@ func (t *Table) Reconsider(name string) {
 			if !next.byOperator {
 				next.taken += p.spells
 			}
+			next.keepsPlace = next.byOperator && manual && t.keepsPlace(c, leader)
 		}
 		if next != r.ranking {
 			r.ranking = next
@@ -112,8 +113,15 @@ func (t *Table) Reconsider(name string) {
 
 // ranking is what a preference makes of one source. See Route.
 type ranking struct {
-	place, taken uint64
-	byOperator   bool
+	place, taken           uint64
+	byOperator, keepsPlace bool
+}
+
+// keepsPlace reports whether each of a source's ingresses says so.
+func (t *Table) keepsPlace(c *channel, source string) bool {
+	return t.cfg.KeepsPlace != nil && !slices.ContainsFunc(c.records, func(r *record) bool {
+		return r.source == source && !t.cfg.KeepsPlace(r.ingress.health.all[r.sourceKey].Record)
+	})
 }
 
 // Taken returns the source that an operator has taken, unless it has since lost its place under manual failback.
@@ -133,6 +141,12 @@ func (t *Table) Place(channel, source string) uint64 {
 		return shared.place(source)
 	}
 	return 0
+}
+
+// HasFailed reports whether a failure that is in force ranks a source behind others.
+func (t *Table) HasFailed(channel, source string) bool {
+	c := t.channels[channel]
+	return c != nil && c.preferred.failure(source) > 0
 }
 
 // Standing says what keeps a channel on a standby.
@@ -160,20 +174,21 @@ func (t *Table) awaitPreferred(c *channel) (until time.Time) {
 
 // A Presence is one source at one ingress.
 type Presence struct {
-	Source  string
-	Cost    uint32 // its own
-	Ingress string
-	Local   bool
-	Listed  time.Time // when this relay learnt of it
-	InReach time.Time // since when its ingress has been
-	Health  Health
+	Source   string
+	Cost     uint32 // its own
+	Ingress  string
+	Local    bool
+	Returned bool      // it had left another ingress, which is in view and may hold that against it
+	Listed   time.Time // when this relay learnt of it
+	InReach  time.Time // since when its ingress has been
+	Health   Health
 }
 
 // Presences returns those of a channel's sources.
 func (t *Table) Presences(channel string) (all []Presence) {
 	if c := t.channels[channel]; c != nil {
 		for _, r := range c.records {
-			all = append(all, Presence{r.source, r.cost, r.ingress.name, r.ingress == t.self, r.listed, r.ingress.since, r.ingress.health.all[r.sourceKey]})
+			all = append(all, Presence{r.source, r.cost, r.ingress.name, r.ingress == t.self, r.returned, r.listed, r.ingress.since, r.ingress.health.all[r.sourceKey]})
 		}
 	}
 	return all

@@ -68,6 +68,7 @@ func (t *Table) arrive(r *record, idle time.Duration, worded bool) {
 		t.store(r.channel, w)
 		return
 	}
+	r.returned = known && w.Fate != Live && w.Ingress != r.ingress.name && t.inView(w.Ingress) && t.now.Sub(w.At) < forgetAfter
 	r.heir = known && (w.Present || t.lost(w, idle))
 	if t.write(r, Live); idle >= forgetAfter && r.ingress.records.base != 0 { // a snapshot doesn't say when the source came
 		t.beginProgramme(r.channel)

@@ -14,6 +14,8 @@ const (
 	// A track goes to a taken source at once takeTries times in a row, if it fails again within takeProved. It must then be on time for that long.
 	takeTries  = 2
 	takeProved = 6 * time.Second
+	// relinksWithin is how far apart a relay's links come back after a short outage.
+	relinksWithin = time.Second
 )
 
 // take is the source that routing ranks first whatever it costs. The track goes to it at the next boundary, with no hold
@@ -28,7 +30,8 @@ type take struct {
 	obeyed     bool      // it has supplied a group, and not only from a cache
 	since      time.Time // from when it has supplied every group; zero if it did not supply the last
 	outage     bool      // no source has supplied the track for a time, since this one last did
-	cutOff     bool      // a path to it has broken since then
+	isolated   time.Time // when this relay was last paused for long, or pathless
+	pathless   bool      // every route is cut off
 	// trail is what its source is allowed. onAir is that of the last group's source, which keeps it until a planned move.
 	trail, onAir trail
 }
@@ -116,11 +119,23 @@ func (s *Splicer) opensBesideTaken(now time.Time, c *candidate) bool {
 	return taken.opened().Before(by) && !taken.queues() && !s.passed(now, by.Add(s.edge.LikelyPeriod()+lateAllowance))
 }
 
-// relinks reports whether c is only the first to be back after a pause of this relay's own, in which its links may have dropped.
+// relinks reports whether c is only the first to be back after this relay was paused or had no path at all. Its links come back one by one.
 func (s *Splicer) relinks(now time.Time, c *candidate) bool {
+	k := &s.take
+	return k.byOperator && !k.since.IsZero() && c.route.Source != k.source && !s.passed(now, k.isolated.Add(relinksWithin))
+}
+
+// noteIsolation follows each look at the routes.
+func (s *Splicer) noteIsolation(now time.Time) {
 	k, p := &s.take, &s.pauses
-	return k.byOperator && !k.since.IsZero() && c.route.Source != k.source &&
-		p.length >= starvedFor && s.output.At.Before(p.latest) && !s.passed(now, p.latest.Add(starvedFor))
+	if p.length >= starvedFor {
+		k.isolated = latest(k.isolated, p.latest)
+	}
+	pathless := !slices.ContainsFunc(s.candidates, func(c *candidate) bool { return !c.cutOff() })
+	if pathless || k.pathless {
+		k.isolated = now
+	}
+	k.pathless = pathless
 }
 
 // opens reports whether c's source has begun to send while viewers had nothing. A new track goes by its ingress's word.
@@ -153,10 +168,10 @@ func (s *Splicer) siblingHears(now time.Time, c *candidate) bool {
 }
 
 // rejoins reports whether the track can go back to the taken source, which has since finished a group on time. Reports don't show
-// that a link has room again. Under manual failback a source that failed by itself is about to lose its place, but not one whose path broke.
+// that a link has room again. Under manual failback a source that failed by itself is about to lose its place, and only its ingress knows.
 func (s *Splicer) rejoins(now time.Time, c *candidate) bool {
 	past := s.penalty(c)
-	keepsPlace := !s.channel.Entry.Manual || s.take.byOperator && (s.take.outage || s.take.cutOff) || s.siblingHears(now, c)
+	keepsPlace := !s.channel.Entry.Manual || c.route.KeepsPlace || s.take.byOperator && s.take.outage || s.siblingHears(now, c)
 	return c.insisted() && keepsPlace && c.Planned() && past.queued != c.key() && c.DoneAt.After(past.at) && s.delay(now, c) <= c.allowing(lateAllowance)
 }
 
@@ -171,7 +186,7 @@ func (s *Splicer) noteSupply(now time.Time, c *candidate) {
 		k.since, k.outage = time.Time{}, k.outage || s.output.Started && !s.flows(now)
 		return
 	}
-	k.obeyed, k.outage, k.cutOff = k.obeyed || c.DoneAt.Sub(c.answeredAt) > gapAllowance, false, false
+	k.obeyed, k.outage = k.obeyed || c.DoneAt.Sub(c.answeredAt) > gapAllowance, false
 	if k.since = cmp.Or(k.since, now); now.Sub(k.since)+s.edge.Period >= takeProved-lateAllowance {
 		k.tries = 0
 	}

@@ -160,7 +160,7 @@ func (e *Event) isPartners(old *Event, k, usual likeness) bool {
 		return true
 	default: // one of them is late, if it was there at the time
 		trails := usual == unknown || !usual.has(withinSkew)
-		return (k.has(sameStamp) || shared.has(sameNumber) && trails) && e.Joined.Before(old.Born.Add(echo))
+		return (k.has(sameStamp) || shared.has(sameNumber) && trails) && e.Joined.Before(old.Born.Add(echo)) && old.Joined.Before(e.Born.Add(echo))
 	}
 }
 

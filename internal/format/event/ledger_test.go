@@ -59,3 +59,20 @@ func TestWhatAFloodHasPushedOutIsNotNewAgain(t *testing.T) {
 		}
 	}
 }
+
+// An ingress still holds what both sources said before they restarted, and counted from 0 again.
+func TestAnEarlierRunsEventIsNoTwinOfALaterOneWithItsNumber(t *testing.T) {
+	l := event.Ledger{Begun: begun}
+	hear := func(source string, life uint64, born time.Duration, words string) *event.Event {
+		at := begun.Add(born)
+		e := &event.Event{Sender: event.Sender{Relay: source, Serial: life}, Joined: begun, Source: source, Stamp: time.Minute + born, Born: at, Made: at}
+		e.Says([]byte(words), false)
+		l.Hear(e)
+		return e
+	}
+	hear("backup", 1, -14*time.Second, "Good evening.")
+	l.Give(hear("main", 2, time.Second, "HELLO"))
+	if l.IsNew(hear("backup", 2, time.Second, "Hello.")) {
+		t.Error("the caption comes twice")
+	}
+}

@@ -48,8 +48,8 @@ type life struct {
 	latest  map[string]*pull // by track, while it runs; guarded by Session.mu
 	retries *rate.Limiter
 
-	listings      listings
-	toldUnclocked atomic.Bool
+	listings                    listings
+	toldUnclocked, toldOversize atomic.Bool
 
 	// gate orders the calls to ingest. The core never waits for it.
 	gate    sync.Mutex

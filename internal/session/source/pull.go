@@ -335,7 +335,12 @@ func (p *pull) receive(stream transport.RecvStream, header lite.GroupHeader, tur
 	default:
 	}
 	if errors.Is(err, ErrLimit) || errors.Is(err, lite.ErrFrameTooLarge) {
-		p.life.session.Fail(fmt.Errorf("channel %q, track %q, group %d: %w", p.life.channel, p.track, seq, err))
+		err = fmt.Errorf("channel %q, track %q, group %d: %w", p.life.channel, p.track, seq, err)
+		if s := p.life.session; p.track == catalog.Track || s.isLibrary() || !p.life.Content(p.track).Aside() {
+			s.Fail(err)
+		} else if p.life.toldOversize.CompareAndSwap(false, true) {
+			s.Log.Warn("dropping the groups of an unlisted track that are over a limit", "source", s.Name, "reason", err.Error())
+		}
 		return lite.CodeLimit
 	}
 	return lite.CodeCancel
