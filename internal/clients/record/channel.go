@@ -185,6 +185,7 @@ func (t *track) describe(firstFrame []byte) (_ *header, err error) {
 
 func (c *channel) drop(reason, track string, why error) {
 	c.counts.dropped[reason].Inc()
+	c.health.dropped(why)
 	c.warn("leaving out a group", "track", track, "why", why)
 }
 

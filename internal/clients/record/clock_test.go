@@ -26,6 +26,22 @@ func TestAWrongClockHarmsNoRecording(t *testing.T) {
 	}
 }
 
+func TestAClockThatStepsWhileItRecordsHarmsNothing(t *testing.T) {
+	for _, step := range []time.Duration{time.Hour, -time.Hour} {
+		story(t, 0, func(t *testing.T, m *memory, good *rig, src *source, began time.Time) {
+			stepped := began.Add(9 * s)
+			r := startWith(t, Config{Store: m, Channels: []string{news}, Keep: 5 * time.Minute, Log: good.channel.Log}, func(r *Recorder) {
+				r.channels[news].clock.machine = func() time.Time {
+					return time.Now().Add(map[bool]time.Duration{true: step}[time.Now().After(stepped)]).Round(0)
+				}
+			})
+			src.play(t, time.Minute, r)
+			r.expect("window=1h", strings.Repeat("m", 29))
+			good.expect(settled(began), strings.Repeat("m", 30))
+		})
+	}
+}
+
 func TestAPublishersWrongClockIsNotBelieved(t *testing.T) {
 	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
 		src.ahead = time.Hour

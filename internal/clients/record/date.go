@@ -78,7 +78,9 @@ func (w *writer) checkClock(r run, a *arrival) {
 	}
 	ahead := a.born.Sub(r.Origin.Add(a.start))
 	if within(a.born, a.stated.Origin.Add(a.start), maxSlip) {
-		ahead = 0
+		ahead, w.right = 0, correction{a.born.Add(a.age), a.came}
+	} else if within(a.born.Add(a.age), w.right.date.Add(a.came.Sub(w.right.at)), maxSlip/2) && !w.right.at.IsZero() {
+		ahead = 0 // it has not stepped since, so it is the feed that is early or late
 	}
 	if w.clock.set(ahead) {
 		w.warn("this machine's clock differs from the recording's and the publisher's; using theirs", "ahead", ahead.Round(time.Second))

@@ -20,6 +20,8 @@ type health struct {
 	unwatched error     // why no relay can be asked for the channel,
 	from      time.Time // since then
 	lastSaved time.Time
+	firstDrop time.Time               // since then
+	dropping  error                   // why, once that has gone on for troubleAfter
 	tracks    map[string]*trackHealth // that the catalog lists
 }
 
@@ -44,7 +46,17 @@ func (h *health) blind() error {
 func (h *health) saved() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lastSaved = time.Now()
+	h.lastSaved, h.firstDrop, h.dropping = time.Now(), time.Time{}, nil
+}
+
+func (h *health) dropped(why error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.firstDrop.IsZero() {
+		h.firstDrop = time.Now()
+	} else if time.Since(h.firstDrop) > troubleAfter {
+		h.dropping = why
+	}
 }
 
 func (h *health) list(tracks []string) {
@@ -106,6 +118,8 @@ func (c *channel) trouble() (saved time.Time, err error) {
 		err = *away
 	case delay > troubleAfter && time.Since(h.lastSaved) > troubleAfter:
 		err = errors.New("its groups are waiting for the store")
+	default:
+		err = h.dropping
 	}
 	return h.lastSaved, err
 }

@@ -34,7 +34,7 @@ func (r *Recorder) Holes(ctx context.Context, channel string, span hls.Span, nee
 			continue
 		}
 		if from < to && (to > v.to || v.sure(to-1, v.known.dateOf(to))) {
-			holes = append(holes, hls.Hole{From: from, To: to, Runs: v.known[v.known.of(to)].part() - v.known[v.known.of(max(from, 1)-1)].part()})
+			holes = append(holes, hls.Hole{From: from, To: to, Runs: v.part(to) - v.part(max(from, 1)-1)})
 		}
 		from = to + 1
 	}

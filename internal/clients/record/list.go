@@ -95,7 +95,7 @@ func (v *view) entries(slots []slot) (entries []hls.Entry, ended bool) {
 	for i, s := range slots {
 		number := v.lowest + media.Seq(i)
 		r := v.known[v.known.of(number)]
-		e := hls.Entry{Number: number, Run: r.part(), Date: reached, Times: hls.Times{Duration: r.Period}}
+		e := hls.Entry{Number: number, Run: v.part(number), Date: reached, Times: hls.Times{Duration: r.Period}}
 		if s.listed != nil {
 			e.Date, e.Times, last = r.Origin.Add(s.start+s.delay), hls.Times{Start: s.start, Duration: s.duration, Delay: s.delay}, i
 			if e.Silent = s.fit < standsIn; !e.Silent {

@@ -208,7 +208,7 @@ func (w *writer) carryOn(ctx context.Context, known runs, a *arrival) (*run, err
 		w.date(next, a)
 	}
 	back := last != nil && a.seq <= last.seq || a.number+trailing < near.top || a.number+trailing < count.latest().Number
-	ahead := a.number > near.top+1 && r.Origin.Sub(next.Origin) > r.Period/2
+	ahead := a.number > near.top+1+media.Seq(maxSlip/r.Period) && r.Origin.Sub(next.Origin) > r.Period/2
 	overdue := a.number > near.top && w.born(a).Add(a.age).Sub(r.Origin.Add(a.start+a.duration)) > outageWait-fresh
 	switch {
 	case !follows && (back || ahead):

@@ -34,8 +34,9 @@ type run struct {
 	// Stated is the publisher's origin, in Unix ms.
 	Stated *int64 `json:"stated,omitempty"`
 	Cause  cause  `json:"cause,omitempty"`
-	// Drifts counts the runs so far whose cause is drift.
+	// Drifts counts the runs so far whose cause is drift, and Steps those of them that have another origin.
 	Drifts int `json:"drifts,omitempty"`
+	Steps  int `json:"steps,omitempty"`
 }
 
 // A cause is why a run began. All but drift are discontinuities.
@@ -207,10 +208,12 @@ func (l *runLog) propose(ctx context.Context, r run) error {
 	}
 	defer l.turn.Release(1)
 	if r.Index, l.read = l.next, time.Now().Add(-fresh); len(l.runs) > 0 {
-		r.Drifts = l.runs.latest().Drifts
-	}
-	if r.Cause == drift {
-		r.Drifts++
+		before := l.runs.latest()
+		if r.Drifts, r.Steps = before.Drifts, before.Steps; r.Cause == drift {
+			if r.Drifts++; !r.Origin.Equal(before.Origin) {
+				r.Steps++
+			}
+		}
 	}
 	return l.create(ctx, r)
 }

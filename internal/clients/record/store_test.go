@@ -320,6 +320,13 @@ func TestLossesShowInTheMetrics(t *testing.T) {
 		if synctest.Wait(); r.metric("missed_groups_total") != 4 || r.metric("missing_tracks") != 1 {
 			t.Errorf("%v groups are missed, and %v tracks", r.metric("missed_groups_total"), r.metric("missing_tracks"))
 		}
+		for range 10 {
+			time.Sleep(period)
+			r.channel.Group("video", &client.Group{Frames: []client.Frame{{Payload: []byte("no MP4")}}})
+		}
+		if r.channel.Health() == nil {
+			t.Error("it is healthy, though it can read nothing")
+		}
 	})
 }
 

@@ -100,6 +100,12 @@ func TestAFeedThatIsLateAndCatchesUpKeepsItsGroupsAndDates(t *testing.T) {
 						items := a.list("video", since(began))
 						unbroken(t, items)
 						f.expectWhole(a, items, 0, len(f.sent), late)
+						b.agent = browser
+						for shown := b.list("audio", since(began)); len(shown) > 1; shown = shown[1:] {
+							if steps := !shown[1].date.Equal(shown[0].date.Add(period)); steps != (shown[1].run > shown[0].run) {
+								t.Errorf("a browser gets %+v", shown[:2])
+							}
+						}
 						if last := items[len(items)-1]; !within(last.date, f.sent[len(f.sent)-1].made, media.DefaultBudget) || live.gaps > 0 || len(live.cues) != 1 {
 							t.Errorf("a live player had %d gaps and the cues %v, and at %v the last group is %+v", live.gaps, live.cues, f.made, last)
 						}
@@ -233,6 +239,7 @@ func TestRandomStoriesLoseNothingAndKeepTheSpecification(t *testing.T) {
 					case 5:
 						f.speak(t, "audio", "eng", pick(random, 48_000, 44_100))
 					case 6:
+						synctest.Wait() // see TestAGroupThatComesVeryLateReplacesItsGap
 						m.full.Store(true)
 						f.send(pick(random, period, 16*s), rigs...)
 						m.full.Store(false)

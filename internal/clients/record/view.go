@@ -117,6 +117,16 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *vie
 	return v, nil
 }
 
+// part counts the discontinuities before a number. For a browser a step in the dates is one, since Shaka lays groups out by
+// their dates: it would stop at a step ahead, and skip as much as a step back.
+func (v *view) part(number media.Seq) int {
+	r := v.known[v.known.of(number)]
+	if v.span.Browser {
+		return r.part() + r.Steps
+	}
+	return r.part()
+}
+
 // sure reports whether a number that ends at some date has all the groups that it ever will.
 func (v *view) sure(number media.Seq, end time.Time) bool {
 	return number < v.passed || !end.Add(v.lag+outageWait).After(v.asOf)

@@ -66,6 +66,7 @@ type followed struct {
 	began    time.Time
 	unlisted time.Time // when the catalog dropped it, if it has
 	strayed  bool      // it has had another language than the catalog's, which it would keep
+	renewals int       // for that reason, since it last had the catalog's
 }
 
 type event struct {
@@ -160,7 +161,9 @@ func (f *follower) handle(ctx context.Context, e event, t *followed) error {
 		}
 		f.Group(e.track, got)
 		if known := f.channel.tracks[e.track]; known != nil && known.header != nil {
-			t.strayed = !known.header.label.Fits(t.label)
+			if t.strayed = !known.header.label.Fits(t.label); !t.strayed {
+				t.renewals = 0
+			}
 		}
 	}
 	return e.err
@@ -218,7 +221,11 @@ func (f *follower) review(ctx context.Context) error {
 	f.drop(media.MaxTracks)
 	missing := f.health.missingTracks()
 	for name, t := range f.tracks {
-		if t.strayed && t.unlisted.IsZero() && time.Since(t.began) > time.Second || slices.Contains(missing, name) && time.Since(t.began) > media.MaxBudget {
+		strayed := t.strayed && t.unlisted.IsZero() && time.Since(t.began) > time.Second<<min(t.renewals, 10)
+		if strayed {
+			t.renewals++
+		}
+		if strayed || slices.Contains(missing, name) && time.Since(t.began) > media.MaxBudget {
 			if err := f.subscribe(ctx, name); err != nil {
 				return err
 			}

@@ -38,6 +38,7 @@ type writer struct {
 	last     map[string]*placed // by track
 	top      media.Seq          // the highest number that it has given
 	punctual time.Time          // when a group last came at its date
+	right    correction         // when the machine's clock last agreed with a publisher's
 	saved    map[string]bool    // the keys of headers and cues,
 	since    time.Time          // from then on
 	cues     []*arrival         // that wait for a group to date them
