@@ -89,6 +89,11 @@ func (v *view) entries(slots []slot) (entries []hls.Entry, ended bool) {
 	for aged >= 0 && (slots[aged].fit != own || !v.aged(slots[aged].listed)) {
 		aged--
 	}
+	// What stands in waits less for a browser, since Shaka stops for good if one playlist falls far behind another.
+	overtaken := len(slots) - 1
+	for overtaken >= 0 && (!v.span.Browser || slots[overtaken].listed == nil || v.storeNow.Sub(slots[overtaken].saved) < groupWait+v.delay) {
+		overtaken--
+	}
 	entries = make([]hls.Entry, 0, v.to-v.from+1)
 	var reached time.Time
 	last, next := -pageSize-1, 0 // the groups around a gap
@@ -120,7 +125,7 @@ func (v *view) entries(slots []slot) (entries []hls.Entry, ended bool) {
 		case number < v.from:
 		case !v.span.End.IsZero() && !e.Date.Before(v.span.End):
 			return entries, true
-		case !v.sure(number, reached) && (s.fit != own || i > aged):
+		case !v.sure(number, reached) && (s.fit != own || i > aged) && (s.fit == unfit || i >= overtaken):
 			return entries, false
 		case len(entries) > 0 || reached.After(v.start):
 			entries = append(entries, e)

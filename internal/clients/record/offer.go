@@ -125,21 +125,26 @@ func (r *Recorder) Offer(ctx context.Context, channel string, span hls.Span) (of
 	return offer, nil
 }
 
-// offered describes a strand's programme, or its slate if that is all it has: by its largest picture or its last sound, with all
-// the captions and subtitles that it ever has.
+// offered describes a strand's programme, or its slate if that is all it has: by its largest picture or its last sound in the
+// codec that most of it has, with all the captions and subtitles that it ever has.
 func (v *view) offered(s *strand) (t hls.Offered) {
 	programme := slices.ContainsFunc(s.groups, func(g *listed) bool { return !g.slate })
+	groups := slices.DeleteFunc(slices.Clone(s.groups), func(g *listed) bool { return g.slate && programme })
+	counts, usual := map[string]int{}, ""
+	for _, g := range groups {
+		family := v.headers[g.header].family
+		if counts[family]++; counts[family] >= counts[usual] {
+			usual = family
+		}
+	}
 	var bits, seconds float64
 	var captions, subtitles []string
 	var before *rendition
-	for _, g := range s.groups {
-		if g.slate && programme {
-			continue
-		}
+	for _, g := range groups {
 		bits, seconds = bits+float64(8*g.size), seconds+g.duration.Seconds()
 		t.Peak = max(t.Peak, int64(float64(8*g.size)/max(g.duration, v.known[v.known.of(g.number)].Period).Seconds()))
 		if r := v.headers[g.header]; r != before {
-			if before = r; r.Width*r.Height >= t.Width*t.Height {
+			if before = r; r.family == usual && r.Width*r.Height >= t.Width*t.Height {
 				t.Rendition = r.Rendition
 			}
 			captions, subtitles = union(captions, r.Captions), union(subtitles, r.Subtitles)

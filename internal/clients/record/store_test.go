@@ -66,6 +66,17 @@ func TestTheStoresClockDecidesBetweenAPublishersAndARecorders(t *testing.T) {
 	}
 }
 
+func TestAPlaylistThatKeepWillShortenIsNoEvent(t *testing.T) {
+	story(t, time.Minute, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.play(t, 6*s, r)
+		p := r.player("video", since(began))
+		for range 12 {
+			p.reload(r)
+			src.play(t, 10*s, r)
+		}
+	})
+}
+
 func TestKeepRemovesNothingWhileTheChannelCannotBeWatched(t *testing.T) {
 	story(t, time.Minute, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
 		src.play(t, 20*s, r)

@@ -239,7 +239,7 @@ func TestRandomStoriesLoseNothingAndKeepTheSpecification(t *testing.T) {
 					case 5:
 						f.speak(t, "audio", "eng", pick(random, 48_000, 44_100))
 					case 6:
-						synctest.Wait() // see TestAGroupThatComesVeryLateReplacesItsGap
+						synctest.Wait() // or else it may take one group and not the one before; see TestAListedGapStays
 						m.full.Store(true)
 						f.send(pick(random, period, 16*s), rigs...)
 						m.full.Store(false)

@@ -79,6 +79,24 @@ func TestAWindowStartsWithTheLanguageThatIsOnTheAir(t *testing.T) {
 	})
 }
 
+func TestABrowsersSoundKeepsUpWithItsPictureWhenItsLanguageGoes(t *testing.T) {
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.speak(t, "audio", "eng", 48_000)
+		src.play(t, 10*s, r)
+		r.agent = browser
+		video, audio := r.player("video", since(began)), r.player("audio", since(began))
+		delete(src.tracks, "audio")
+		src.speak(t, "audio-deu", "deu", 48_000)
+		for range 15 {
+			src.play(t, period, r)
+			video.reload(r)
+			if audio.reload(r); len(audio.segments) < len(video.segments)-1 || audio.gaps > 0 {
+				t.Fatalf("it has %d groups of sound, with %d gaps, and %d of picture", len(audio.segments), audio.gaps, len(video.segments))
+			}
+		}
+	})
+}
+
 func TestAnotherPictureStandsInForABrowser(t *testing.T) {
 	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
 		src.tracks["video1"] = src.tracks["video"]

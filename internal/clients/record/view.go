@@ -36,6 +36,7 @@ type view struct {
 	headers  map[string]*rendition
 
 	storeNow time.Time
+	delay    time.Duration // of this recorder's backlog
 	asOf     time.Time     // up to when this recorder has saved all that came
 	passed   media.Seq     // the numbers below it have had their gapWait,
 	lag      time.Duration // and the last of them was saved so long after its date
@@ -63,8 +64,9 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *vie
 	if v.channel, err = r.channel(ctx, name); err != nil {
 		return nil, err
 	}
-	now, delay := v.clock.now(), v.backlog.delay()
-	v.storeNow, v.asOf = r.Store.Now(), now.Add(-delay)
+	now := v.clock.now()
+	v.storeNow, v.delay = r.Store.Now(), v.backlog.delay()
+	v.asOf = now.Add(-v.delay)
 	if v.known, err = v.listedRuns.current(ctx, fresh); err != nil {
 		return nil, err
 	} else if len(v.known) == 0 {
@@ -105,7 +107,7 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *vie
 			if g.damaged {
 				passes++
 			}
-			if passes > v.passed && v.storeNow.Sub(g.saved) >= gapWait+delay && v.known.holds(g.group) {
+			if passes > v.passed && v.storeNow.Sub(g.saved) >= gapWait+v.delay && v.known.holds(g.group) {
 				_, end := v.known.shown(g.group)
 				v.passed, v.lag = passes, min(max(now.Sub(end)-v.storeNow.Sub(g.saved), 0), media.MaxBudget)
 			}

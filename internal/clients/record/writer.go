@@ -118,7 +118,7 @@ func (c *channel) save(ctx context.Context, a *arrival) error {
 }
 
 func (c *channel) retry(ctx context.Context, a *arrival, limit time.Duration, try func(context.Context) error) error {
-	for pause := 250 * time.Millisecond; ; pause = min(2*pause, 4*time.Second) {
+	for pause := 250 * time.Millisecond; ; pause = min(2*pause, groupWait) {
 		attempt, cancel := context.WithTimeout(ctx, limit)
 		err := try(attempt)
 		cancel()

@@ -1,0 +1,86 @@
+package record
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+)
+
+// The only copy of a group comes from a recorder that was paused.
+func TestAListedGapStays(t *testing.T) {
+	knownbug.Always(t, `gap:true part:0} became \S+ \S+ \S+ \S+ \S+ gap:false`)
+	story(t, 0, func(t *testing.T, m *memory, a *rig, _ *source, began time.Time) {
+		f, paused := newFeed(t, unixTime(), period), start(t, m, 0)
+		f.send(6*s, a, paused)
+		held := f.next()
+		f.send(20*s, a)
+		p := a.player("video", since(began))
+		p.reload(a)
+		give(held, paused)
+		f.send(4*s, a)
+		p.reload(a)
+	})
+}
+
+func TestATargetDurationOutlastsAGroupOfTwoPeriods(t *testing.T) {
+	knownbug.Always(t, `(?s)TargetDuration:3 .*TARGETDURATION:4`)
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, _ *source, began time.Time) {
+		f := newFeed(t, unixTime(), period)
+		f.send(6*s, r)
+		p := r.player("video", since(began))
+		p.reload(r)
+		f.length = 2 * period
+		f.send(2*period, r)
+		p.reload(r)
+	})
+}
+
+func TestABrowsersEventPlaylistOutlastsKeep(t *testing.T) {
+	knownbug.Always(t, `PlaylistType:0x.*(\n.*){5}\n\s*#EXT-X-START:\S+\s+#EXT-X-MAP`)
+	story(t, time.Minute, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.play(t, 6*s, r)
+		r.agent = browser
+		p := r.player("video", since(began))
+		p.reload(r)
+		src.play(t, 2*time.Minute, r)
+		p.reload(r)
+	})
+}
+
+// The store dates an object by when its upload began, and one recorder's takes 5 s.
+func TestASlowUploadReplacesNoListedCopy(t *testing.T) {
+	knownbug.Always(t, `gap:false part:0} became \S+ \S+ \S+ \S+ \S+ gap:false`)
+	story(t, 0, func(t *testing.T, m *memory, a *rig, src *source, began time.Time) {
+		src.play(t, 6*s, a)
+		time.Sleep(groupWait)
+		p := a.player("video", since(began))
+		p.reload(a)
+		first := m.keys("/video/1023_")[0]
+		time.Sleep(3 * s)
+		g, _ := parseGroup(first[strings.LastIndex(first, "/")+1:])
+		g.sum = "00000000"
+		slow := pageKey(news, g.number, "video", groupName(g.number, g.copyName()))
+		m.setAhead(-6 * s)
+		must(t, m.Put(t.Context(), slow, make([]byte, g.size)))
+		m.setAhead(0)
+		p.reload(a)
+	})
+}
+
+func TestAnIndexNamesEveryCodecOfItsSpan(t *testing.T) {
+	knownbug.Always(t, `the index names only the usual codec`)
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.play(t, 6*s, r)
+		src.set(t, "audio", "", 48_000, &codecs.Opus{ChannelCount: 2})
+		src.play(t, period, r)
+		if index := r.get("index.m3u8?" + settled(began)); !strings.Contains(index, "mp4a") {
+			t.Errorf("the index lacks the usual codec:\n%s", index)
+		} else if !strings.Contains(index, "opus") {
+			t.Errorf("the index names only the usual codec:\n%s", index)
+		}
+	})
+}
