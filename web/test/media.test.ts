@@ -22,10 +22,12 @@ for (const [args, want] of Object.entries({
   "color=s=64x64 -c:v libx265 -x265-params log-level=none -tag:v hvc1": { codec: "hvc1.1.6.L30.90" },
   "color=s=64x64 -pix_fmt yuv420p10le -c:v libaom-av1": { codec: "av01.0.00M.10" },
   "sine -ac 6 -c:a aac": { codec: "mp4a.40.2", sampleRate: 44_100, numberOfChannels: 6 },
+  "sine=r=96000 -c:a aac": { codec: "mp4a.40.2", sampleRate: 96_000, numberOfChannels: 1 },
+  "sine=r=88200 -c:a aac": { codec: "mp4a.40.2", sampleRate: 88_200, numberOfChannels: 1 },
   "sine -ac 2 -c:a libopus": { codec: "opus", sampleRate: 48_000, numberOfChannels: 2 },
   "sine -c:a ac3": { codec: "ac-3" },
 })) {
-  test(`a group's own header gives the format ${want.codec}`, () => assert.partialDeepStrictEqual(readerOf(rendition("cmaf"), frame(encoded(args))).format, want));
+  test(`a group's own header gives the format of ${args}`, () => assert.partialDeepStrictEqual(readerOf(rendition("cmaf"), frame(encoded(args))).format, want));
 }
 
 test("a fragment's pictures have the times at which they are shown, and a damaged one can only throw", () => {

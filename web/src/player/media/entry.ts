@@ -47,9 +47,9 @@ function sound(entry: Box): Format {
   if ([0x69, 0x6b].includes(decoder.uint(1))) return { ...stated, codec: "mp4a.6B" };
   const description = Uint8Array.from(descriptor(decoder.skip(12)).rest);
   const fields = new Box(description).uint(2);
-  // The entry's own count is often 2 whatever the layout.
-  const layout = (fields >> 3) & 15;
-  return { ...stated, description, codec: `mp4a.40.${fields >> 11}`, numberOfChannels: layout === 7 ? 8 : layout || stated.numberOfChannels };
+  // The entry's own count is often 2 whatever the layout, and its 16 bits can't hold the two highest rates.
+  const [layout, sampleRate] = [(fields >> 3) & 15, [96_000, 88_200][(fields >> 7) & 15] ?? stated.sampleRate];
+  return { description, sampleRate, codec: `mp4a.40.${fields >> 11}`, numberOfChannels: layout === 7 ? 8 : layout || stated.numberOfChannels };
 }
 
 /** Returns the body of an MPEG-4 descriptor. */
