@@ -5,54 +5,12 @@ import { accessRefused } from "../src/event.ts";
 import { Ladder } from "../src/player/core/ladder.ts";
 import type { Rendition } from "../src/player/media/catalog.ts";
 import { Resampler } from "../src/player/core/resampler.ts";
+import { assertBetween, assertInStep, assertUnbroken, delay, finish, largest, longestGap, longestSkip, modes, runsOf, since, withLadder } from "./audience.ts";
 import { knownBug } from "./known-bug.ts";
 import { Theatre } from "./theatre.ts";
 
-type Record = Theatre["shown"];
-const modes = [["whole groups", false], ["early frames", true]] as const;
-const steps = (values: number[]): number[] => values.slice(1).map((value, i) => value - (values[i] ?? NaN));
-const largest = (values: number[]): number => values.reduce((a, b) => Math.max(a, b), -Infinity);
-const since = (record: Record, from: number): Record => record.filter(({ at }) => at >= from);
-const longestGap = (record: Record): number => largest(steps(record.map(({ at }) => at)));
-const longestSkip = (record: Record): number => largest(steps(record.map(({ time }) => time)));
-const runsOf = (values: string[]): string => values.filter((value, i) => value !== values[i - 1]).join(" ");
-
-function assertBetween(value: number | undefined, least: number, most: number, what: string): void {
-  assert.ok(value !== undefined && value >= least && value <= most, `${what} is ${value ?? "missing"}, not from ${least} to ${most}`);
-}
-
-/** The age of the last of a record, as it was seen or heard. */
-function delay(theatre: Theatre, record: Record): number {
-  const { at, time } = record.at(-1) ?? assert.fail("nothing was played");
-  assert.ok(theatre.now - at < 100, "it is playing");
-  return theatre.camera(at) - time;
-}
-
-function assertInStep(theatre: Theatre): void {
-  assertBetween(delay(theatre, theatre.heard) - delay(theatre, theatre.shown), -40, 40, "the sound's lag behind the picture");
-}
-
-/** Nothing came twice, and the player lets go of everything. */
-function finish(theatre: Theatre): void {
-  for (const record of [theatre.shown, theatre.heard]) assert.ok(steps(record.map(({ time }) => time)).every((step) => step > 0), "times only rise");
-  theatre.player.close();
-  assert.deepEqual([theatre.held, theatre.subscriptions.size], [0, 0]);
-}
-
-function assertUnbroken(theatre: Theatre, from: number): void {
-  const [shown, heard] = [since(theatre.shown, from), since(theatre.heard, from)];
-  assertBetween(longestGap(shown), 40, 64, "the longest still");
-  assertBetween(longestGap(heard), 19, 21, "the longest time between blocks of sound");
-  assert.deepEqual([longestSkip(shown), longestSkip(heard)], [40, 20]);
-  assertInStep(theatre);
-}
-
 /** A joiner of whole groups eases back from 3.5 s, by 0.5%, to the library's 2.9 s and its own margin. */
 const wholeDelay = (theatre: Theatre): number => Math.min(3500 + (theatre.now - 102_000) / 200, 3900);
-
-const withLadder = (): Theatre => Object.assign(new Theatre(), {
-  video: { video: { codec: "avc1", bitrate: 6e6 }, video1: { codec: "avc1", bitrate: 2e6 }, video2: { codec: "avc1", bitrate: 4e5 } },
-});
 
 for (const phase of [100, 1000, 1900]) {
   test(`a joiner ${phase} ms into a group sees a picture at once, and then plays without a break`, async () => {

@@ -73,6 +73,10 @@ export class Theatre {
   decoding = 1;
   /** Sound leaves its encoder in bursts of this many milliseconds. */
   soundBurst = 0;
+  /** How long after the rest of its moment each track is multiplexed, with true timestamps. */
+  trail: Record<string, number> = {};
+  /** Milliseconds from handing sound to the card until it is heard. */
+  cardDelay = 20;
   /** Milliseconds until a new subscription has its first frame. */
   subscribing = 0;
 
@@ -146,11 +150,16 @@ export class Theatre {
     }
   }
 
+  /** The time that a track has reached at the earlier source. */
+  #edge(track: string): number {
+    return this.camera() - (this.trail[track] ?? 0);
+  }
+
   #connect(relay: string, early: boolean): Mesh {
     this.held++;
     const watch: Mesh["watch"] = (_, track, options) => {
       const inbox = new Inbox(() => this.now, budget, () => undefined);
-      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.camera() / period) - Number(!early || this.cold), frames: [], sent: 0, starts: this.now + this.subscribing };
+      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.#edge(track) / period) - Number(!early || this.cold), frames: [], sent: 0, starts: this.now + this.subscribing };
       this.subscriptions.add(subscription);
       if (track === "catalog.json") this.publishCatalog();
       return {
@@ -174,7 +183,7 @@ export class Theatre {
       const bits = ((this.video[sub.track] ?? this.audio[sub.track])?.bitrate ?? 0) * (period / 1000 / count);
       sub.sent += (this.line * step) / 1000 / busy.length;
       for (let mark; (mark = this.#next(sub)) && sub.sent >= bits; sub.sent -= bits) {
-        const [stamp, age] = [mark.time + (this.offset[mark.source] ?? 0), this.camera() - sub.sequence * period];
+        const [stamp, age] = [mark.time + (this.offset[mark.source] ?? 0), this.#edge(sub.track) - sub.sequence * period];
         sub.frames.push({ payload: fragment(mark, stamp, this.stock), timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
         sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, source: sub.source, age: this.cold && age > period ? Infinity : age, withdrawn: false });
         if (sub.frames.length < count) continue;
@@ -190,14 +199,14 @@ export class Theatre {
     const { track, relay, options } = sub;
     const source = options.standbyOf === undefined ? this.source : (["a", "b"].find((name) => name !== options.standbyOf && !this.silent.has(name)) ?? this.source);
     if (this.now < sub.starts || !(track in this.video || track in this.audio) || [relay, source, track].some((name) => this.silent.has(name))) return undefined;
-    const stale = this.camera() - sub.sequence * period > budget;
+    const stale = this.#edge(track) - sub.sequence * period > budget;
     if (stale || source !== sub.source) {
       if (sub.frames.length > 0) options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: 0, withdrawn: true });
-      Object.assign(sub, { source, frames: [], sequence: stale ? Math.floor(this.camera() / period) - 1 : sub.sequence });
+      Object.assign(sub, { source, frames: [], sequence: stale ? Math.floor(this.#edge(track) / period) - 1 : sub.sequence });
     }
     const [index, burst] = [sub.frames.length, (track in this.audio && this.soundBurst) || 1];
     const time = sub.sequence * period + index * (track in this.video ? 40 : 20);
-    const made = Math.ceil(time / burst) * burst + (this.lag[source] ?? 0) <= this.camera();
+    const made = Math.ceil(time / burst) * burst + (this.lag[source] ?? 0) <= this.#edge(track);
     return made ? { source, track, sequence: sub.sequence, index, time } : undefined;
   }
 
@@ -215,7 +224,7 @@ export class Theatre {
       audio: (listener) => this.#decoder(listener, (at, mark) => ({ at, sampleRate: 48_000, planes: [new Float32Array(960).fill(this.#blocks.push(mark))] })),
       speaker: {
         // As in a browser, the card's clock moves in steps.
-        next: () => ({ frame: Math.floor((this.now * framesAMillisecond()) / 512) * 512 + 960, delay: 20 }),
+        next: () => ({ frame: Math.floor((this.now * framesAMillisecond()) / 512) * 512 + 48 * this.cardDelay, delay: this.cardDelay }),
         play: (frame, [plane]) => this.heard.push({ ...(this.#blocks[Math.round(plane?.[480] ?? NaN) - 1] ?? assert.fail("noise")), at: frame / framesAMillisecond() }),
       },
     };

@@ -33,7 +33,7 @@ export class Playback {
   readonly #own: Record<Kind, Lane>;
   readonly #bridge: Record<Kind, Lane>;
   readonly #reached = { video: -Infinity, audio: -Infinity };
-  #live = NaN;
+  readonly #live: Partial<Record<Kind, number>> = {};
   #began = Infinity;
 
   constructor(devices: Devices, pace: Pace, counts: Counts) {
@@ -44,7 +44,7 @@ export class Playback {
 
   /** The age of what is playing, in milliseconds since its source made it. */
   get delay(): number {
-    return this.#devices.now() - this.#position - this.#live;
+    return this.#devices.now() - this.#position - (this.#live.video ?? this.#live.audio ?? NaN);
   }
 
   get #position(): number {
@@ -67,8 +67,9 @@ export class Playback {
   grew(arrival: Arrival, bridge: boolean): void {
     const [{ kind, last, live }, now] = [arrival, this.#devices.now()];
     if (!bridge && last >= this.#reached[kind]) {
-      [this.#reached[kind], this.#live, this.#began] = [last, live, Math.min(this.#began, now)];
-      this.#playhead.arrived(now, arrival, kind === "audio" ? this.#cardDelay : 0, this.bridges(kind));
+      [this.#reached[kind], this.#live[kind], this.#began] = [last, live, Math.min(this.#began, now)];
+      const lead = kind === "audio" ? this.#cardDelay : 0;
+      this.#playhead.arrived(now, arrival, { lead, bridged: this.#bridge[kind].reel.at(this.#position + lead, 0) !== undefined });
     }
     this.#pump(kind, bridge);
   }

@@ -7,7 +7,7 @@ export interface Pace {
   early: boolean;
   /** By how much media may be later than usual before anybody sees it. */
   buffer: number;
-  /** The oldest that a picture may be. */
+  /** The oldest that a picture may be, unless its sound takes longer to come. */
   budget: number;
 }
 
@@ -39,13 +39,25 @@ const settling = 1000;
 const starving = 1000;
 /** Lateness that comes in each of so many spans in a row is no passing fault. */
 const [spans, span] = [3, 2000];
+/** Frames whose lateness changes by no more than this part of the time that passes are coming at their source's pace. */
+const even = 0.03;
 
-interface Observation {
+/** Where an arrival is to be played. */
+interface Outlet {
+  /** How long before its time the output must have it, as a sound card does. */
+  lead: number;
+  /** The bridge has what is due. */
+  bridged: boolean;
+}
+
+interface Observation extends Outlet {
   at: number;
   /** The lags at which its last and its first time would have been due as it came. */
   least: number;
   most: number;
-  lead: number;
+  /** As `most`, if the library handed it over at once. */
+  came: number;
+  live: number;
 }
 
 /** Says what time of the media is due. That is the page's clock less a lag, which follows the source's clock. */
@@ -74,26 +86,27 @@ export class Playhead {
     return now - this.#lag - Math.min(Math.max(eased, -slew * elapsed), slew * elapsed);
   }
 
-  /** `lead` is how long before its time the output must have it, as a sound card does. `bridged` says that nobody sees it if it is late. */
-  arrived(now: number, arrival: Arrival, lead: number, bridged: boolean): void {
-    const [{ early, buffer, budget }, { kind, first, live, joining }] = [this.#pace, arrival];
+  arrived(now: number, arrival: Arrival, outlet: Outlet): void {
+    const [{ early, buffer }, { kind, first, joining }, { lead }] = [this.#pace, arrival, outlet];
     const known = this.#recall(now, kind);
     if (joining && known) return;
     [this.#lag, this.#since] = [now - this.position(now), now];
-    const late = now - first > this.#lag && !bridged;
-    const fresh = !known || (early && this.#starved(now, kind, late));
-    this.#observe(now, arrival, lead, fresh);
+    const late = now - first + lead + headroom / 2 > this.#lag;
+    const fresh = !known || (early && this.#starved(now, kind, late) && !hidden(this.#seen.get(kind) ?? [], now, starving));
+    this.#observe(now, arrival, outlet, fresh);
 
     const tracks = [...this.#seen.values()];
+    const { freshest, longest } = limits(tracks, now, this.#pace.budget);
     const needed = Math.max(...tracks.map((seen) => Math.max(chronic(seen, now), punctual(seen)) + (seen.at(-1)?.lead ?? 0))) + headroom;
-    const longest = live + budget;
-    this.#target = Math.min(Math.max(needed, ...tracks.map((seen) => punctual(seen) + buffer)), longest);
-    const spare = this.#lag - this.#target;
+    const wanted = Math.min(Math.max(needed, ...tracks.map((seen) => punctual(seen) + buffer)), longest);
+    this.#target = Math.min(wanted, freshest);
+    const short = this.#target - this.#lag;
     const tolerated = !early ? buffer : now - this.jumped < settling ? 10 : buffer / 2;
-    const tooShort = fresh ? -spare > (early ? 10 : buffer / 2) : spare < 0 && needed - this.#lag > headroom / 2 && !bridged;
-    if (spare > tolerated || tooShort || this.#lag > longest + dating) this.#jump(now, this.#target);
+    const tooShort = fresh ? short > (early ? 10 : buffer / 2) : Math.min(short, needed - this.#lag) > headroom / 2;
+    const tooLong = this.#lag - wanted > tolerated || this.#lag > (known ? longest : freshest) + dating;
+    if (tooShort || tooLong) this.#jump(now, this.#target);
     // A whole group is shown whole, so the playhead goes back for one that is late.
-    if (!early && !joining && now - first > this.#lag) this.#jump(now, Math.min(now - first + headroom, longest));
+    if (!early && !joining && now - first + lead > this.#lag) this.#jump(now, Math.min(now - first + lead + headroom, longest));
   }
 
   #jump(now: number, lag: number): void {
@@ -111,21 +124,33 @@ export class Playhead {
 
   #starved(now: number, kind: Kind, late: boolean): boolean {
     const since = this.#lateSince.get(kind) ?? now;
-    const starved = late && now - since >= starving;
-    if (late && !starved) this.#lateSince.set(kind, since);
+    if (late) this.#lateSince.set(kind, since);
     else this.#lateSince.delete(kind);
-    return starved;
+    return late && now - since >= starving;
   }
 
-  #observe(now: number, { kind, first, last, live, joining }: Arrival, lead: number, fresh: boolean): void {
+  #observe(now: number, { kind, first, last, live, joining }: Arrival, outlet: Outlet, fresh: boolean): void {
     const seen = this.#estimated.delete(kind) || fresh ? [] : (this.#seen.get(kind) ?? []);
     // No whole group counts as earlier than the library would hand it over.
     const held = this.#pace.early ? -Infinity : live + usualAge(last - first, this.#pace.budget) - (last - first);
     const least = joining ? Math.min(Math.max(now - last, held), live + joinersHold) : Math.max(now - last, held);
-    seen.push({ at: now, least, most: least + last - first, lead });
+    seen.push({ at: now, least, most: least + last - first, came: (joining ? live : now - last) + last - first, live, ...outlet });
+    if (fresh) this.#lateSince.delete(kind);
     this.#seen.set(kind, seen);
     if (joining) this.#estimated.add(kind);
   }
+}
+
+/**
+ * A feed may multiplex one track well behind another, and one lag must serve both. `freshest` keeps the earlier within the budget,
+ * unless the later would then be too late to play. `longest` keeps the later within it.
+ */
+function limits(tracks: Observation[][], now: number, budget: number): { freshest: number; longest: number } {
+  const flowing = tracks.flatMap((seen) => seen.slice(-1)).filter(({ at }) => now - at < budget);
+  const lives = flowing.map(({ live }) => live);
+  const slowest = Math.max(...tracks.map((seen) => seen.reduce((most, { came, lead }) => Math.max(most, came + lead), -Infinity)));
+  const longest = Math.max(...lives) + budget;
+  return { freshest: Math.min(Math.max(Math.min(...lives) + budget, slowest + headroom), longest), longest };
 }
 
 /** The lag that a track needs when its longest piece comes as early as any has. */
@@ -137,10 +162,22 @@ function punctual(seen: Observation[]): number {
 
 /** The lag that a track has needed again and again, as for keyframes on a narrow line or sound that comes in bursts. */
 function chronic(seen: Observation[], now: number): number {
+  if (hidden(seen, now, spans * span)) return -Infinity;
   const worst = new Array<number>(spans).fill(-Infinity);
   for (const { at, most } of seen) {
     const i = Math.floor((now - at) / span);
     if (most > (worst[i] ?? Infinity)) worst[i] = most;
   }
   return Math.min(...worst);
+}
+
+/** Whether the bridge is hiding a passing fault. Lateness that has neither risen nor fallen over some time is the source's own, and won't pass. */
+function hidden(seen: Observation[], now: number, over: number): boolean {
+  if (!seen.at(-1)?.bridged) return false;
+  const best = new Array<number>(spans).fill(Infinity);
+  for (const { at, least } of seen) {
+    const i = Math.floor((spans * (now - at)) / over);
+    if (least < (best[i] ?? -Infinity)) best[i] = least;
+  }
+  return Math.max(...best) > Math.min(...best) + even * over;
 }

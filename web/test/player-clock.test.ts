@@ -1,0 +1,92 @@
+// The player's clock, when its tracks or its sources are not equally prompt. Each seed draws the skews and the moment of the fault.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertBetween, assertUnbroken, delay, draws, finish, longestGap, longestSkip, modes, runsOf, since, withLadder } from "./audience.ts";
+import { Theatre } from "./theatre.ts";
+
+const seeds = (count: number): number[] => Array.from({ length: count }, (_, seed) => seed);
+const sources = (record: Theatre["shown"], from: number): string => runsOf(since(record, from).map(({ source }) => source));
+
+for (const seed of seeds(12)) {
+  const draw = draws(seed);
+  const [track, apart, joined] = [seed % 2 ? "audio" : "video", 200 * seed + draw(0, 199), 100_000 + 4 * draw(0, 499)];
+  for (const [mode, early] of modes) {
+    test(`${mode} all play when the ${track} is multiplexed ${apart} ms behind the rest`, async () => {
+      const theatre = Object.assign(new Theatre(), { now: joined, trail: { [track]: apart } }).open(early);
+      await theatre.run(30_000);
+      assertUnbroken(theatre, joined + 6000);
+      // Nothing waits for longer than the budget, unless the rest of its moment takes that long to be whole.
+      assertBetween(delay(theatre, theatre.shown), apart, early ? apart + 360 : Math.max(4040, apart + 2150), "the delay");
+      assert.deepEqual(theatre.states.slice(-1), ["playing"]);
+      finish(theatre);
+    });
+  }
+
+  const hit = draw(700, 1800);
+  test(`a failover of ${hit} ms loses nothing when the ${track} is multiplexed ${apart} ms behind the rest`, async () => {
+    const theatre = Object.assign(new Theatre(), { trail: { [track]: apart } }).open();
+    await theatre.run(10_000);
+    await theatre.runTo((1900 + apart - (apart % 4)) % 2000);
+    const from = theatre.now;
+    await theatre.failOver(hit);
+    await theatre.run(40_000);
+    assert.equal(longestSkip(since(theatre.shown, from)), 40);
+    assertBetween(longestSkip(since(theatre.heard, from)), 20, 20, "the longest skip in the sound");
+    assertUnbroken(theatre, from + 6000);
+    finish(theatre);
+  });
+}
+
+for (const seed of seeds(16)) {
+  const draw = draws(seed);
+  const [lag, phase, cardDelay] = [180 + 25 * seed + draw(0, 24), 4 * draw(0, 499), draw(20, 120)];
+  const open = (bridge: string[], more = {}): Theatre => Object.assign(withLadder(), { bridge, cardDelay, decoding: 2, lag: { a: 0, b: lag } }, more).open(true);
+
+  test(`the bridge gives way to a source that is put on the air ${lag} ms behind it`, async () => {
+    const theatre = open(["video2", "audio"]);
+    await theatre.run(11_992);
+    theatre.source = "b";
+    await theatre.run(12_000);
+    const settled = theatre.now - 10_000;
+    assert.deepEqual([sources(theatre.shown, settled), sources(theatre.heard, settled)], ["b", "b"]);
+    assertUnbroken(theatre, settled);
+    finish(theatre);
+  });
+
+  for (const bridge of [[], ["video2", "audio"]]) {
+    test(`the sound is soon back from a standby that lags by ${lag} ms, with ${bridge.length} bridges and a card that takes ${cardDelay} ms`, async () => {
+      const theatre = open(bridge);
+      await theatre.run(10_000 + phase);
+      const from = theatre.now;
+      await theatre.failOver(740);
+      await theatre.run(12_000);
+      assertBetween(longestGap(since(theatre.heard, from - 1000)), 19, 2400, "the longest silence");
+      assertUnbroken(theatre, from + 2600);
+      finish(theatre);
+    });
+  }
+}
+
+test("the bridge gives way to a source whose sound is late only in part", async () => {
+  const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], soundBurst: 160, lag: { a: 0, b: 200 } }).open(true);
+  await theatre.run(11_992);
+  theatre.source = "b";
+  await theatre.run(16_000);
+  assert.equal(sources(theatre.heard, theatre.now - 9000), "b");
+  assertUnbroken(theatre, theatre.now - 9000);
+  finish(theatre);
+});
+
+for (const line of [8e6, 9e6, 12e6]) {
+  test(`the bridge plays on while a line of ${line / 1e6} Mbit/s catches up after a stall`, async () => {
+    const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"] }).open(true);
+    await theatre.run(11_000);
+    theatre.line = line;
+    theatre.silent.add("near");
+    await theatre.run(1200);
+    theatre.silent.clear();
+    await theatre.run(12_000);
+    assertUnbroken(theatre, theatre.now - 14_000);
+    finish(theatre);
+  });
+}
