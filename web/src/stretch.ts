@@ -4,7 +4,7 @@ import type { Frame } from "./event.ts";
 /** How far apart two receivers of one feed can begin a group, and how far behind one can be. */
 const [sameMoment, longestRepeat] = [1150, 30_000];
 /** How much longer one encoder may take than another. */
-const maxSkew = 500;
+export const maxSkew = 500;
 
 /** The part of a feed that a group holds, on the feed's own clock. */
 export interface Stretch {
@@ -47,11 +47,6 @@ function seamOf({ payload }: Frame): Seam | undefined {
   if (!box) return undefined;
   const flags = box.getUint8(4);
   return { ownClock: (flags & 1) !== 0, picture: (flags & 2) !== 0, reorder: box.getInt32(5) / 1000, sum: box.getUint32(9), before: box.getUint32(13) };
-}
-
-/** Returns the run that a group's first frame states, if it does. */
-export function runOf({ payload }: Frame): number | undefined {
-  return tagged(payload, hrun, 24)?.getUint32(4);
 }
 
 /**

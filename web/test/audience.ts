@@ -46,6 +46,8 @@ export const withLadder = (): Theatre => Object.assign(new Theatre(), {
   video: { video: { codec: "avc1", bitrate: 6e6 }, video1: { codec: "avc1", bitrate: 2e6 }, video2: { codec: "avc1", bitrate: 4e5 } },
 });
 
+export const seeds = (count: number): number[] => Array.from({ length: count }, (_, seed) => seed);
+
 /** Returns a function that draws whole numbers from `least` to `most`, the same for each seed. */
 export function draws(seed: number): (least: number, most: number) => number {
   let count = 0;

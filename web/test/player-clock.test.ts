@@ -1,10 +1,9 @@
 // The player's clock, when its tracks or its sources are not equally prompt. Each seed draws the skews and the moment of the fault.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertBetween, assertUnbroken, delay, draws, finish, longestGap, longestSkip, modes, runsOf, since, withLadder } from "./audience.ts";
+import { assertBetween, assertUnbroken, delay, draws, finish, longestGap, longestSkip, modes, runsOf, seeds, since, withLadder } from "./audience.ts";
 import { Theatre } from "./theatre.ts";
 
-const seeds = (count: number): number[] => Array.from({ length: count }, (_, seed) => seed);
 const sources = (record: Theatre["shown"], from: number): string => runsOf(since(record, from).map(({ source }) => source));
 
 for (const seed of seeds(12)) {

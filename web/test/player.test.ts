@@ -358,6 +358,20 @@ for (const language of ["de", "german"]) {
   });
 }
 
+for (const [mode, early] of modes) {
+  test(`${mode} of a language play to its end, though the catalog that lacks it comes first`, async () => {
+    const theatre: Theatre = Object.assign(new Theatre(), { audio: { ...new Theatre().audio, german } }).open(early);
+    theatre.player.choose({ language: "de" });
+    await theatre.run(9900);
+    theatre.publishCatalog("german");
+    await theatre.run(92);
+    theatre.silent.add("german");
+    await theatre.run(5000);
+    assert.deepEqual([theatre.heard.at(-1)?.time, [...theatre.subscriptions].map(({ track }) => track)], [109_980, ["catalog.json", "video"]]);
+    finish(theatre);
+  });
+}
+
 test("a channel of sound alone plays, until its token is refused", async () => {
   const theatre = Object.assign(new Theatre(), { video: {} }).open();
   await theatre.run(5000);

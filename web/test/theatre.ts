@@ -1,5 +1,6 @@
 // The player in virtual time: a channel with two sources behind one line, and a browser's decoders, screen and sound card.
 import assert from "node:assert/strict";
+import { crc32 } from "node:zlib";
 import type { Event, Frame, Signal } from "../src/event.ts";
 import { Inbox } from "../src/inbox.ts";
 import type { Mesh } from "../src/player/core/intake.ts";
@@ -28,6 +29,8 @@ interface Subscription {
   frames: Frame[];
   /** Bits of the next frame that have crossed the line. */
   sent: number;
+  /** When the last group that it delivered was born, by its own source. */
+  born: number;
   /** When its first frame can come. */
   starts: number;
 }
@@ -40,10 +43,10 @@ export function box(type: string, ...parts: (Buffer | number)[]): Buffer {
 
 const container = { kind: "cmaf", init: box("moov", box("trak", box("mdia", box("mdhd", 0, 0, 0, 1000)))).toString("base64") };
 
-function fragment(mark: Mark, stamp: number, stock: boolean): Buffer {
+function fragment(mark: Mark, stamp: number, tags: Buffer[]): Buffer {
   const data = Buffer.from(JSON.stringify(mark));
   const moof = box("moof", box("traf", box("tfhd", 0, 1), box("tfdt", 0, stamp), box("trun", 0x200, 1, data.length)));
-  return Buffer.concat([moof, box("mdat", data), ...(mark.index === 0 && !stock ? [box("skip", Buffer.from("hrun"), mark.source.charCodeAt(0), 0, 0, 0, 0)] : [])]);
+  return Buffer.concat([moof, box("mdat", data), ...tags]);
 }
 
 type Entries = Record<string, { codec: string; bitrate: number; language?: string; role?: string }>;
@@ -58,6 +61,12 @@ export class Theatre {
   source = "a";
   lag: Record<string, number> = { a: 0, b: 0 };
   offset: Record<string, number> = { a: 0, b: 0 };
+  /** For encoders that say that they share no clock: by how much each one's keyframes are later than its timestamps say. */
+  keyframes: Record<string, number> | undefined;
+  /** Both sources are one encoder's bytes. */
+  twins = false;
+  /** Tracks that the relay takes from another source than the rest. */
+  strays: Record<string, string> = {};
   /** How much faster than the page's clock the camera's and the sound card's run. */
   drift = { camera: 0, card: 0 };
   /** In bits a second. */
@@ -140,8 +149,9 @@ export class Theatre {
     for (const { inbox } of this.subscriptions) inbox.push({ type, detail });
   }
 
-  publishCatalog(): void {
-    const section = (entries: Entries) => ({ renditions: Object.fromEntries(Object.entries(entries).map(([name, entry]) => [name, { ...entry, container }])) });
+  /** It may leave out a track that is still being sent. */
+  publishCatalog(without?: string): void {
+    const section = (entries: Entries) => ({ renditions: Object.fromEntries(Object.entries(entries).filter(([name]) => name !== without).map(([name, entry]) => [name, { ...entry, container }])) });
     const payload = Buffer.from(JSON.stringify({ video: section(this.video), audio: { ...section(this.audio), main: this.main } }));
     for (const { track, relay, inbox, options } of this.subscriptions) {
       if (track !== "catalog.json" || this.silent.has(this.source)) continue;
@@ -155,11 +165,24 @@ export class Theatre {
     return this.camera() - (this.trail[track] ?? 0);
   }
 
+  /** A relay dates a group by the earlier source, unless they share no clock. */
+  #born({ sequence, source }: Subscription): number {
+    return sequence * period + (this.keyframes ? (this.keyframes[source] ?? 0) + (this.lag[source] ?? 0) : 0);
+  }
+
+  /** What a publisher says on a group's first frame: its run, and whether it has a clock of its own, with checksums. */
+  #tags({ source, track, sequence, index }: Mark): Buffer[] {
+    if (index > 0 || this.stock) return [];
+    const sum = (group: number): number => crc32(`${this.twins || source} ${track} ${group}`);
+    const seam = box("skip", Buffer.from("hsem"), Buffer.of(track in this.video ? 3 : 1), 0, sum(sequence), sum(sequence - 1));
+    return [box("skip", Buffer.from("hrun"), source.charCodeAt(0), 0, 0, 0, 0), ...(this.keyframes ? [seam] : [])];
+  }
+
   #connect(relay: string, early: boolean): Mesh {
     this.held++;
     const watch: Mesh["watch"] = (_, track, options) => {
       const inbox = new Inbox(() => this.now, budget, () => undefined);
-      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.#edge(track) / period) - Number(!early || this.cold), frames: [], sent: 0, starts: this.now + this.subscribing };
+      const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.#edge(track) / period) - Number(!early || this.cold), frames: [], sent: 0, born: -Infinity, starts: this.now + this.subscribing };
       this.subscriptions.add(subscription);
       if (track === "catalog.json") this.publishCatalog();
       return {
@@ -183,10 +206,11 @@ export class Theatre {
       const bits = ((this.video[sub.track] ?? this.audio[sub.track])?.bitrate ?? 0) * (period / 1000 / count);
       sub.sent += (this.line * step) / 1000 / busy.length;
       for (let mark; (mark = this.#next(sub)) && sub.sent >= bits; sub.sent -= bits) {
-        const [stamp, age] = [mark.time + (this.offset[mark.source] ?? 0), this.#edge(sub.track) - sub.sequence * period];
-        sub.frames.push({ payload: fragment(mark, stamp, this.stock), timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
+        const [stamp, age] = [mark.time - (this.keyframes?.[mark.source] ?? 0) + (this.offset[mark.source] ?? 0), this.#edge(sub.track) - this.#born(sub)];
+        sub.frames.push({ payload: fragment(mark, stamp, this.#tags(mark)), timestamp: { value: stamp, scale: 1000 } } as unknown as Frame);
         sub.options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, source: sub.source, age: this.cold && age > period ? Infinity : age, withdrawn: false });
         if (sub.frames.length < count) continue;
+        sub.born = this.#born(sub);
         sub.inbox.push({ type: "group", sequence: sub.sequence++, frames: sub.frames, source: sub.source, relay: sub.relay, born: this.now - age });
         sub.frames = [];
       }
@@ -197,15 +221,18 @@ export class Theatre {
   /** Returns a subscription's next frame if that has been made. It withdraws a copy that is stale, or whose source has changed. */
   #next(sub: Subscription): Mark | undefined {
     const { track, relay, options } = sub;
-    const source = options.standbyOf === undefined ? this.source : (["a", "b"].find((name) => name !== options.standbyOf && !this.silent.has(name)) ?? this.source);
+    const source = options.standbyOf === undefined ? (this.strays[track] ?? this.source) : (["a", "b"].find((name) => name !== options.standbyOf && !this.silent.has(name)) ?? this.source);
     if (this.now < sub.starts || !(track in this.video || track in this.audio) || [relay, source, track].some((name) => this.silent.has(name))) return undefined;
-    const stale = this.#edge(track) - sub.sequence * period > budget;
+    const stale = this.#edge(track) - this.#born(sub) > budget;
     if (stale || source !== sub.source) {
+      const changes = source !== sub.source && this.keyframes && !this.twins;
       if (sub.frames.length > 0) options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: 0, withdrawn: true });
       Object.assign(sub, { source, frames: [], sequence: stale ? Math.floor(this.#edge(track) / period) - 1 : sub.sequence });
+      // As a relay does, it passes over what may repeat the last whole group.
+      while (changes && this.#born(sub) < sub.born + period + 500) sub.sequence++;
     }
     const [index, burst] = [sub.frames.length, (track in this.audio && this.soundBurst) || 1];
-    const time = sub.sequence * period + index * (track in this.video ? 40 : 20);
+    const time = sub.sequence * period + (this.keyframes?.[source] ?? 0) + index * (track in this.video ? 40 : 20);
     const made = Math.ceil(time / burst) * burst + (this.lag[source] ?? 0) <= this.#edge(track);
     return made ? { source, track, sequence: sub.sequence, index, time } : undefined;
   }

@@ -1,5 +1,5 @@
 import type { Early, Frame, Group, Signal } from "../../event.ts";
-import { millis, runOf } from "../../stretch.ts";
+import { millis, type Stretch, stretchOf } from "../../stretch.ts";
 import type { Watch, WatchOptions } from "../../watch.ts";
 import type { Rendition } from "../media/catalog.ts";
 import { type Reader, readerOf } from "../media/container.ts";
@@ -66,6 +66,7 @@ export class Intake {
   readonly #readings = new Map<readonly Frame[], Reading>();
   readonly #unreadable = new WeakSet<readonly Frame[]>();
   #joining: boolean;
+  #played = false;
 
   constructor(mesh: Mesh, context: Context, rendition: Rendition, options: Pick<WatchOptions, "from" | "standbyOf">, listener: IntakeListener) {
     [this.#context, this.rendition, this.#listener] = [context, rendition, listener];
@@ -94,12 +95,23 @@ export class Intake {
     const times = group.frames.map(millis);
     const length = (Math.max(...times) - Math.min(...times)) * (times.length / (times.length - 1));
     this.#listener.group(this, group, length || group.age);
-    if (this.closed || this.onTrial) return;
-    const reading = this.#read({ ...group, age: group.age - (group.doubt ?? 0) }); // or the playhead would jump as that came and went
+    const age = group.age - (group.doubt ?? 0); // or the playhead would jump as that came and went
+    if (this.closed || this.onTrial || this.#repeats(group, age)) return;
+    const reading = this.#read({ ...group, age });
+    this.#played = true;
     if (reading) reading.copy.source = group.source;
     if (reading?.run !== undefined) this.#learn(group.source, reading.run);
     [this.#joining, this.next] = [false, reading?.reader.ours ? group.sequence + 1 : undefined];
     for (const [frames, { copy }] of this.#readings) if (copy.sequence <= group.sequence) this.#end(frames, frames === group.frames ? "whole" : "withdrawn");
+  }
+
+  /** A new watch has nothing to compare its first groups with, and they may be from another source than the last rendition's. */
+  #repeats({ sequence, frames }: Group, age: number): boolean {
+    const { playback, pace, now } = this.#context;
+    if (this.#played || pace.early || this.rendition.kind !== "video") return false;
+    const stretch = stretchOf({ frames, born: now() - age });
+    if (stretch) playback.encoders.note(sequence, stretch);
+    return playback.repeats(stretch);
   }
 
   #early(early: Early): void {
@@ -123,12 +135,13 @@ export class Intake {
   #read({ sequence, frames, age }: Early | Group): Reading | undefined {
     if (!frames[0] || this.#unreadable.has(frames)) return undefined;
     try {
-      const reading = this.#readings.get(frames) ?? this.#begin(sequence, frames[0]);
+      const born = this.#context.now() - age;
+      const reading = this.#readings.get(frames) ?? this.#begin(sequence, frames[0], stretchOf({ frames, born }));
       this.#readings.set(frames, reading);
       const gained = frames.slice(reading.read).map((frame) => reading.reader.read(frame));
       reading.read = frames.length;
       // Early frames that are read together were still made one by one.
-      for (const samples of this.#context.pace.early ? gained : [gained.flat()]) this.#grow(reading, samples, this.#context.now() - age);
+      for (const samples of this.#context.pace.early ? gained : [gained.flat()]) this.#grow(reading, samples, born);
       this.failure = undefined;
       return reading;
     } catch (error) {
@@ -139,9 +152,11 @@ export class Intake {
     }
   }
 
-  #begin(sequence: number, first: Frame): Reading {
-    const [reader, run] = [readerOf(this.rendition, first), runOf(first)];
+  #begin(sequence: number, first: Frame, stretch: Stretch | undefined): Reading {
+    const [reader, run] = [readerOf(this.rendition, first), stretch?.run];
     const copy = new Copy(sequence, this.rendition.name, reader.format);
+    copy.stretch = stretch;
+    if (stretch) this.#context.playback.encoders.note(sequence, stretch);
     copy.source = [...this.#context.runs].find(([, known]) => known === run)?.[0];
     this.#listener.begun?.(this, copy);
     return { reader, copy, run, read: 0, shift: 0 };
@@ -165,7 +180,8 @@ export class Intake {
       copy.add({ at: at + reading.shift, data });
       first = Math.min(first, at + reading.shift);
     }
+    copy.live = born - copy.start;
     if (isNew) playback.add(kind, copy, this.#bridge);
-    playback.grew({ kind, first, last: copy.reach, live: born - copy.start, joining: this.#joining }, this.#bridge);
+    playback.grew({ kind, first, last: copy.reach, live: copy.live, joining: this.#joining }, this.#bridge);
   }
 }

@@ -1,5 +1,5 @@
 import { type Format, type Kind, sameFormat, type Sample } from "../media/format.ts";
-import { type Copy, Reel } from "./reel.ts";
+import { type Copy, instant, Reel } from "./reel.ts";
 import type { Picture } from "./screen.ts";
 import type { Block, Speaker } from "./soundtrack.ts";
 
@@ -35,6 +35,8 @@ export interface Devices {
 
 /** So many groups in a row that a decoder fails on are no accident. */
 const lastingFailure = 2;
+/** No decoder holds back so many samples. */
+const mostHeld = 64;
 
 /** Feeds a reel to a decoder, and replaces a decoder that fails. */
 export class Lane {
@@ -51,6 +53,8 @@ export class Lane {
   #before: number | undefined;
   /** The last copy whose time ran out while the decoder was busy with it. */
   #overrun: Copy | undefined;
+  /** What the decoder has been fed, and has not given back. */
+  #held: { at: number; copy: Copy }[] = [];
   #failures = 0;
   #flushed = false;
 
@@ -69,11 +73,18 @@ export class Lane {
     for (let next; !this.#decoder?.busy && wanted() && (next = this.reel.next(position, until)); ) {
       try {
         if (next.key) this.#begin(next.copy);
+        if (this.#held.push({ at: next.sample.at, copy: next.copy }) > mostHeld) this.#held.shift();
         this.#decoder?.decode(next.sample, next.key);
       } catch (error) {
         this.#fail(error as Error);
       }
     }
+  }
+
+  /** Adds its copy to what the decoder has just given back. */
+  trace<T extends { at: number }>(decoded: T): T & { copy: Copy | undefined } {
+    const index = this.#held.findIndex(({ at }) => Math.abs(at - decoded.at) < instant / 4);
+    return { ...decoded, copy: index < 0 ? undefined : this.#held.splice(index, 1)[0]?.copy };
   }
 
   /** Says that nothing more will come. */
@@ -85,7 +96,7 @@ export class Lane {
 
   close(): void {
     this.#decoder?.close();
-    this.#decoder = undefined;
+    [this.#decoder, this.#held] = [undefined, []];
   }
 
   #begin(copy: Copy): void {

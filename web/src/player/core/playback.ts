@@ -1,4 +1,6 @@
+import { repeats, type Stretch } from "../../stretch.ts";
 import { type Kind, kinds } from "../media/format.ts";
+import { Continuity, Encoders } from "./encoders.ts";
 import { type Devices, Lane } from "./lane.ts";
 import { type Arrival, type Pace, Playhead } from "./playhead.ts";
 import type { Copy } from "./reel.ts";
@@ -23,22 +25,25 @@ export interface Counts {
 /** Takes copies of groups to the screen and the speaker, on one clock. */
 export class Playback {
   readonly timeline = new Timeline();
+  readonly encoders = new Encoders();
 
   readonly #devices: Devices;
   readonly #pace: Pace;
   readonly #counts: Counts;
   readonly #playhead: Playhead;
-  readonly #screen = new Screen(() => this.#pace.budget - this.delay);
+  readonly #screen = new Screen(() => this.#pace.budget - this.delay, new Continuity(this.encoders));
   readonly #soundtrack: Soundtrack;
   readonly #own: Record<Kind, Lane>;
   readonly #bridge: Record<Kind, Lane>;
   readonly #reached = { video: -Infinity, audio: -Infinity };
   readonly #live: Partial<Record<Kind, number>> = {};
+  /** Of the channel's own last copy of the picture. */
+  #newest: Stretch | undefined;
   #began = Infinity;
 
   constructor(devices: Devices, pace: Pace, counts: Counts) {
     [this.#devices, this.#pace, this.#counts] = [devices, pace, counts];
-    [this.#playhead, this.#soundtrack] = [new Playhead(pace), new Soundtrack(devices.speaker)];
+    [this.#playhead, this.#soundtrack] = [new Playhead(pace), new Soundtrack(devices.speaker, new Continuity(this.encoders))];
     [this.#own, this.#bridge] = [this.#lanes(false), this.#lanes(true)];
   }
 
@@ -59,6 +64,7 @@ export class Playback {
   add(kind: Kind, copy: Copy, bridge: boolean): void {
     const { reel } = (bridge ? this.#bridge : this.#own)[kind];
     reel.add(copy);
+    if (kind === "video" && !bridge) this.#newest = copy.stretch;
     // Another language is heard at once. Another picture waits for the end of the group, which it would have to decode again.
     if (kind === "audio" || copy.start > this.#position) reel.prefer(copy);
   }
@@ -77,6 +83,11 @@ export class Playback {
   /** The copy that is playing. */
   playing(kind: Kind): Copy | undefined {
     return this.#own[kind].reel.at(this.#position, noticeable);
+  }
+
+  /** Whether a whole group may show again what another rendition has been given to show. */
+  repeats(stretch: Stretch | undefined): boolean {
+    return repeats(stretch, this.#newest, this.encoders.unlocked(stretch, this.#newest));
   }
 
   bridges(kind: Kind): boolean {
@@ -128,14 +139,17 @@ export class Playback {
 
   #lanes(bridge: boolean): Record<Kind, Lane> {
     const { video, audio } = this.#devices;
+    // A whole group has been judged as a whole, and is not cut.
+    const traced = <T extends { at: number }>(kind: Kind, decoded: T): T => (this.#pace.early ? lanes[kind].trace(decoded) : decoded);
     const hear = (block: Block): void => {
-      this.#soundtrack.offer(block, bridge);
+      this.#soundtrack.offer(traced("audio", block), bridge);
       this.#sound();
     };
-    return {
-      video: new Lane((fail) => video({ fail, ready: () => this.#pump("video", bridge), output: (picture) => this.#screen.offer(picture, bridge, this.#position) })),
+    const lanes = {
+      video: new Lane((fail) => video({ fail, ready: () => this.#pump("video", bridge), output: (picture) => this.#screen.offer(traced("video", picture), bridge, this.#position) })),
       audio: new Lane((fail) => audio({ fail, ready: () => this.#pump("audio", bridge), output: hear })),
     };
+    return lanes;
   }
 
   #pump(kind: Kind, bridge: boolean): void {

@@ -51,6 +51,8 @@ export class Programme {
   readonly #ladder: Ladder;
   readonly #bridge: Bridge;
   readonly #intakes: Partial<Record<Kind | "trial", Intake>> = {};
+  /** Watches of tracks that have left the catalog, which may have overtaken their last groups, and until when they are kept. */
+  readonly #leaving = new Map<Kind | "trial", { intake: Intake; until: number }>();
   readonly #choice = new SoundChoice();
   #menu: Menu = { catalog: { video: [], audio: [] }, bridge: [] };
   #sound: Rendition | undefined;
@@ -110,18 +112,22 @@ export class Programme {
 
   close(): void {
     for (const intake of Object.values<Intake | undefined>(this.#intakes)) intake?.close();
+    for (const role of this.#leaving.keys()) this.#letGo(role);
     this.#bridge.close();
   }
 
   #follow(role: Kind | "trial", rendition: Rendition | undefined): void {
-    const old = this.#intakes[role];
+    const [old, now] = [this.#intakes[role], this.#context.now()];
+    if (rendition || now >= (this.#leaving.get(role)?.until ?? Infinity)) this.#letGo(role);
     // A watch keeps to its language, whatever becomes of its name.
     const sameSound = mayBeOneLanguage(old?.rendition.language, rendition?.language) && old?.rendition.role === rendition?.role;
     if (old?.rendition.name === rendition?.name && sameSound) {
       if (old && rendition) old.rendition = rendition;
       return;
     }
-    old?.close();
+    const left = old && !rendition && role !== "trial" && !this.#menu.catalog[role].some(({ name }) => name === old.rendition.name);
+    if (left) this.#leaving.set(role, { intake: old, until: now + this.#context.pace.budget });
+    else old?.close();
     // On a narrow line there is no time for a group that has been played.
     const from = role === "video" && !this.#context.pace.early && !this.signal ? old?.next : undefined;
     const intake = rendition && new Intake(this.#mesh, this.#context, rendition, { from }, {
@@ -132,6 +138,11 @@ export class Programme {
     });
     if (intake) intake.onTrial = role === "trial";
     this.#intakes[role] = intake;
+  }
+
+  #letGo(role: Kind | "trial"): void {
+    this.#leaving.get(role)?.intake.close();
+    this.#leaving.delete(role);
   }
 
   /** After a failback the bridge is from the source on the air, and covers nothing until it has changed. */
@@ -156,7 +167,7 @@ export class Programme {
   }
 
   #signal(intake: Intake, signal: Signal): void {
-    if (intake.onTrial) return;
+    if (intake !== this.#intakes[intake.rendition.kind]) return;
     if (signal.type !== "unavailable" && signal.type !== "ended") this.#listener.over(signal);
     else if (intake.rendition.kind === this.lead) this.signal = signal;
   }

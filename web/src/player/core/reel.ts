@@ -1,3 +1,4 @@
+import type { Stretch } from "../../stretch.ts";
 import type { Format, Sample } from "../media/format.ts";
 
 /** Two times closer than this many milliseconds are one. Sources round them to their own timescales. */
@@ -15,6 +16,10 @@ export class Copy {
   state: "open" | "whole" | "withdrawn" = "open";
   /** Known once it is whole. */
   source: string | undefined;
+  /** What its publisher says of it. */
+  stretch: Stretch | undefined;
+  /** The lag at which it would be shown as it is made. */
+  live = 0;
   /** The times of its earliest and latest samples. */
   start = Infinity;
   reach = -Infinity;

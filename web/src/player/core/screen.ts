@@ -1,3 +1,4 @@
+import type { Continuity } from "./encoders.ts";
 import { instant } from "./reel.ts";
 
 /** A decoded picture. Whoever holds it last closes it. */
@@ -18,11 +19,12 @@ export class Screen {
   readonly #own: Picture[] = [];
   readonly #bridge: Picture[] = [];
   readonly #spare: () => number;
+  readonly #continuity: Continuity;
   #shown = -Infinity;
 
   /** `spare` gives the budget less the playhead's delay. */
-  constructor(spare: () => number) {
-    this.#spare = spare;
+  constructor(spare: () => number, continuity: Continuity) {
+    [this.#spare, this.#continuity] = [spare, continuity];
   }
 
   #oldest(position: number): number {
@@ -57,8 +59,10 @@ export class Screen {
     const picture = bridged ? this.#bridge.shift() : own <= position || this.#shown === -Infinity ? this.#own.shift() : undefined;
     if (!picture) return undefined;
     this.#shown = picture.at;
-    picture.paint();
+    const isNew = this.#continuity.admits(picture);
+    if (isNew) picture.paint();
     picture.close();
+    if (!isNew) return undefined;
     return bridged ? "bridge" : "own";
   }
 

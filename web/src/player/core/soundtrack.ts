@@ -1,3 +1,4 @@
+import type { Continuity } from "./encoders.ts";
 import { Resampler } from "./resampler.ts";
 
 /** Decoded sound, with a plane for each channel. */
@@ -35,15 +36,16 @@ export class Soundtrack {
   played = 0;
 
   readonly #speaker: Speaker;
+  readonly #continuity: Continuity;
   readonly #resampler = new Resampler();
   readonly #own: Block[] = [];
   readonly #bridge: Block[] = [];
   /** Where the sound that has been handed over ends: in the media, and on the card. */
-  #end = { at: -Infinity, frame: -Infinity };
+  readonly #end = { at: -Infinity, frame: -Infinity };
   #lateBy = 0;
 
-  constructor(speaker: Speaker) {
-    this.#speaker = speaker;
+  constructor(speaker: Speaker, continuity: Continuity) {
+    [this.#speaker, this.#continuity] = [speaker, continuity];
   }
 
   offer(block: Block, bridge: boolean): void {
@@ -63,11 +65,13 @@ export class Soundtrack {
       const lateBy = (this.#end.frame - due) / framesAMillisecond;
       const joins = this.#end.frame >= card.frame && Math.abs(lateBy) < outOfStep;
       if (!joins && due < Math.max(card.frame, this.#end.frame)) continue;
+      this.#end.at = block.at + length(block);
+      if (!this.#continuity.admits(block)) continue;
       this.#lateBy = joins ? this.#lateBy + (lateBy - this.#lateBy) * Math.min(length(block) / smoothing, 1) : 0;
       const speed = 1 + Math.min(Math.max(this.#lateBy / easing, -slew), slew);
       const [frame, planes] = [joins ? this.#end.frame : due, this.#resampler.convert(block.planes, (speed * block.sampleRate) / outputRate)];
       this.#speaker.play(frame, planes);
-      this.#end = { at: block.at + length(block), frame: frame + (planes[0]?.length ?? 0) };
+      this.#end.frame = frame + (planes[0]?.length ?? 0);
       this.played += length(block);
     }
   }
