@@ -1,4 +1,4 @@
-# Lost packets cut a group, with no fault (open)
+# Lost packets cut a group, with no fault
 
 **Found by** the first sweep with lossy links: 9 of 2,000 seeds of `bench/sim -lossy -first 1130000000` at ae1f77f5, and about as many since. Real relays change source too, as below.
 
@@ -6,7 +6,7 @@
 
 **Cause.** A packet that is lost twice waits 200 ms for a timeout. At a group's end that is longer than a silent source's grace of 190 ms, and an edge can't tell the two apart. Four seeds were traced, and all were so. In 9400000040 the link to the edge lost 5%, and brought nothing for 200 ms, on either track.
 
-**Test.** `TestLostPacketsCutNoGroup` in `internal/check/sim`, marked as expected to fail.
+**Test.** `TestLostPacketsCutNoGroup` in `internal/check/sim`.
 
 **Tried.** The counts are of 900 seeds with `-lossy`, from 1130000600.
 
@@ -17,12 +17,18 @@
 | 270 ms | 0 | 350 ms |
 | 450 ms | 0 | 520 ms |
 
-On 900 other seeds, 270 ms still left one, against four. It would also put a silent failover at a group's end past its target of 250 ms, for every viewer, to spare only viewers of early frames a cut. None was kept.
+On 900 other seeds, 270 ms still left one, against four. It would also put a silent failover at a group's end past its target of 250 ms, for every viewer, to spare only viewers of early frames a cut. None was kept at first.
 
 A later try gave the long grace to a route with two gaps of over 25 ms in the last 30 s. Of 600 seeds from 4470000000, 3 breached P5 where 8 had, and the hit's p99 rose from 270 to 310 ms.
 It was not kept either. Every busy relay has such gaps, and that is where a failover has the least time to spare.
 
 Since [recurring stalls lengthen the grace](slow-hosts-change-the-source-again-and-again.md), two such cuts in five minutes are followed by none for ten, unless a group would be too late for players. The first can't be avoided: until the packet is resent, the edge has had just what a relay that lost power would have sent.
+
+270 ms on every path was then tried in the tests of whole relays. It failed four cases of a stall at a full edge, and one at a full core.
+
+**Fix.** The sending relay knows what the edge could not: TCP counts what it resends. A link that has lately resent over 0.2% of its packets marks the reports that it sends as lossy, and such a path has a grace of 270 ms.
+
+**Cost.** On those paths a silent failover at a group's end takes 80 ms longer. Reports have one more flag, in protocol 8, which a relay of version 7 on the path drops. A packet that is lost three times can still cut a group, and so can loss on a publisher's own line.
 
 ## A shorter timeout in TCP
 

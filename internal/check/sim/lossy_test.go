@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 func TestASeedInWhichLostPacketsCutAGroup(t *testing.T) {
@@ -14,7 +12,6 @@ func TestASeedInWhichLostPacketsCutAGroup(t *testing.T) {
 
 func TestLostPacketsCutNoGroup(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P5 at .*a group was cut, with no fault`)
 	const text = `
 duration: 30m
 mesh: {links: [{between: [e, a], rtt: 18ms, loss: 5%}, {between: [e, b], rtt: 20ms}]}

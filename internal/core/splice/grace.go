@@ -14,6 +14,8 @@ import (
 // would otherwise take turns at each stall. See journal/one-grace.md.
 const (
 	shortGrace = 190 * time.Millisecond
+	// lossyGrace takes its place on a path that loses packets. One that is lost twice waits 200 ms for TCP's timeout.
+	lossyGrace = 270 * time.Millisecond
 	longGrace  = overdueAfter
 	// playersWait bounds a grace. It runs from the group's end at the earliest source.
 	playersWait = 800 * time.Millisecond
@@ -61,8 +63,15 @@ func (s *Splicer) grace(now time.Time) time.Duration {
 	switch c := s.active; {
 	case s.waitsOutStalls(now), c.Kept && s.siblingHears(now, c) && s.budgetsCanWait():
 		return playersWait
-	case now.Sub(c.heard) < shortGrace, s.wary(now):
+	case now.Sub(c.heard) < c.leastGrace(), s.wary(now):
 		return longGrace
+	}
+	return s.active.leastGrace()
+}
+
+func (c *candidate) leastGrace() time.Duration {
+	if c.Report.Lossy {
+		return lossyGrace
 	}
 	return shortGrace
 }

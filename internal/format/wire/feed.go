@@ -142,6 +142,8 @@ type Report struct {
 	Held time.Duration
 	// Opening says that Head is the first or second group of this Life.
 	Opening bool
+	// Lossy says that a link on the path keeps losing packets. Not in version 7.
+	Lossy bool
 }
 
 // Length is how much a source sent of one group. The zero value is none.

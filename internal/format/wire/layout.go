@@ -286,7 +286,7 @@ func (m *Progress) code(c *coder) kind {
 	number(c, &m.State, Broken)
 	restarted, beats, process := m.Leeway != 0, m.Beat != Beat{} || !m.AsOf.IsZero(), m.Process != 0
 	held := m.Held != 0
-	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured, &process, &m.Feed.OwnClock, &held, &m.Opening)
+	c.flags(&m.Doubt, &m.Whole, &m.Steady, &m.Ordered, &m.Unstamped, &restarted, &m.Stray, &beats, &m.Measured, &process, &m.Feed.OwnClock, &held, &m.Opening, &m.Lossy)
 	number64(c, &m.Life)
 	octet(c, &m.Priority)
 	number64(c, &m.Timescale)

@@ -15,5 +15,9 @@ func ForVersion(m Message, version uint64) Message {
 	if a, ok := m.(Advert); ok && version < 8 && len(a.Data) > 0 && a.Data[0] >= FirstItemOf8 {
 		return nil
 	}
+	if p, ok := m.(Progress); ok && version < 8 && p.Lossy {
+		p.Lossy = false
+		return p
+	}
 	return m
 }

@@ -8,3 +8,10 @@ func TestAPeerOfVersion7IsSentNoLaterItem(t *testing.T) {
 		t.Error("only version 8 is to have the later item, and both the earlier")
 	}
 }
+
+func TestAPeerOfVersion7IsNotToldOfLoss(t *testing.T) {
+	lossy := Progress{Report: Report{Lossy: true}}
+	if ForVersion(lossy, 7) != (Progress{}) || ForVersion(lossy, 8) != lossy {
+		t.Error("only version 8 is to have the flag")
+	}
+}

@@ -34,6 +34,7 @@ type link struct {
 	// Owned by Manager.keepTime.
 	watchdog watchdog
 	activity []laneActivity
+	loss     lossMeter
 
 	proof atomic.Pointer[string] // of the peer's latest certificate
 
@@ -148,6 +149,7 @@ func (l *link) tick(elapsed time.Duration, beat bool) {
 	l.watchdog.observe(elapsed, l.activity, func(i int) time.Duration {
 		return kernelSilence(l.lanes[i].conn.NetConn())
 	})
+	l.loss.tick(elapsed, l.packets)
 	deaf, down := l.watchdog.verdict(l.clock.roundTrip())
 	if down != nil {
 		l.close(down)

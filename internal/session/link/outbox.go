@@ -84,6 +84,10 @@ func (o *Outbox) Send(peer string, msg wire.Message) bool {
 	if f, ok := msg.(wire.Frame); ok {
 		return o.add(out, &item{Frame: f})
 	}
+	if p, ok := msg.(wire.Progress); ok && out.link.loss.lossy.Load() {
+		p.Lossy = true
+		msg = p
+	}
 	msg = wire.ForVersion(msg, out.link.version)
 	if id, ok := wire.FeedOf(msg); ok {
 		return o.add(out, &item{Frame: wire.Frame{ID: id}, other: msg})

@@ -154,12 +154,12 @@ func (c *Conn) Reach() Reach {
 	return Reach{
 		Sent: c.written - min(waiting, c.written), Acked: info.Bytes_acked,
 		Trip: time.Duration(info.Rtt+2*info.Rttvar) * time.Microsecond, LeastTrip: time.Duration(info.Min_rtt) * time.Microsecond,
-		MeanTrip: time.Duration(info.Rtt) * time.Microsecond, Lost: lost(&info), Repairing: info.Ca_state == recovery, Unread: info.Snd_wnd < info.Snd_mss,
+		MeanTrip: time.Duration(info.Rtt) * time.Microsecond, Lost: Lost(&info), Repairing: info.Ca_state == recovery, Unread: info.Snd_wnd < info.Snd_mss,
 	}
 }
 
-// lost leaves out the needless resends that a slow reader draws.
-func lost(info *Info) uint64 {
+// Lost counts the packets that were resent, but for the needless resends that a slow reader draws.
+func Lost(info *Info) uint64 {
 	return uint64(info.Total_retrans - min(info.Dsack_dups, info.Total_retrans))
 }
 
@@ -168,7 +168,7 @@ func (c *Conn) Progress() mux.Progress {
 	info := c.stack.Info()
 	return mux.Progress{
 		Sent: uint64(info.Data_segs_out), Answered: info.Bytes_acked, Arrived: info.Bytes_acked + uint64(info.Sacked)*uint64(info.Snd_mss),
-		Lost:   lost(&info),
+		Lost:   Lost(&info),
 		MinRTT: time.Duration(info.Min_rtt) * time.Microsecond, Segment: int(info.Snd_mss),
 		InFlight: max(int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0) + int(info.Notsent_bytes),
 	}

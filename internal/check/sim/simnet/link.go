@@ -222,6 +222,10 @@ func (e *end) listen() {
 }
 
 func (e *end) send(m wire.Message, expires time.Time) bool {
+	if p, ok := m.(wire.Progress); ok && e.link.Loss > 0 {
+		p.Lossy = true
+		m = p
+	}
 	if v := e.link.Version; v > 0 {
 		if m = wire.ForVersion(m, v); m == nil {
 			return true
