@@ -170,3 +170,24 @@ func TestAJoinerWithAShortBudgetAllowsForTheWholeSkew(t *testing.T) {
 		}
 	}
 }
+
+// The earlier source has sent only one group, so its ingress can't yet say that each frame covers a second.
+func TestAJoinerAllowsForTheSkewOfSourcesWithLongFramesThatHaveJustBegun(t *testing.T) {
+	for name, declared := range map[string]media.Declaration{"media time": {}, "period": {Period: 2 * time.Second}, "library": byLibrary} {
+		for joins := 3 * time.Second; joins < 7*time.Second; joins += 200 * time.Millisecond {
+			m := pair(t)
+			p := programme{declared: declared, captured: true, awaited: true, gap: time.Second, sent: stepAt(0, 1450*time.Millisecond)}
+			m.airVideo("in1", "main", 0, p)
+			p.sent, p.frames = stepAt(0, time.Second), func(n int) int { return 2 * min(n-12, 1) }
+			m.airVideo("in2", "backup", 100, p)
+			m.run(joins)
+			s := m.view("video", media.DefaultBudget)
+			m.run(6 * time.Second)
+			for _, g := range s.groups {
+				if young := g.Born.Sub(m.start) - g.Doubt - time.Duration(g.Seq-1000)*2*time.Second; young > 50*time.Millisecond {
+					t.Errorf("%s, after %v: group %d is dated %v too young", name, joins, g.Seq, young)
+				}
+			}
+		}
+	}
+}

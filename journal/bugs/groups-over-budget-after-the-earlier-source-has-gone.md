@@ -8,7 +8,7 @@
 
 **Fix.** A slip that was seen in a pair is held back from every group, and an ingress keeps a lag that has run out as such a slip. Notices include the doubt. A lone source's punctual groups always carry the doubt, as do [most late ones](late-group-of-a-source-whose-partner-no-relay-knew.md), and the allowance is whole at a group plus 1 s for everybody.
 
-**Test.** `TestGroupsSayHowMuchEarlierTheyMayHaveBegun` in `internal/core`; `doubt_test.go` and `TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt` in `internal/session/send`.
+**Test.** `TestGroupsSayHowMuchEarlierTheyMayHaveBegun` in `internal/core`; `doubt_test.go` and `TestDoubtAboutAgeIsHeldBackFromEveryBudget` in `internal/session/send`.
 
 **Cost.** Freshness wins. A quarter of a lone source's joiners wait up to 0.5 s longer, and the ages that libraries report for it are up to 0.5 s higher. At a budget of a group plus 1 s, a move while a source is unseen can skip a group. While only the later source of a pair is left, a line that needs nearly all the budget gets `unavailable`.
 

@@ -101,10 +101,12 @@ func (e *Edge) hasAtMostTwoSources() bool {
 
 // endedByAll reports whether every source has finished a group, and began it within the allowed skew of born. None can
 // then be earlier, though the track may be too young for their leads to be known.
+// Where frames are long, a source whose cover is not yet known began sooner than it seems.
 func (e *Edge) endedByAll(seq media.Seq, born time.Time) bool {
+	long := slices.ContainsFunc(e.clocks, func(k *Clock) bool { return k.givesCover() && k.Shift > 0 })
 	return !e.anySource(func(name string) bool {
 		return !slices.ContainsFunc(e.clocks, func(k *Clock) bool {
-			return k.Source.Name == name && !k.misaligned && !k.opening.unheard && k.ended.Seq == seq && k.ended.Born.Sub(born).Abs() <= maxSkew+LagStep
+			return k.Source.Name == name && !k.misaligned && !k.opening.unheard && (k.covered || !long) && k.ended.Seq == seq && k.ended.Born.Sub(born).Abs() <= maxSkew+LagStep
 		})
 	})
 }

@@ -68,12 +68,12 @@ func (t *Turn) margin(doubt, takes time.Duration) time.Duration {
 }
 
 // doubtAbout is what to hold back of the budget for a group that may be older than is known.
-// One that starts out on time loses only the slip that has been seen, or a tight line would carry none.
+// One that starts out on time loses only the slip that has been seen, or a tight line would carry none. A short budget has no room for that.
 func (t *Turn) doubtAbout(g *media.Group) time.Duration {
 	const onTime = 500 * time.Millisecond
 	const retransmission = 250 * time.Millisecond // Linux's least timeout, and a round trip
 	doubt := max(g.Lead, t.margin(g.Slip, 0))
-	if t.now.Sub(g.Born) < cmp.Or(t.View.Period, usualPeriod)+onTime {
+	if t.now.Sub(g.Born) < cmp.Or(t.View.Period, usualPeriod)+onTime && t.Terms.MaxLatency >= media.DefaultBudget {
 		return doubt
 	}
 	// A storm may well lose the FIN. On TCP that can't be taken back, and a stock viewer has no check of its own.

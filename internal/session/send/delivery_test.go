@@ -283,10 +283,12 @@ func TestOnlyGroupsThatAViewerWentWithoutCountAsSkipped(t *testing.T) {
 	})
 }
 
-func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
+func TestDoubtAboutAgeIsHeldBackFromEveryBudget(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		sink, tight, joiner := r.Sink("video"), r.Connect(0, false), r.Connect(0, false)
-		tight.Watch("video", lite.Terms{MaxLatency: 2500 * ms})
+		tight.Watch("video", lite.Terms{MaxLatency: 2600 * ms})
+		tooTight := r.Connect(0, false)
+		tooTight.Watch("video", lite.Terms{MaxLatency: 2400 * ms})
 		slow := r.Connect(1.25, false)
 		slow.Watch("video", lite.Terms{})
 		mover := r.Connect(0, false)
@@ -306,6 +308,7 @@ func TestDoubtAboutAgeIsHeldBackFromABudgetThatHasRoomForIt(t *testing.T) {
 		hubtest.Sleep(hubtest.Period)
 		slow.Expect("0:fin@3.8s 1:fin@5.6s")
 		tight.Expect("0:fin@2s 1:fin@4s")
+		tooTight.Expect("")
 		mover.Expect("1:fin@4s") // group 0 may have been 3.1 s old
 		joiner.Expect("1:fin@4s")
 	})
