@@ -38,6 +38,7 @@ var (
 	narrow  = flag.Bool("narrow", false, "leave a link of the first viewer's relay with room for 110 to 190% of the channel")
 	floor   = flag.Bool("floor", false, "like -narrow, but 150 to 190%, or 200 to 240% if a source sends whole groups at once")
 	lossy   = flag.Bool("lossy", false, "have half of the links lose packets")
+	stretch = flag.Bool("stretched", false, "lengthen the groups to up to 4 s, and give viewers budgets of up to 30 s")
 	shared  = flag.Bool("shared", false, "add channels that share the first viewer's links")
 	listed  = flag.Bool("lineup", false, "give the relays a line-up that describes the channels")
 	takes   = flag.Bool("takes", false, "add an operator's takes")
@@ -82,6 +83,7 @@ func chooseGenerator() error {
 	if err := chooseScenarios(); err != nil {
 		return err
 	}
+	vary(*stretch, sim.Stretched)
 	vary(*shared, sim.Shared)
 	vary(*listed, sim.Listed)
 	vary(*lossy, sim.Lossy)

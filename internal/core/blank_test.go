@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -264,4 +265,17 @@ func TestABlackSourceThatRestartsGetsNoViewersBack(t *testing.T) {
 		m.run(30 * time.Second)
 	}
 	viewer.mustSee(0, "main backup main")
+}
+
+func TestAMonitorsWordGoesWithItsSourceToAnotherIngress(t *testing.T) {
+	knownbug.Always(t, `has seen "main backup main"`)
+	m, main, _, viewer := filmed(t, lineup.Entry{}, 0)
+	if err := m.at("in1").StateBlank(m.now, "news", "main", true, 5*time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	viewer.mustSee(10*time.Second, "main backup")
+	m.film("in2", "main", 0, 0)
+	m.run(3 * time.Second)
+	main.leave(false)
+	viewer.mustSee(time.Minute, "main backup")
 }

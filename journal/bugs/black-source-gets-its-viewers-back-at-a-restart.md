@@ -9,3 +9,5 @@
 **Left.** With `blank` set to over about 7 s, it still has them back for a time.
 
 **Test.** `TestABlackSourceThatRestartsGetsNoViewersBack` in `internal/core`.
+
+**Open.** An outside monitor's word goes with the connection too, so it is lost when the source moves to another ingress. It would have to be in the source's record, for the next ingress to take over. No fix was tried. `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` is marked.

@@ -16,3 +16,7 @@
 - Waiting for a backlog's earlier group only if it had lately grown left 7 of 845 groups out. It has not grown since before the pause.
 
 **Cost.** The open group crosses a link twice when a budget rises on a track with long groups, or one that has just begun. With numbers in steps that share their low byte, a long budget's past can have a hole.
+
+**Sweeps.** `bench/sim -stretched` has groups of up to 4 s, and a budget of up to 30 s for each set of viewers. The judge gives P2 a second more than a group of 3 s or longer.
+
+**Open.** An edge fetches no past of a slate, so a long budget that starts there in an outage lacks the slate's earlier groups, and HLS lists gaps for them. The slate's feed keeps only two groups' time, and the filler drops older ones, since a backlog must not pass for live. No fix was tried. `TestAMoverWithALongBudgetGetsTheSlatesPastAtAnEdgeThatNobodyWatched` is marked.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world/network"
 	"github.com/hitless/hitless/internal/core/status"
 )
@@ -80,4 +82,24 @@ func (sc *screen) wantEveryGroup() {
 			sc.st.t.Errorf("%s ended with %+v", track, last)
 		}
 	}
+}
+
+func TestAMoverWithALongBudgetGetsTheSlatesPastAtAnEdgeThatNobodyWatched(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, `lacks group \d+`)
+	withSlate(t, pal, func(st *station, sc *screen, _ func()) {
+		long := client.SubscribeOptions{Budget: 20 * s}
+		defer st.newScreenWith(st.sites[2], long).close()
+		st.main.kill()
+		st.backup.kill()
+		st.play(5 * s)
+		long.Start = sc.latest()
+		st.play(8 * s)
+		mover := st.newScreenWith(st.sites[0], long)
+		defer mover.close()
+		st.play(6 * s)
+		if mover.want("slate"); mover.sources("video")[long.Start] == "" {
+			t.Errorf("the mover lacks group %d", long.Start)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/drill/scenario"
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // These change a draft, and return it. What it expects held only for the draft as it was.
@@ -60,6 +61,19 @@ func Budgeted(s *scenario.Scenario, budget time.Duration) *scenario.Scenario {
 	for i := range s.Viewers {
 		s.Viewers[i].Budget = budget
 	}
+	return s
+}
+
+// Stretched lengthens the groups, to 4 s at most, and gives each set of viewers a budget of its own, from the least that
+// has room for a failover to the longest. Some then start a track with a shorter budget than those who follow.
+func Stretched(s *scenario.Scenario, seed uint64) *scenario.Scenario {
+	g, c := newGenerator(seed, 128), &s.Channels[0]
+	times := min(pick(g, 1, 2, 3), int(4*time.Second/c.Group)) // the loss of a longer one may rightly bring a signal
+	c.Group, c.Frames = c.Group*time.Duration(times), c.Frames*times
+	for i := range s.Viewers {
+		s.Viewers[i].Budget = pick(g, max(c.Group+2*time.Second, media.DefaultBudget), 16*time.Second, media.MaxBudget)
+	}
+	expectNothing(s)
 	return s
 }
 

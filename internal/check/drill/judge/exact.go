@@ -160,18 +160,18 @@ func (t *trial) checkFlow(last *record.Event, from, to time.Duration) {
 			start = max(start, t.endOf(last.Group))
 		}
 		for _, at := range t.exact.struck {
-			if at > start && at <= max(start+resumeTime, from) {
+			if at > start && at <= max(start+t.resumeTime(), from) {
 				start = at
 			}
 		}
-		limit := max(start+resumeTime, from)
+		limit := max(start+t.resumeTime(), from)
 		// Until something strikes, a joiner who has started on a late source is owed only that one's pace.
 		if last != nil && last.Source == t.deliveries[0].Source && upTo(t.exact.struck, t.From) == upTo(t.exact.struck, to) &&
 			t.deliveries[0].At > t.endOf(t.deliveries[0].Group)+playerMargin && t.ended(*last) > t.endOf(last.Group)+maxUsual {
 			limit = max(limit, last.At+t.Channel.Group+maxUsual)
 		}
 		if limit < min(to, served.To) {
-			t.breach(2, limit, false, "no new group came within %v of %.3fs, though a source counted", resumeTime, start.Seconds())
+			t.breach(2, limit, false, "no new group came within %v of %.3fs, though a source counted", t.resumeTime(), start.Seconds())
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (t *trial) orderUnknown(i int, before record.Event) bool {
 // checkResumption checks P2's clock. Its limit on skips is checked with the hits.
 func (t *trial) checkResumption() {
 	for _, w := range t.windows {
-		limit := w.At + resumeTime
+		limit := w.At + t.resumeTime()
 		if w.Undo || w.class == untouched || len(t.deliveries) == 0 || w.At < t.deliveries[0].At || limit > t.To || t.yieldsToDeath(w) {
 			continue
 		}
@@ -66,7 +66,7 @@ func (t *trial) checkResumption() {
 			resumed = t.deliveries[i].At
 		}
 		if resumed > limit && t.couldResume(w.At) {
-			t.breach(2, limit, t.explains(resumed-limit, w.At, resumed), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), resumeTime)
+			t.breach(2, limit, t.explains(resumed-limit, w.At, resumed), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), t.resumeTime())
 		}
 	}
 }
@@ -75,7 +75,7 @@ func (t *trial) checkResumption() {
 // The clock is then the death's.
 func (t *trial) yieldsToDeath(w *window) bool {
 	return w.Fault.Do == scenario.Slow && w.Fault.By > 0 && slices.ContainsFunc(t.windows, func(later *window) bool {
-		return !later.Undo && later.class > planned && later.class != gray && w.At < later.At && later.At < w.At+resumeTime
+		return !later.Undo && later.class > planned && later.class != gray && w.At < later.At && later.At < w.At+t.resumeTime()
 	})
 }
 
@@ -104,13 +104,13 @@ func (t *trial) finish(s *plan.Source, group int) (at time.Duration, whole bool)
 // couldResume reports whether a perfect mesh would meet P2's clock after a fault.
 func (t *trial) couldResume(fault time.Duration) bool {
 	group, _ := t.Channel.GroupAt(fault)
-	for group--; t.possible(group) < fault+resumeTime; group++ {
+	for group--; t.possible(group) < fault+t.resumeTime(); group++ {
 		endedBefore := slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 			at, whole := t.finish(s, group)
 			return whole && at <= fault
 		})
 		// Nothing can resume if the last path fails before a standby could be asked.
-		if due := t.possible(group); !endedBefore && t.owed(group) && t.connected(due, min(due+playerMargin, fault+resumeTime)) {
+		if due := t.possible(group); !endedBefore && t.owed(group) && t.connected(due, min(due+playerMargin, fault+t.resumeTime())) {
 			return true
 		}
 	}
@@ -343,4 +343,12 @@ func (t *trial) spoiltAt(s *plan.Source, group int) bool {
 		return false
 	}
 	return !t.world.healthy(s, t.track, from, to)
+}
+
+// resumeTime is P2's. No group of 3 s or more could meet the usual one, so those have a second more than their length.
+func (t *trial) resumeTime() time.Duration {
+	if t.Channel.Group >= resumeTime {
+		return t.Channel.Group + time.Second
+	}
+	return resumeTime
 }
