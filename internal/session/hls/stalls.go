@@ -30,7 +30,7 @@ func (h *Handler) noteStall(channel string, r *http.Request, query url.Values) {
 	if data == "" || !starvation.MatchString(data) {
 		return
 	}
-	known := h.table.edge.Live(channel) || h.table.find(channel) != nil
+	known := h.table.edge.Live(channel) || h.table.find(channel) != nil || h.table.edge.Sourced(channel)
 	s := &h.stalls
 	s.mu.Lock()
 	defer s.mu.Unlock()

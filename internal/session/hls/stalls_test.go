@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"net/url"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestPlayersReportsOfFreezesAreCounted(t *testing.T) {
@@ -19,4 +21,16 @@ func TestPlayersReportsOfFreezesAreCounted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A player reports at its first group after an outage, which can come before the channel is announced again.
+func TestAFreezeIsCountedThoughItsChannelIsYetToBeAnnounced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay()
+		r.table.edge = lateEdge{r, time.Now().Add(time.Second)}
+		expect(t, r.get("access?CMCD=bs"), http.StatusNoContent)
+		if got := r.Stalls()["news/one"]; got != 1 {
+			t.Errorf("it counts %d freezes", got)
+		}
+	})
 }
