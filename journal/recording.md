@@ -34,6 +34,33 @@ A recorder that restarts just as the count moves by under 10 s can't see that. I
 
 A slate's groups are recorded, since viewers saw them. The index describes the programme, and any real copy of a group is preferred.
 
+## Time
+
+A number is not a time. At 29.97 fps groups outlast their period by 0.1%, an encoder's clock may be as far out, and a feed may be late and catch up.
+Each of those began a run, which was a discontinuity and was numbered by the clock. So a run now has a cause, and one for *drift* keeps the numbering and is no discontinuity.
+It begins when timestamps are two periods from their numbers, or when the publisher and the recorder agree on an origin that is 3 s from the run's. It begins after the last saved group, so nothing listed changes its date.
+
+| Which date | Verdict |
+|---|---|
+| The relay's, which keeps Unix timestamps until they are a minute out | A slow encoder's programmes would be cut up to a minute wrong. Not built. |
+| The publisher's, at once | Dates go back at every catch-up. |
+| The publisher's, approached gradually | Every date is then a little wrong, and Shaka would trim each group. Not built. |
+| **The publisher's, but a feed in Unix time may be 20 s late for 5 minutes** | The usual lateness makes no step at all. Until then dates are when the pictures were made. |
+
+Shaka 5.3 lays groups out by their dates, except across a discontinuity. It stopped for good at a step of 23 s, while hls.js played on. So for a browser, and only for one, a step in the dates is a discontinuity. Both then played a step ahead and one back, 86 s of 86.
+
+**When a gap is sure.** It was 10 s after the group's date, which a late feed or a backlog outlasts. It is now 10 s after a later group was saved, by the store's clock, or else 32 s after the date, when no relay would send it.
+Both count only up to the oldest group that this recorder has yet to save. Listing no gap until media follows would be simpler, but a playlist that stands still for long ends some players.
+A feed that resumes after its numbers may have been listed as gaps gets new ones.
+
+**Random stories** (`-stories N`) have two recorders, restarts, pauses, stalls, catch-ups, new counts and formats, lost groups and a full store, with gohlslib's parser holding five playlists to the rules from one reload to the next.
+They found three faults in this change: gaps for a late feed's groups during a short outage of the store, a group saved twice by a recorder whose runs were a second old, and one lost when a recorder restarted within a catch-up.
+
+On real processes, two recorders shared ext4 on a loop file for 3 minutes of kills, pauses of up to 35 s, freezes, unmounts, power cuts and a feed 12 s late. In five runs the recording had each of the 455 groups that a viewer got, once, and no listed entry changed.
+
+**What still breaks the specification's rules** has marked tests in `open_test.go`. A gap is filled if its only copy comes very late, since the group is worth more. An index gives a target duration of 1.5 periods, which a longer group still raises.
+A browser's growing playlist says `EVENT` until `--keep` reaches its start, since Shaka otherwise skips 5 s.
+
 ## Players
 
 hls.js 1.7 and Shaka 5.3 in Chromium played an ended span, a growing one and a sliding window, from a folder and from SeaweedFS 4.18. Each had seeks in both

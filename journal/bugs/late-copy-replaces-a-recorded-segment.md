@@ -10,4 +10,6 @@
 
 **Test.** `TestALateCopyReplacesNoListedSegment`, in `internal/clients/record`.
 
-**What is left.** A real copy still replaces a slate's, and a whole one a copy that is a quarter of a second shorter. S3 dates objects to the second, so within one the names decide. A recorder that restarts saves its last group again, which makes that copy the later.
+**Later.** A real copy still replaced a slate's, and a whole one a shorter one, at any time. A recorder that restarted saved its last group again, which made that copy the later. Now only copies saved within 1 s of the first compete, a group is listed 2 s after it was saved, and none is written over. See `TestOnlyACopyThatComesBeforeAnyIsListedCanBePreferred`.
+
+**What is left.** A store may date an object by when its upload began. A copy whose upload takes seconds can then replace one that was listed meanwhile (`TestASlowUploadReplacesNoListedCopy`). A claim on each number would close that, but doubles the writes, and a recorder that dies after its claim loses the group for both.

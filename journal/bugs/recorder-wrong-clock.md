@@ -11,4 +11,4 @@
 **At a new count.** A recorder that had seen no group of an existing run could not tell its own wrong clock from its publisher's. If it began a run, that had the wrong date, and hid as much of what followed as the clock was ahead.
 A run now says whether the two clocks agreed. After one in which they did, such a recorder takes the earlier of the two dates that is not before the recording's end, since only a late one hides anything. `TestAWrongClockThatStartsAtANewCountHidesNothing` and `TestARecorderThatStartsAtANewCountBelievesNoWrongPublisher` have both sides.
 
-**What is left** has two clocks and no third. A recorder's clock still dates a channel's first run. The earlier date is the wrong one if that clock is behind by less than the outage lasted. And `--keep` goes by the recorder's clock until it has seen a group.
+**What is left** has two clocks and no third. On a local folder, a recorder's clock still dates a channel's first run, until a partner whose clock agrees with the publisher's dates it anew. The earlier date is the wrong one if that clock is behind by less than the outage lasted. [`--keep` no longer trusts it](recorder-with-a-fast-clock-removes-listed-groups.md).
