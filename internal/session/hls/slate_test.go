@@ -19,7 +19,8 @@ func TestAnOrdinarySourceNamedSlateHasItsBitrateStated(t *testing.T) {
 				r.sendLarge(100 + seq)
 			}
 			_, stated, _ := strings.Cut(r.get(indexFile).Body.String(), "BANDWIDTH=")
-			indexes = append(indexes, stated[:strings.Index(stated, ",")])
+			stated, _, _ = strings.Cut(stated, ",")
+			indexes = append(indexes, stated)
 		})
 	}
 	equal(t, indexes[1], indexes[0])
