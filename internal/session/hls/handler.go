@@ -184,7 +184,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 			n.delay = low
 		}
 	}
-	p.low = n.delay == low
+	p.low, n.wantsGaps = n.delay == low, n.kind == segmentSuffix && isGStreamer(r)
 	// Only a new player asks for the index. One behind a cache costs this relay nothing.
 	cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""
 	newcomer := n.kind == indexFile && !cached && p.source == ""
@@ -232,8 +232,6 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	case unknown && p.waits == always:
 		f = unknownOutage(n, p.links)
-	case errors.Is(err, errGap) && isGStreamer(r): // it asks for gaps too, and aborts if they are refused
-		f = emptyFile(n)
 	case err != nil:
 		return err
 	case f.outageTag != "" && p.waits == never && h.newlyAlone(n.channel): // the gap was listed while it waited

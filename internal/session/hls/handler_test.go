@@ -349,7 +349,7 @@ func FuzzNames(f *testing.F) {
 		got, ok := parseName(Prefix + "news/one/" + l.segment(track, &segment{number: media.Seq(seq), header: &header{mp4: testTrack}}))
 		equal(t, ok, track != "" && len(track) <= media.MaxName)
 		if ok {
-			equal(t, got, name{"news/one", segmentSuffix, track, "", media.Seq(seq), 0, "", awaited{}, "", false, 0, l.variant})
+			equal(t, got, name{"news/one", segmentSuffix, track, "", media.Seq(seq), 0, "", awaited{}, "", false, false, 0, l.variant})
 		}
 	})
 }

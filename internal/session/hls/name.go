@@ -124,6 +124,7 @@ type name struct {
 	awaited   awaited
 	subtitles string // those within the track are wanted, and not its own media
 	packed    bool
+	wantsGaps bool // its player asks for those too; see filler
 	copy      copyName
 	variant
 }

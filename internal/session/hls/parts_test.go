@@ -251,3 +251,19 @@ func TestTheLineUpOrTheNameChoosesTheDelay(t *testing.T) {
 		equal(t, *r.parsed(t, lowList, failoverHeader, "try").ServerControl.PartHoldBack, cachedHoldBack)
 	})
 }
+
+// See journal/bugs/part-outlasts-its-target.md.
+func TestAPictureThatIsHeldMakesNoPartLongerThanItsTarget(t *testing.T) {
+	knownbug.Always(t, "a part lasts 640ms")
+	g, at := &media.Group{Seq: 1}, int64(0)
+	for _, frames := range append(slices.Repeat([]int64{1}, 34), 16) {
+		sample := fmp4.Sample{Track: testTrack, DTS: at, Duration: uint32(1920 * frames), Key: at == 0, Data: []byte{0}}
+		g.Frames, at = append(g.Frames, media.AppendFrame(nil, 0, must(fmp4.Fragment(1, sample)))), at+1920*frames
+	}
+	s := must(newSegment(g, must(newHeader(testCatalog().Video.Renditions["video"]))))
+	for i := range s.parts() {
+		if lasts := s.part(i + 1).duration; lasts > partTarget {
+			t.Errorf("a part lasts %v", lasts)
+		}
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -137,10 +138,14 @@ func TestGStreamerGetsTimesThatAreNotCutTo33Bits(t *testing.T) {
 	})
 }
 
-func TestGStreamerIsNotRefusedAGap(t *testing.T) {
+func TestGStreamerGetsMediaForTheTimeOfAGap(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		time.Sleep(4 * period)
 		expect(t, r.get("video.103.m4s"), http.StatusNotFound)
-		expect(t, r.get("video.103.m4s", "User-Agent", gstreamer), http.StatusOK, "Cache-Control", "no-store")
+		w := r.ask("video.103.m4s", "User-Agent", gstreamer)
+		expect(t, w, http.StatusOK, "Cache-Control", "no-store")
+		samples := must(fmp4.ParseFragments(w.Body.Bytes(), testTrack))
+		equal(t, samples[0].PTS(), 103*period)
+		equal(t, (samples[len(samples)-1].PTS() + samples[0].Length()).Round(50*time.Millisecond), 104*period)
 	})
 }

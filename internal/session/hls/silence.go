@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -40,4 +42,20 @@ func (h *header) silentFrame(layout *fmp4.Layout) (frame []byte, length int64) {
 		frame[3] = mono
 	}
 	return frame, samples * int64(h.mp4.Timescale) / int64(c.SampleRate)
+}
+
+// filler returns media that takes a gap's time and shows nothing, or nil if its codec has none. GStreamer fetches gaps, and aborts
+// if they are refused. With no media it stops its clock, and afterwards sits through the hole too.
+func (s *segment) filler() *segment {
+	track := s.header.mp4
+	nothing := fmp4.Sample{Track: track, DTS: track.Ticks(s.start), Duration: uint32(track.Ticks(s.duration)), Key: true}
+	switch track.Codec.(type) { // a delimiter, and filler data
+	case *codecs.H264:
+		nothing.Data = []byte{0, 0, 0, 2, 9, 0xf0, 0, 0, 0, 3, 12, 0xff, 0x80}
+	case *codecs.H265:
+		nothing.Data = []byte{0, 0, 0, 3, 35 << 1, 1, 0x50, 0, 0, 0, 4, 38 << 1, 1, 0xff, 0x80}
+	default:
+		return s.silence(s.start, s.end())
+	}
+	return s.with([]fmp4.Sample{nothing})
 }
