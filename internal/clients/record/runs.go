@@ -34,7 +34,7 @@ type run struct {
 	// Stated is the publisher's origin, in Unix ms.
 	Stated *int64 `json:"stated,omitempty"`
 	Cause  cause  `json:"cause,omitempty"`
-	// Drifts counts the runs so far whose cause is drift, and Steps those of them that have another origin.
+	// Drifts counts the runs so far whose cause is drift, and Steps those of them whose other origin is a discontinuity for browsers.
 	Drifts int `json:"drifts,omitempty"`
 	Steps  int `json:"steps,omitempty"`
 }
@@ -213,6 +213,10 @@ func (l *runLog) propose(ctx context.Context, r run) error {
 			if r.Drifts++; !r.Origin.Equal(before.Origin) {
 				r.Steps++
 			}
+		}
+		// Runs that begin together are one discontinuity, since not every player would count two.
+		if lower := l.runs[l.runs.of(max(r.Number, 1)-1)]; before.Number == r.Number {
+			r.Steps -= max(0, r.part()+r.Steps-lower.part()-lower.Steps-1)
 		}
 	}
 	return l.create(ctx, r)

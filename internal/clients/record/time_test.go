@@ -181,6 +181,23 @@ func TestAFormatThatChangesWhileTheRecorderRestartsIsADiscontinuity(t *testing.T
 	})
 }
 
+func TestAStepInTheDatesAtAChangeOfFormatIsOneDiscontinuity(t *testing.T) {
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, _ *source, _ time.Time) {
+		f := newFeed(t, time.Hour, period)
+		f.stall(6 * s)
+		f.send(time.Minute, r)
+		before := time.Now().Add(-10 * s)
+		f.stall(-6 * s)
+		f.send(2*period, r)
+		f.setSound(t, 44_100)
+		f.send(10*s, r)
+		r.agent = browser
+		if list := r.get(linkIn(r.get("index.m3u8?"+since(before)), "audio.list")); strings.Count(list, "DISCONTINUITY\n") != 1 {
+			t.Error(list)
+		}
+	})
+}
+
 var stories = flag.Uint64("stories", 4, "how many random stories to tell")
 
 // While one of two recorders works, every group that a viewer could get is listed once, and no playlist takes anything back.
