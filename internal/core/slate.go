@@ -160,8 +160,7 @@ func (w *Watch) dropSlates() {
 // slateTaken reports whether an operator has taken a channel's slate.
 func (r *Router) slateTaken(channel string) bool {
 	take := r.Routes.TakeOf(channel)
-	return take.Source == media.Slate && take.Holder != "" && // an ordinary source may have that name
-		(r.Routes.Has(media.SlatePath(channel)) || !r.Routes.ListingOf(channel, media.Slate).Routed)
+	return take.Source == media.Slate && take.Holder != ""
 }
 
 // noteTake has a channel listed anew, since that says whether its slate is taken.

@@ -310,7 +310,7 @@ func (f *Filler) pass(in *input, g *media.Group) {
 	if seq := f.number(in, g.Seq); seq != g.Seq || in == &f.slate {
 		g = new(*g)
 		if g.Seq = seq; in == &f.slate {
-			g.Source, g.Slate = media.Slate, true
+			g.Source = media.Slate
 		}
 	}
 	f.sink.Deliver(g)

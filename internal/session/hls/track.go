@@ -110,7 +110,7 @@ func (t *track) add(s *segment, now time.Time) error {
 	s.came, s.origin, s.counted = now, c.originOf(s), countOf(s).period
 	c.noteRun(s)
 	t.pace(s)
-	if !s.slate { // the index describes the programme
+	if s.source != media.Slate { // the index describes the programme
 		t.meter.add(s, t.period)
 	}
 	t.last, t.reached, t.came, c.sourceless = s, s.number, now, false

@@ -30,7 +30,7 @@ func (r *relay) send(seq media.Seq, start, duration time.Duration, tracks ...str
 func (r *relay) group(name string, seq media.Seq, start, duration time.Duration) *media.Group {
 	rendition, _ := r.catalog.Rendition(name)
 	mp4 := must(rendition.MP4())
-	g := &media.Group{Seq: seq, Born: time.Now().Add(-duration), Source: r.source, Slate: r.source == media.Slate}
+	g := &media.Group{Seq: seq, Born: time.Now().Add(-duration), Source: r.source}
 	const length = 100 * time.Millisecond
 	for at := start; at < start+duration; at += length {
 		sample := fmp4.Sample{Track: mp4, DTS: mp4.Ticks(at), Duration: uint32(mp4.Ticks(length)), Key: at == start, Data: []byte(name + g.Born.String())}
