@@ -36,6 +36,8 @@ The load ran late in the void run, and 18 viewers there resumed late after their
 In the tests of whole relays, 308 runs that both builds have, 1,699 frozen viewers became 176, and 172 became 7 at a lost site. Those who skipped went from 4,625 to 4,665.
 Half a site's pause has 36 late resumptions that are not refusals, where it had none; all its breaches of P2 rose by 1%. Stock viewers keep their order: in a thin crowd of 420, 30% of them stock, none froze with either build.
 
+An age of 2.8 s, which would double P2's slack of 0.1 s, was tried later in about 100 cases of a full edge, one seed each. Three of them froze four viewers each, of 74 to 90. None did at 2.9 s, so that stays.
+
 ## What each rule gains
 
 | Rule | Without it |

@@ -55,7 +55,7 @@ func TestAFullEdgeOutlastsAStallAtTheEndOfALeadingStandbysGroup(t *testing.T) {
 
 func TestAFullCoreOutlastsTheStallOfEverySourceAtItsWorstSeed(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, withinKnownHarm)
+	knownbug.Sometimes(t, withinKnownHarm) // any change in the order of events may bring it out or hide it
 	harmsNobody(harm{skipped: 10, glitches: 10})(t, run(t, world.Run{Scenario: "testdata/full-core.yaml", Seed: 901}))
 }
 
