@@ -2,6 +2,7 @@ package content
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 	"time"
 
@@ -43,10 +44,12 @@ func samplesOf(t testing.TB, source, encoder string) (all []fmp4.Sample) {
 }
 
 // lookOf returns the look after three groups of 2 s.
-func lookOf(t *testing.T, source, encoder string) (look media.Look) {
+func lookOf(t *testing.T, source, encoder string) media.Look { return lookAfter(t, 3, source, encoder) }
+
+func lookAfter(t *testing.T, groups int, source, encoder string) (look media.Look) {
 	var j Judge
 	next := 2 * time.Second
-	for _, s := range samplesOf(t, source, "-t 6.2 "+encoder) {
+	for _, s := range samplesOf(t, source, fmt.Sprintf("-t %d.2 %s", 2*groups, encoder)) {
 		if s.Key && s.PTS() >= next {
 			look, next = j.End(), next+2*time.Second
 		}
@@ -67,6 +70,30 @@ func TestBlackAndFrozenPicturesGiveWayToOneThatMoves(t *testing.T) {
 				t.Errorf("%s with %s is %+v, beside %+v", fault, encoder, look, well)
 			}
 		}
+	}
+}
+
+// x264 states the quantiser of a picture's first block, which in the first two is flat.
+func TestAPlainGroundOrAConstantBitrateMisleadsNobody(t *testing.T) {
+	const (
+		pillarboxed = "testsrc2=32x24,scale=480:360,pad=640:360:80:0"
+		inset       = "testsrc2=64x48,scale=192:144,rotate=sin(3*t)/10:c=0x203060,pad=1280:720:880:400:color=0x203060"
+		card        = "rgbtestsrc=480x270,drawgrid=w=30:h=30:t=2:c=white,format=yuv420p"
+		lowDelayCBR = x264 + "-tune zerolatency -b:v 600k -minrate 600k -maxrate 600k -bufsize 600k -nal-hrd cbr"
+	)
+	if well, dark := lookOf(t, pillarboxed, x264), lookOf(t, "color=black:640x360", x264); !refutes(well, dark) {
+		t.Errorf("black is %+v, beside a pillarboxed programme of %+v", dark, well)
+	}
+	for _, quality := range []string{"-crf 28", "-crf 26", "-b:v 60k"} { // the last two name no quantiser
+		if look := lookOf(t, inset, x264+quality); look.Content.Blank() {
+			t.Errorf("a moving inset with %s is %+v", quality, look)
+		}
+	}
+	if look := lookOf(t, "mandelbrot=900x500,loop=-1:1,pad=1280:720:200:150:white[a];testsrc2=64x48,scale=160:120,rotate=sin(3*t)/10[b];[a][b]overlay=880:400,format=yuv420p", x264+"-crf 28"); look.Content.Blank() {
+		t.Errorf("a moving inset on a slide is %+v", look)
+	}
+	if well, still := lookOf(t, "testsrc2=480x270", lowDelayCBR), lookAfter(t, 7, card, lowDelayCBR); !refutes(well, still) {
+		t.Errorf("a card is %+v, beside %+v", still, well)
 	}
 }
 

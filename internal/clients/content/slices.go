@@ -9,6 +9,8 @@ import (
 type slice struct {
 	bytes int // after its header
 	qp    int // its quantiser, on the scale of 8-bit video: 6 more is twice as coarse
+	// aim is the quantiser that its parameter set names, or 0 if that is the default. x264 puts its constant quality there.
+	aim int
 }
 
 // A sliceReader takes a stream's NAL units in order. It reports false for one that is no slice, or that it can't read.
@@ -48,7 +50,12 @@ func (a *avcSlices) read(unit []byte) (slice, bool) {
 	case avc.NALU_IDR, avc.NALU_NON_IDR:
 		var h avc.SliceHeader
 		if avc.ParseSliceHeaderInto(&h, unit[:min(len(unit), headerRoom)], a.sps, a.pps) == nil {
-			return slice{coded(unit) - int(h.Size), 26 + a.pps[h.PicParamID].PicInitQpMinus26 + int(h.SliceQPDelta)}, true
+			named := a.pps[h.PicParamID].PicInitQpMinus26
+			s := slice{bytes: coded(unit) - int(h.Size), qp: 26 + named + int(h.SliceQPDelta)}
+			if named != 0 {
+				s.aim = 26 + named
+			}
+			return s, true
 		}
 	}
 	return slice{}, false
@@ -79,7 +86,7 @@ func (v *hevcSlices) read(unit []byte) (slice, bool) {
 			if !h.DependentSliceSegmentFlag {
 				v.qp = 26 + int(v.pps[h.PicParameterSetId].InitQpMinus26) + h.QpDelta
 			}
-			return slice{coded(unit) - int(h.Size), v.qp}, true
+			return slice{bytes: coded(unit) - int(h.Size), qp: v.qp}, true
 		}
 	}
 	return slice{}, false
