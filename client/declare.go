@@ -103,7 +103,7 @@ func (t *Track) keepTime(g *outgoing) {
 	g.reach = min(max(g.reach, stamp-g.first), t.cfg.Period)
 	t.timetable.Frame(g.written, media.Seq(g.seq), g.reach)
 	g.due = t.timetable.Born(media.Seq(g.seq))
-	t.p.lateness.note(t, g.written, g.written.Sub(g.due)-g.reach)
+	t.p.lateness.note(t, g.written, g.written.Sub(g.due)-g.reach, g.due.Add(-g.first))
 }
 
 // takesTiming reports whether the relay takes declarations. It says so in its first notice, which another server never sends.

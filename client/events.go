@@ -25,19 +25,20 @@ type lateness struct {
 	track *Track // nil until one with a period has had a frame
 	by    time.Duration
 	at    time.Time
+	zero  time.Time // when that track's timestamp 0 was due
 
 	peak   time.Duration // the most of late
 	peakAt time.Time
 }
 
-func (l *lateness) note(t *Track, now time.Time, by time.Duration) {
+func (l *lateness) note(t *Track, now time.Time, by time.Duration, zero time.Time) {
 	if t.late = by; by <= t.cfg.Period {
 		by = min(by, t.endedLate) // it may be written a group at a time
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.track == t || by <= l.by || now.Sub(l.at) > t.cfg.Period {
-		l.track, l.by, l.at = t, by, now
+		l.track, l.by, l.at, l.zero = t, by, now, zero
 	}
 	if l.by >= l.peak || now.Sub(l.peakAt) > t.cfg.Period {
 		l.peak, l.peakAt = l.by, now
@@ -57,6 +58,14 @@ func (l *lateness) explains(late time.Duration) bool {
 	return late <= l.peak+onArrival
 }
 
+// inBacklog returns when the media's frame with some timestamp was due, and whether that is among those that are late, or have just been.
+func (l *lateness) inBacklog(stamp time.Duration, now time.Time) (time.Time, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	due, most := l.zero.Add(stamp), max(l.peak, now.Sub(l.at)+l.by)
+	return due, most > l.track.cfg.Period && !due.After(now) && now.Sub(due) <= most+onArrival
+}
+
 // read reports whether there is such a track, and whether that flows.
 func (l *lateness) read(now time.Time) (by time.Duration, known, current bool) {
 	l.mu.Lock()
@@ -74,6 +83,8 @@ func (t *Track) dateEvent(g *outgoing) {
 		g.event, g.dated, g.born = true, current, g.born.Add(-late)
 		if due, late := t.events.Due(g.born, stamp); late && (!current || t.p.lateness.explains(g.written.Sub(due))) {
 			g.born = due
+		} else if due, late := t.p.lateness.inBacklog(stamp, g.written); late {
+			g.born = earlier(g.born, due) // too few have come to vouch for their timestamps, but this one is the media's
 		} else if current {
 			t.events.Note(g.born, stamp)
 		}

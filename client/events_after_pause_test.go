@@ -9,6 +9,14 @@ import (
 )
 
 func TestAnOldCaptionThatIsWrittenBeforeOrAfterTheMediasBacklogIsOld(t *testing.T) {
+	pauseAfterCaptions(t, true)
+}
+
+func TestAFirstCaptionThatIsWrittenInTheMediasBacklogIsOld(t *testing.T) {
+	pauseAfterCaptions(t, false)
+}
+
+func pauseAfterCaptions(t *testing.T, earlierOnes bool) {
 	synctest.Test(t, func(t *testing.T) {
 		p, u := &Publisher{}, &uplink{timing: true}
 		video, _ := newTrack(p, TrackConfig{Name: "video", Timescale: 1, Period: time.Second})
@@ -21,8 +29,9 @@ func TestAnOldCaptionThatIsWrittenBeforeOrAfterTheMediasBacklogIsOld(t *testing.
 			return g
 		}
 		for second := range uint64(10) {
-			write(video, second)
-			write(captions, second)
+			if write(video, second); earlierOnes {
+				write(captions, second)
+			}
 			time.Sleep(time.Second)
 		}
 		time.Sleep(7 * time.Second)
