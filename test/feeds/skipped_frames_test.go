@@ -148,3 +148,14 @@ func TestAnEncoderWithBFramesThatLeavesOutGOPsStaysOnTheAir(t *testing.T) {
 		}
 	}
 }
+
+func TestAPublisherThatStartsWhileItsEncoderSkipsPicturesWaits(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			until := 10*s + d.upTo(15*s)
+			st.encoder.keyBy, st.encoder.skips = byCount, func(at time.Duration) bool { return at < until && d.IntN(10) < 3 }
+			st.viewer.excuse(0, until+6*s)
+			st.play(until)
+		})
+	})
+}

@@ -29,13 +29,16 @@ func (p *proof) begin(adjacent bool) {
 
 // refuse takes the reason why a track makes no groups. It returns that if the track has never worked, and otherwise logs it.
 func (t *track) refuse(why error) error {
-	p := &t.proof
-	if !p.given {
+	if !t.proof.given {
 		return why
 	}
-	if p.warned == nil || (t.dts-*p.warned).Abs() >= warnEvery {
+	t.warn(why)
+	return nil
+}
+
+func (t *track) warn(why error) {
+	if p := &t.proof; p.warned == nil || (t.dts-*p.warned).Abs() >= warnEvery {
 		p.warned = new(t.dts)
 		t.log.Warn("a track makes no groups; it resumes when its feed allows", "track", t.name, "why", why.Error())
 	}
-	return nil
 }
