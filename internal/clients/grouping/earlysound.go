@@ -27,7 +27,7 @@ func (p *steps) awaitsSound(now time.Time) bool {
 		return now.Sub(p.stepped) <= mostLag
 	}
 	for _, t := range p.tracks {
-		if p.lead.video && !t.video && t.end > p.lead.end+mostLag/2 && p.lead.end-p.lead.first < mostTrail {
+		if p.lead.video && !t.video && t.end > p.lead.end+mostLag/2 && max(p.lead.end-p.lead.first, now.Sub(p.lead.began)) < mostTrail {
 			return true
 		}
 	}
