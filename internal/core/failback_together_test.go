@@ -3,6 +3,9 @@ package core_test
 import (
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/core/lineup"
 )
 
 // A viewer who moves between two edges would otherwise go back and forth between the sources.
@@ -52,6 +55,27 @@ func TestAnEdgeWithANewPathToAFailingSourceFailsBackWithItsNeighbour(t *testing.
 	here.mustSee(time.Minute, "main backup main backup main backup main")
 	for i, g := range here.groups {
 		if theirs := there.groups[i]; g.Seq != theirs.Seq || g.Source != theirs.Source {
+			t.Fatalf("one edge had group %d from %s, and the other %d from %s", g.Seq, g.Source, theirs.Seq, theirs.Source)
+		}
+	}
+}
+
+func TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour(t *testing.T) {
+	knownbug.Always(t, `one edge had group`)
+	m, main, _, here := onAir(t, lineup.Entry{})
+	var there *screen
+	for crash := range 3 {
+		if m.run(40500 * time.Millisecond); crash == 2 {
+			there = m.joinLate()
+		}
+		m.run(20 * time.Second)
+		main.leave(false)
+		m.run(3500 * time.Millisecond)
+		main = m.encodeNews("in1", "main", 0)
+	}
+	there.mustSee(time.Minute, "main backup main")
+	for i, g := range here.groups[len(here.groups)-len(there.groups):] {
+		if theirs := there.groups[i]; g.Source != theirs.Source {
 			t.Fatalf("one edge had group %d from %s, and the other %d from %s", g.Seq, g.Source, theirs.Seq, theirs.Source)
 		}
 	}

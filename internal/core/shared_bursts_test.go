@@ -6,8 +6,7 @@ import (
 )
 
 func TestViewersFailBackThoughTheFeedOfBothSourcesComesInBatches(t *testing.T) {
-	failBack := func(t *testing.T, batchesFrom time.Duration) {
-		const batch = 400 * time.Millisecond
+	failBack := func(t *testing.T, batch, batchesFrom time.Duration) {
 		feed := programme{declared: byLibrary, sent: func(at time.Duration) time.Duration {
 			if at < batchesFrom {
 				return at
@@ -23,10 +22,12 @@ func TestViewersFailBackThoughTheFeedOfBothSourcesComesInBatches(t *testing.T) {
 		m.take("in1", "backup")
 		viewer.mustSee(20*time.Second, "main backup")
 		m.take("in1", "")
-		viewer.mustSee(25*time.Second, "main backup main")
+		viewer.mustSee(15*time.Second, "main backup main")
 	}
-	t.Run("from the start", func(t *testing.T) { failBack(t, 0) })
-	t.Run("lately", func(t *testing.T) { failBack(t, time.Minute) })
+	for _, batch := range []time.Duration{360 * time.Millisecond, 400 * time.Millisecond, 440 * time.Millisecond} {
+		t.Run(batch.String()+" from the start", func(t *testing.T) { failBack(t, batch, 0) })
+		t.Run(batch.String()+" lately", func(t *testing.T) { failBack(t, batch, time.Minute) })
+	}
 }
 
 func TestATakeIsObeyedAsTheFeedOfBothSourcesTurnsBursty(t *testing.T) {

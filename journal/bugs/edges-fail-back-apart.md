@@ -13,7 +13,7 @@ Seed 92006 of [a later check](../broadcast-check.md) showed it again, in both ru
 **A second cause.** Failures were counted by route, so an edge with a new path to the source had no hold at all. [The penalty](../one-penalty.md) is now the source's.
 The test is `TestAnEdgeWithANewPathToAFailingSourceFailsBackWithItsNeighbour`.
 
-**Still open.** Two edges that have seen the source itself fail a different number of times, as when one has restarted, still fail back apart. In `bench/world`, two edges of four restarted during a hold, and every promise held.
+**Still open.** Two edges that have seen the source itself fail a different number of times, as when one has restarted, still fail back apart. In `bench/world`, two edges of four restarted during a hold, and every promise held. `TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour` is marked.
 
 | Option, not built | Why not |
 |---|---|

@@ -14,4 +14,18 @@ A take that was confirmed just as the batches began also left viewers on the old
 
 **Test.** `TestViewersFailBackThoughTheFeedOfBothSourcesComesInBatches` and `TestATakeIsObeyedAsTheFeedOfBothSourcesTurnsBursty` in `internal/core`.
 
-**Not traced.** Steady batches of 0.36 s, which don't divide the group, put failback off for 22 s to over 60 s.
+## Batches that don't divide the group
+
+**How it showed.** Steady batches of 0.36 s put failback off for 22 s to over 60 s.
+
+**Cause.** Such a group ends anywhere in a batch, so it is now and then late by one. The hold and the trial allowed only for the shortest gap that the source had lately had, and none from a quarter of a group up.
+
+**Fix.** They allow for a batch as long as the active source's own, up to half a group. The first test above has these cases.
+
+| Batches, in groups of 2 s | Failback before, in six timings | After |
+|---|---|---|
+| 0.36 s | 9 to 27 s | 9 s |
+| 0.44 s | 9 to 35 s | 9 to 11 s |
+| 0.9 s | 77 s to over 130 s | 13 s, or 57 s for a source that trails by 0.1 s |
+
+The last is later than players can wait, so its trial fails at times.
