@@ -8,6 +8,7 @@
 A fix needs an exception to each, and would double what every such start takes of the links. It was not kept.
 
 **Fix.** The splicer is left alone. If a track's first group leaves HLS's 16 s unfilled, its tap watches the next source alone, as a preview does, for up to 0.6 s. It takes the groups that lead up to its own in the same format, language, count and time (`hls/otherpast.go`). A slate is given no such past.
+The first version compared only timestamps, and the recorded check soon showed 0.9 s of pictures twice between unlocked encoders. It now asks `Stretch.Repeats`, as the splicer does, so such a pair keeps its short playlist.
 
 **Cost.** Such a start takes the track's past over the links once more, and waits a round trip for it. A player that is behind may get seconds from a source that a take had passed over.
 

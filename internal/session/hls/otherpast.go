@@ -64,7 +64,8 @@ func readAlone(g *media.Group) *segment {
 	return s
 }
 
-// leadingTo returns those of some groups that a playlist can have just before next: each in its format, language, count and time.
+// leadingTo returns those of some groups that a playlist can have just before next: each in its format, language, count and time,
+// and with no picture twice.
 func leadingTo(next *segment, groups []*media.Group) (earlier []*media.Group) {
 	for _, g := range slices.Backward(groups) {
 		if g.Seq >= next.number {
@@ -72,10 +73,20 @@ func leadingTo(next *segment, groups []*media.Group) (earlier []*media.Group) {
 		}
 		s := readAlone(g)
 		if s == nil || s.number+1 != next.number || s.header.id != next.header.id || s.header.Label() != next.header.Label() ||
-			s.run.Period != next.run.Period || (next.start-s.end()).Abs() > s.run.Period/4 || s.zero().Sub(next.zero()).Abs() > s.run.Period/2+time.Second {
+			s.run.Period != next.run.Period || (next.start-s.end()).Abs() > s.run.Period/4 || s.zero().Sub(next.zero()).Abs() > s.run.Period/2+time.Second ||
+			next.stretch().Repeats(s.stretch()) {
 			break
 		}
 		earlier, next = slices.Insert(earlier, 0, g), s
 	}
 	return earlier
+}
+
+// stretch returns the part of its feed that a group holds.
+func (s *segment) stretch() fmp4.Stretch {
+	reach := s.duration
+	if samples, _ := s.samples(); len(samples) > 0 {
+		reach -= samples[len(samples)-1].Length()
+	}
+	return fmp4.StretchOf(s.content.frames[0], s.shown(), reach, s.born)
 }
