@@ -28,6 +28,8 @@ Since [recurring stalls lengthen the grace](slow-hosts-change-the-source-again-a
 
 **Fix.** The sending relay knows what the edge could not: TCP counts what it resends. A link that has lately resent over 0.2% of its packets marks the reports that it sends as lossy, and such a path has a grace of 270 ms.
 
+Of 600 seeds of `bench/sim -lossy` from 1130000600, none now breaches P5, where 7 did. With whole relays in virtual time, a link that lost 5% was marked and a clean one was not. But eight runs of four minutes there changed no source with or without the mark, so the gain is shown only in the simulator.
+
 **Cost.** On those paths a silent failover at a group's end takes 80 ms longer. Reports have one more flag, in protocol 8, which a relay of version 7 on the path drops. A packet that is lost three times can still cut a group, and so can loss on a publisher's own line.
 
 ## A shorter timeout in TCP
