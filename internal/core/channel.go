@@ -82,6 +82,9 @@ func (s *Shard) channel(path string) *channel {
 		ch = &channel{shard: s, path: path, preview: media.ChannelOf(path) != path || media.IsSlate(path)}
 		_, bridge := avoided(path) // whose feeds must not give way, since a failover is when they are needed
 		ch.shared.Routing, ch.shared.Preview, ch.shared.Bridge = ch, ch.preview && !bridge, bridge
+		if own := s.channels[media.ChannelOf(path)]; bridge && own != nil {
+			ch.air.Inherit(&own.air)
+		}
 		ch.useOwnEntry()
 		s.channels[path] = ch
 	}

@@ -9,7 +9,7 @@
 - An edge knew of the take only while a slate had a route and the channel had not finished. A slate reconnected at each scene cut, so the real group that was waiting went on at once.
 - The programme's turn came when the slate's group was 0.7 s overdue, and the relay's own pause counted.
 
-**Fix.** The take is a fact of the channel, whether or not a slate is in reach. The programme's turn comes only when no slate has sent a frame, on any track, for 2 s of the relay's running time, and 0.7 s after its own group came. That raises `slate_failed`. A real group that ended while it was kept off is never served afterwards. A bridge has a filler too. A track that a working slate lacks gets nothing, but for cues.
+**Fix.** The take is a fact of the channel, whether or not a slate is in reach. The programme's turn comes only when no slate has sent a frame, on any track, for 2 s of the relay's running time, and 0.7 s after its own group came. That raises `slate_failed`. A real group that ended while it was kept off is never served afterwards, and for 30 s groups say so, since HLS fetches the other source's past by itself. A bridge has a filler too. A track that a working slate lacks gets nothing, but for cues.
 A slate follows a scene cut on the same connection, with one group that is longer or shorter.
 
 **Cost.** When a taken slate dies, a player with 1 s of margin can freeze or skip a group. Captions stop during a take. A newcomer waits up to 2.7 s while the slate is taken and has failed.

@@ -194,10 +194,12 @@ func TestTheProgrammeReturnsWithinThreeSecondsWhenATakenSlateFails(t *testing.T)
 	}
 }
 
+var withBridges = lineup.Entry{Bridge: tracks, Sources: []lineup.Source{{Name: "main", Relays: []string{"a"}}, {Name: "backup", Relays: []string{"b"}}}}
+
 func TestABridgeHasTheSlateWhileThatIsTaken(t *testing.T) {
 	t.Parallel()
 	withSlate(t, pal, func(st *station, _ *screen, _ func()) {
-		st.list(lineup.Entry{Bridge: tracks, Sources: []lineup.Source{{Name: "main", Relays: []string{"a"}}, {Name: "backup", Relays: []string{"b"}}}})
+		st.list(withBridges)
 		st.play(4 * s)
 		sc := st.newScreenWith(st.sites[2], client.SubscribeOptions{Avoid: "main"})
 		defer sc.close()
@@ -213,22 +215,29 @@ func TestABridgeHasTheSlateWhileThatIsTaken(t *testing.T) {
 func TestWhatATakeKeptOffTheAirIsNotInALongBudgetsPast(t *testing.T) {
 	t.Parallel()
 	withSlate(t, pal, func(st *station, during *screen, _ func()) {
+		st.list(withBridges)
 		st.takeSlate(true)
-		keeper := st.newScreenWith(st.sites[2], client.SubscribeOptions{Budget: 20 * s})
-		defer keeper.close()
+		long := client.SubscribeOptions{Budget: 20 * s}
+		for _, at := range st.sites[:2] { // so that each ingress keeps its source's past
+			defer st.newScreenWith(at, client.SubscribeOptions{Budget: long.Budget, Avoid: map[string]string{"a": "backup", "b": "main"}[at.name]}).close()
+		}
+		long.Start = during.latest()
 		st.play(13 * s)
 		st.takeSlate(false)
-		sc := st.newScreenWith(st.sites[1], client.SubscribeOptions{Budget: 20 * s, Start: during.got["video"][0].seq})
-		defer sc.close()
+		bridged := long
+		bridged.Avoid = "main"
+		newcomers := []*screen{st.newScreenWith(st.sites[1], long), st.newScreenWith(st.sites[2], bridged)}
 		st.play(8 * s)
-		aired, late := during.sources("video"), sc.sources("video")
-		for seq, source := range late {
-			if aired[seq] == client.Slate && source != client.Slate && aired[seq+1] == client.Slate {
-				t.Errorf("group %d came from %s", seq, source)
+		for _, sc := range newcomers {
+			aired, late := during.sources("video"), sc.sources("video")
+			for seq, source := range late {
+				if aired[seq] == client.Slate && source != client.Slate && aired[seq+1] == client.Slate {
+					t.Errorf("group %d came from %s", seq, source)
+				}
 			}
-		}
-		if len(late) < 3 {
-			t.Errorf("the newcomer had %v", late)
+			if sc.close(); len(late) < 3 {
+				t.Errorf("the newcomer had %v", late)
+			}
 		}
 	})
 }

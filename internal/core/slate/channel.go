@@ -38,6 +38,9 @@ func (c *Channel) SetTaken(now time.Time, taken bool) {
 	c.taken, c.failed = taken, time.Time{}
 }
 
+// Inherit has a bridge keep off the air what its channel has.
+func (c *Channel) Inherit(from *Channel) { c.keptOff = from.keptOff }
+
 // Taken returns what SetTaken was last given.
 func (c *Channel) Taken() bool { return c.taken }
 

@@ -307,9 +307,10 @@ func (f *Filler) pass(in *input, g *media.Group) {
 	if !f.shows(in, g.Seq) {
 		f.show(in, g.Seq, g.Born, g.Frames)
 	}
-	if seq := f.number(in, g.Seq); seq != g.Seq || in == &f.slate {
+	followsTake := f.kind == Programme && (f.withholds() || f.now.Sub(f.channel.keptOff) < media.MaxBudget)
+	if seq := f.number(in, g.Seq); seq != g.Seq || in == &f.slate || followsTake {
 		g = new(*g)
-		if g.Seq = seq; in == &f.slate {
+		if g.Seq, g.FollowsTake = seq, followsTake; in == &f.slate {
 			g.Source = media.Slate
 		}
 	}

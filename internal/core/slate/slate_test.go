@@ -285,3 +285,18 @@ func TestATrackThatATakenSlateLacksIsUnavailable(t *testing.T) {
 		t.Errorf("afterwards viewers had %q, and the condition is %v", k.story(), k.told)
 	}
 }
+
+// HLS fetches a source's past by itself.
+func TestGroupsSayForAsLongAsAnyBudgetThatTheyFollowATake(t *testing.T) {
+	e := newEdge(t, 0, 0)
+	follows := func() bool { return e.tracks[0].got[len(e.tracks[0].got)-1].FollowsTake }
+	before := follows()
+	e.take(true)
+	e.play(6 * s)
+	e.take(false)
+	e.play(6 * s)
+	after := follows()
+	if e.play(media.MaxBudget); before || !after || follows() {
+		t.Errorf("they said %v before, %v after, and %v long after", before, after, follows())
+	}
+}

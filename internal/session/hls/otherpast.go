@@ -17,7 +17,7 @@ const pastWait = 600 * time.Millisecond
 // before returns another source's groups that lead up to a tap's first, if that leaves some of its budget unfilled.
 func (e hubEdge) before(first *media.Group, channel, track string, budget time.Duration, quit <-chan struct{}) []*media.Group {
 	s := readAlone(first)
-	if s == nil || first.Source == media.Slate || time.Since(first.Born)+2*s.run.Period > budget {
+	if s == nil || first.Source == media.Slate || first.FollowsTake || time.Since(first.Born)+2*s.run.Period > budget {
 		return nil
 	}
 	sources := e.Sources(channel)

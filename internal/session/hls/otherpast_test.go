@@ -47,3 +47,27 @@ func TestAnotherSourcesPastIsTakenOnlyAsFarAsItFits(t *testing.T) {
 		})
 	}
 }
+
+// sourceless is a mesh that notes whether it was asked for a channel's sources.
+type sourceless struct {
+	Mesh
+	asked *bool
+}
+
+func (m sourceless) Sources(string) []string {
+	*m.asked = true
+	return nil
+}
+
+func TestNoSourcesPastIsFetchedJustAfterATakeOfTheSlate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sample := fmp4.Sample{Track: testTrack, Duration: 96000, Key: true, Data: []byte{0}}
+		frame := fmp4.WithRun(fmp4.WithInit(must(fmp4.Fragment(1, sample)), must(fmp4.Init(testTrack))), runFrom(1, 0))
+		for _, followsTake := range []bool{false, true} {
+			asked := false
+			edge := hubEdge{Mesh: sourceless{asked: &asked}}
+			edge.before(&media.Group{Born: time.Now(), FollowsTake: followsTake, Frames: []media.Frame{media.AppendFrame(nil, 0, frame)}}, "news", "video", time.Minute, nil)
+			equal(t, asked, !followsTake)
+		}
+	})
+}
