@@ -49,6 +49,11 @@ function seamOf({ payload }: Frame): Seam | undefined {
   return { ownClock: (flags & 1) !== 0, picture: (flags & 2) !== 0, reorder: box.getInt32(5) / 1000, sum: box.getUint32(9), before: box.getUint32(13) };
 }
 
+/** Returns the run that a group's first frame states, if it does. */
+export function runOf({ payload }: Frame): number | undefined {
+  return tagged(payload, hrun, 24)?.getUint32(4);
+}
+
 /**
  * Whether a group may show pictures again that another publisher's group has shown, whatever their numbers.
  * The clock counts only if the viewer has moved: a relay compares its own sources by it, and has better dates.

@@ -41,8 +41,8 @@ for (const seed of seeds(16)) {
   const [lag, phase, cardDelay] = [180 + 25 * seed + draw(0, 24), 4 * draw(0, 499), draw(20, 120)];
   const open = (bridge: string[], more = {}): Theatre => Object.assign(withLadder(), { bridge, cardDelay, decoding: 2, lag: { a: 0, b: lag } }, more).open(true);
 
-  test(`the bridge gives way to a source that is put on the air ${lag} ms behind it`, async () => {
-    const theatre = open(["video2", "audio"]);
+  test(`the bridge gives way to a stock source that is put on the air ${lag} ms behind it`, async () => {
+    const theatre = open(["video2", "audio"], { stock: true });
     await theatre.run(11_992);
     theatre.source = "b";
     await theatre.run(12_000);
@@ -53,6 +53,18 @@ for (const seed of seeds(16)) {
   });
 
   for (const bridge of [[], ["video2", "audio"]]) {
+    test(`a planned change to a source that lags by ${lag} ms is a clean cut, with ${bridge.length} bridges`, async () => {
+      const theatre = open(bridge);
+      await theatre.run(11_992);
+      theatre.source = "b";
+      await theatre.run(12_000);
+      const [shown, heard] = [since(theatre.shown, 110_000), since(theatre.heard, 110_000)];
+      assert.deepEqual([sources(shown, 0), sources(heard, 0), longestSkip(shown)], ["a b", "a b", 40]);
+      assertBetween(longestGap(heard), 19, lag + 60, "the longest silence");
+      assertUnbroken(theatre, 113_200);
+      finish(theatre);
+    });
+
     test(`the sound is soon back from a standby that lags by ${lag} ms, with ${bridge.length} bridges and a card that takes ${cardDelay} ms`, async () => {
       const theatre = open(bridge);
       await theatre.run(10_000 + phase);
@@ -89,3 +101,27 @@ for (const line of [8e6, 9e6, 12e6]) {
     finish(theatre);
   });
 }
+
+for (const [mode, early] of modes) {
+  test(`${mode} keep their rendition when a standby that lags is a little later still soon after`, async () => {
+    for (let phase = 100; phase < 2000; phase += 300) {
+      const theatre = Object.assign(withLadder(), { lag: { a: 0, b: 400 } }).open(early);
+      await theatre.run(20_000 + phase);
+      await theatre.failOver(740);
+      await theatre.run(1500);
+      theatre.lag.b += 60;
+      await theatre.run(12_000);
+      assert.equal(runsOf(since(theatre.shown, 119_000).map(({ track }) => track)), "video");
+      finish(theatre);
+    }
+  });
+}
+
+test("the bridge hides a source that fails between two groups", async () => {
+  const theatre = Object.assign(withLadder(), { bridge: ["video2", "audio"], lag: { a: 0, b: 100 } }).open(true);
+  await theatre.run(11_992);
+  await theatre.failOver(740);
+  await theatre.run(8000);
+  assertUnbroken(theatre, 110_000);
+  finish(theatre);
+});

@@ -33,6 +33,16 @@ for (const seed of seeds(16)) {
     });
   }
 
+  test(`early frames are heard as soon as they come after a failover ${between}`, async () => {
+    const theatre = Object.assign(withLadder(), pair).open(true);
+    await theatre.run(10_000 + phase);
+    await theatre.failOver(740);
+    await theatre.run(8000);
+    assertBetween(longestGap(since(theatre.heard, 109_000)), 19, 2600, "the longest silence");
+    assertBetween(longestGap(since(theatre.heard, 109_000)) - longestGap(since(theatre.shown, 109_000)), -600, 600, "the silence less the still");
+    finish(theatre);
+  });
+
   for (const how of ["the viewer", "the ladder"]) {
     test(`whole groups repeat nothing when ${how} changes rendition ${between}`, async () => {
       const theatre = Object.assign(withLadder(), pair, { source: "b", strays: { video: "a", video1: "a" } }).open();

@@ -1,5 +1,5 @@
 import type { Early, Frame, Group, Signal } from "../../event.ts";
-import { millis, type Stretch, stretchOf } from "../../stretch.ts";
+import { millis, runOf, type Stretch, stretchOf } from "../../stretch.ts";
 import type { Watch, WatchOptions } from "../../watch.ts";
 import type { Rendition } from "../media/catalog.ts";
 import { type Reader, readerOf } from "../media/container.ts";
@@ -25,8 +25,8 @@ export interface Context {
 }
 
 export interface IntakeListener {
-  /** With the frame's own timestamp. */
-  frame?: (intake: Intake, at: number) => void;
+  /** With the frame's own timestamp, and its publisher's run or else its source's name, if either is known. */
+  frame?: (intake: Intake, at: number, origin: number | string | undefined) => void;
   /** A copy has begun, or its source has been named. */
   begun?: (intake: Intake, copy: Copy) => void;
   /** With the group's length. It is called before the group is played. */
@@ -117,7 +117,7 @@ export class Intake {
   #early(early: Early): void {
     const [{ pace }, frame] = [this.#context, early.frames.at(-1)];
     if (early.withdrawn) this.#end(early.frames, "withdrawn");
-    else if (frame) this.#listener.frame?.(this, millis(frame));
+    else if (frame) this.#listener.frame?.(this, millis(frame), runOf(early.frames[0] ?? frame) ?? early.source);
     if (!pace.early || early.withdrawn || this.closed || this.onTrial || early.age > pace.budget) return;
     const reading = this.#read(early);
     if (!reading || reading.run !== undefined || early.source === undefined || early.source === reading.copy.source) return;
@@ -182,6 +182,6 @@ export class Intake {
     }
     copy.live = born - copy.start;
     if (isNew) playback.add(kind, copy, this.#bridge);
-    playback.grew({ kind, first, last: copy.reach, live: copy.live, joining: this.#joining }, this.#bridge);
+    playback.grew(copy, { kind, first, last: copy.reach, live: copy.live, joining: this.#joining }, this.#bridge);
   }
 }

@@ -59,6 +59,7 @@ export class Ladder {
   /** From the lowest. */
   #rungs: string[] = [];
   #trends: Trend[] = [];
+  #origin: number | string | undefined;
   /** The lowest rung that has lately been too much. */
   #ceiling = Infinity;
   #wait = firstWait;
@@ -97,11 +98,13 @@ export class Ladder {
     if (this.#rung(this.playing) < 0) this.#play(now, 0);
   }
 
-  /** Takes the arrival of a frame, with its timestamp. */
-  frame(now: number, track: string, at: number): void {
+  /** Takes the arrival of a frame, with its timestamp, and what tells its source from another if that is known. */
+  frame(now: number, track: string, at: number, origin = this.#origin): void {
     if (track === this.trial && this.#searches > 0) this.#trialEnds = now + this.#period + resumeWithin;
     if (track !== this.playing) return;
     this.#stir(now);
+    // Another source's lateness is its own, and says nothing of the line.
+    if (origin !== this.#origin) [this.#origin, this.#trends] = [origin, trends()];
     this.#last = { at, step: Math.min(Math.abs(at - this.#last.at), this.#period) };
     this.#awaitSound(Math.max(at, this.#sound.at) + 2 * this.#last.step + (this.#pace.early ? aloneAfter / 2 : 0));
     const limit = Math.min(this.#pace.buffer / 2, 300);

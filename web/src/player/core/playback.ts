@@ -3,7 +3,7 @@ import { type Kind, kinds } from "../media/format.ts";
 import { Continuity, Encoders } from "./encoders.ts";
 import { type Devices, Lane } from "./lane.ts";
 import { type Arrival, type Pace, Playhead } from "./playhead.ts";
-import type { Copy } from "./reel.ts";
+import { type Copy, instant } from "./reel.ts";
 import { Screen } from "./screen.ts";
 import { type Block, soundAhead, Soundtrack } from "./soundtrack.ts";
 import { Timeline } from "./timeline.ts";
@@ -36,9 +36,8 @@ export class Playback {
   readonly #own: Record<Kind, Lane>;
   readonly #bridge: Record<Kind, Lane>;
   readonly #reached = { video: -Infinity, audio: -Infinity };
-  readonly #live: Partial<Record<Kind, number>> = {};
-  /** Of the channel's own last copy of the picture. */
-  #newest: Stretch | undefined;
+  /** The channel's own copies that have reached those times. */
+  readonly #newest: Partial<Record<Kind, Copy>> = {};
   #began = Infinity;
 
   constructor(devices: Devices, pace: Pace, counts: Counts) {
@@ -49,7 +48,7 @@ export class Playback {
 
   /** The age of what is playing, in milliseconds since its source made it. */
   get delay(): number {
-    return this.#devices.now() - this.#position - (this.#live.video ?? this.#live.audio ?? NaN);
+    return this.#devices.now() - this.#position - ((this.#newest.video ?? this.#newest.audio)?.live ?? NaN);
   }
 
   get #position(): number {
@@ -64,18 +63,18 @@ export class Playback {
   add(kind: Kind, copy: Copy, bridge: boolean): void {
     const { reel } = (bridge ? this.#bridge : this.#own)[kind];
     reel.add(copy);
-    if (kind === "video" && !bridge) this.#newest = copy.stretch;
     // Another language is heard at once. Another picture waits for the end of the group, which it would have to decode again.
     if (kind === "audio" || copy.start > this.#position) reel.prefer(copy);
   }
 
   /** Says that a copy has grown. The bridge has no say in the clock. */
-  grew(arrival: Arrival, bridge: boolean): void {
-    const [{ kind, last, live }, now] = [arrival, this.#devices.now()];
+  grew(copy: Copy, arrival: Arrival, bridge: boolean): void {
+    const [{ kind, last }, now] = [arrival, this.#devices.now()];
     if (!bridge && last >= this.#reached[kind]) {
-      [this.#reached[kind], this.#live[kind], this.#began] = [last, live, Math.min(this.#began, now)];
-      const lead = kind === "audio" ? this.#cardDelay : 0;
-      this.#playhead.arrived(now, arrival, { lead, bridged: this.#bridge[kind].reel.at(this.#position + lead, 0) !== undefined });
+      const [lead, { reel }] = [kind === "audio" ? this.#cardDelay : 0, this.#bridge[kind]];
+      const change = changeBetween(this.#newest[kind], copy, reel.lasts(last + instant));
+      [this.#reached[kind], this.#newest[kind], this.#began] = [last, copy, Math.min(this.#began, now)];
+      this.#playhead.arrived(now, { ...arrival, change }, { lead, bridged: reel.at(this.#position + lead, 0) !== undefined });
     }
     this.#pump(kind, bridge);
   }
@@ -87,7 +86,8 @@ export class Playback {
 
   /** Whether a whole group may show again what another rendition has been given to show. */
   repeats(stretch: Stretch | undefined): boolean {
-    return repeats(stretch, this.#newest, this.encoders.unlocked(stretch, this.#newest));
+    const last = this.#newest.video?.stretch;
+    return repeats(stretch, last, this.encoders.unlocked(stretch, last));
   }
 
   bridges(kind: Kind): boolean {
@@ -157,4 +157,10 @@ export class Playback {
     if (kind === "audio") lane.pump(position, position + this.#cardDelay + 1.5 * soundAhead, () => true);
     else lane.pump(position, position + reordering, () => this.#devices.visible() && this.#screen.ready(bridge) < position + picturesAhead);
   }
+}
+
+/** A bridge that is ahead of the new copy shows that it could have come sooner, as when a source fails between two groups. */
+function changeBetween(last: Copy | undefined, next: Copy, bridgeAhead: boolean): Arrival["change"] {
+  if (!last?.stretch || !next.stretch || last.stretch.run === next.stretch.run) return undefined;
+  return last.state === "withdrawn" || next.sequence <= last.sequence || bridgeAhead ? "forced" : "planned";
 }

@@ -21,6 +21,8 @@ export interface Arrival {
   live: number;
   /** It is a watch's first whole group, which came when it was asked for and says little of the next. */
   joining?: boolean;
+  /** It is from another publisher than the last arrival, through a fault or not. */
+  change?: "forced" | "planned" | undefined;
 }
 
 /** The playhead follows the earliest arrival of this long. */
@@ -87,12 +89,16 @@ export class Playhead {
   }
 
   arrived(now: number, arrival: Arrival, outlet: Outlet): void {
-    const [{ early, buffer }, { kind, first, joining }, { lead }] = [this.#pace, arrival, outlet];
+    const [{ early, buffer }, { kind, first, live, joining, change }, { lead }] = [this.#pace, arrival, outlet];
     const known = this.#recall(now, kind);
     if (joining && known) return;
     [this.#lag, this.#since] = [now - this.position(now), now];
-    const late = now - first + lead + headroom / 2 > this.#lag;
-    const fresh = !known || (early && this.#starved(now, kind, late) && !hidden(this.#seen.get(kind) ?? [], now, starving));
+    const latest = this.#lag - lead - headroom / 2;
+    const late = now - first > latest;
+    const starved = this.#starved(now, kind, late) && !hidden(this.#seen.get(kind) ?? [], now, starving);
+    // A new source will not catch up if it makes its groups too late, or is late with no fault to make up for.
+    const lags = change !== undefined && (live > latest || (change === "planned" && late));
+    const fresh = !known || (early && (starved || lags));
     this.#observe(now, arrival, outlet, fresh);
 
     const tracks = [...this.#seen.values()];

@@ -131,7 +131,7 @@ export class Programme {
     // On a narrow line there is no time for a group that has been played.
     const from = role === "video" && !this.#context.pace.early && !this.signal ? old?.next : undefined;
     const intake = rendition && new Intake(this.#mesh, this.#context, rendition, { from }, {
-      frame: ({ rendition: { name } }, at) => (role === "audio" ? this.#ladder.sound(this.#context.now(), at) : this.#ladder.frame(this.#context.now(), name, at)),
+      frame: ({ rendition: { name } }, at, origin) => (role === "audio" ? this.#ladder.sound(this.#context.now(), at) : this.#ladder.frame(this.#context.now(), name, at, origin)),
       begun: (...args) => this.#begun(...args),
       group: (...args) => this.#group(...args),
       signal: (...args) => this.#signal(...args),
