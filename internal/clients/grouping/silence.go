@@ -76,3 +76,35 @@ func (l *timeline) resume(channel client.Timeline, now time.Time) bool {
 	s.open = s.open && !s.skipped && s.samples < 2 && back < calmTime
 	return true
 }
+
+// rebound follows the input just after a step that came with a pause.
+type rebound struct {
+	since time.Time
+	gains
+}
+
+// rebounding reports whether the input must wait to show that the pause was its sender's. If a backlog follows, it was only
+// held up, and as much of the pause is taken out again. It would otherwise be ahead of the clock for good.
+func (l *timeline) rebounding(now time.Time) bool {
+	r, p := l.rebound, &l.steps
+	if r.since.IsZero() {
+		return false
+	}
+	if (now.Sub(r.since) < 2*leastGain || now.Before(r.until)) && !l.held.full() {
+		return true
+	}
+	if l.rebound = (rebound{}); r.total < pauseStep {
+		return false
+	}
+	by := r.total.Round(pauseStep)
+	if p.paused-r.total < leastLoss {
+		by, l.returning = p.paused, returning{} // its shift is then that of a partner which was not held up
+	}
+	p.correct(-by, l.held.fragments)
+	for i, key := range l.keys {
+		if key >= p.left-rounding {
+			l.keys[i], l.key = key-by, new(key-by)
+		}
+	}
+	return false
+}
