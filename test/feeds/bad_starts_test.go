@@ -154,7 +154,7 @@ func TestAReceiverThatStartsAtASpliceHasItsSoundInStep(t *testing.T) {
 	halfPAL := format{3600, 25, s}
 	for _, f := range []format{pal, halfPAL} {
 		t.Run(fmt.Sprint(f.group), func(t *testing.T) {
-			eachSeed(t, func(t *testing.T, d dice) {
+			story := func(t *testing.T, d dice) {
 				fromTheStart(t, f, usualStart, func(st *station) {
 					e, lag, by := st.encoder, 300*ms+d.upTo(800*ms), -d.step().Abs()
 					t.Logf("the sound trails by %v, and the step is %v", lag, by)
@@ -171,7 +171,9 @@ func TestAReceiverThatStartsAtASpliceHasItsSoundInStep(t *testing.T) {
 					st.play(8 * s)
 					st.viewer.wantInStep(e.groupBegan() - 14*s)
 				})
-			})
+			}
+			story(t, seeded(14)) // with groups of a second, its sound steps only once its input has been let go
+			eachSeed(t, story)
 		})
 	}
 }
