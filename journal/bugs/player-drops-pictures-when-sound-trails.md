@@ -16,4 +16,4 @@ With an offset over 1.9 s it always is, since the rest of its moment is not whol
 
 **Not chosen.** Counting the budget from the later track alone is simpler, and keeps the whole margin. But the picture of any feed with an ordinary offset would be over the budget all the time.
 
-**Left.** Tracks more than 2.5 s apart pass for two clocks (`Timeline`), and play out of step.
+**Left.** Tracks more than 2.5 s apart pass for two clocks (`Timeline`), and play out of step. "sound that is multiplexed 3 s behind its picture is in step" is expected to fail.
