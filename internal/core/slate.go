@@ -98,7 +98,7 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 		return
 	}
 	facts := slate.Facts{
-		Offered: w.slateOnOffer(), Finished: !ch.FinishedAt().IsZero(),
+		Offered: w.slateOnOffer(), Finished: !ch.FinishedAt().IsZero(), Budget: w.splicer.Budget(),
 		Lacks:      ch.slateInReach() && (w.splicer.HasEvents() || w.slates != nil && w.slates.splicer.IsRefused()),
 		Sourceless: !ch.listing.Routed && !ch.CatchingUp() && s.settled.Load(),
 		Live:       w.splicer.HasLiveRoute(), InFullView: ch.InFullView(), Stranded: w.splicer.IsStranded(now), Starting: w.splicer.HasNewSource(now),
@@ -113,7 +113,7 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 	wanted, due := w.filler.Step(facts)
 	s.reportHandover(now, w)
 	if next, _ := w.filler.Next(); w.slates != nil {
-		w.slates.splicer.SetDemand(1, w.filler.Budget())
+		w.slates.Set(1, w.filler.Budget(), w.slatesBudget())
 		w.slates.splicer.ResumeLater(next)
 	}
 	if i := w.splicer.Index; !due.IsZero() && due.Before(s.due[i]) {
@@ -133,7 +133,7 @@ func (s *Shard) refill(now time.Time) {
 		case w.slates == nil:
 			from, known := w.filler.Next()
 			var err error
-			if w.slates, err = s.Watch(now, w.channel.slatePath(), w.track, w.filler.Budget(), w.filler.Slate()); err != nil {
+			if w.slates, err = s.Watch(now, w.channel.slatePath(), w.track, w.slatesBudget(), w.filler.Slate()); err != nil {
 				w.filler.DropSlate()
 				continue // the relay is at a limit, and the next step asks again
 			}
@@ -145,6 +145,9 @@ func (s *Shard) refill(now time.Time) {
 	clear(s.refills)
 	s.refills = s.refills[:0]
 }
+
+// slatesBudget has the slate's ingress keep as much of the past as viewers may ask another edge for.
+func (w *Watch) slatesBudget() time.Duration { return max(w.filler.Budget(), w.splicer.Budget()) }
 
 func (w *Watch) dropSlates() {
 	if w.slates == nil {

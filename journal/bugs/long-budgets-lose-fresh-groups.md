@@ -19,4 +19,4 @@
 
 **Sweeps.** `bench/sim -stretched` has groups of up to 4 s, and a budget of up to 30 s for each set of viewers. The judge gives P2 a second more than a group of 3 s or longer.
 
-**Open.** An edge fetches no past of a slate, so a long budget that starts there in an outage lacks the slate's earlier groups, and HLS lists gaps for them. The slate's feed keeps only two groups' time, and the filler drops older ones, since a backlog must not pass for live. No fix was tried. `TestAMoverWithALongBudgetGetsTheSlatesPastAtAnEdgeThatNobodyWatched` is marked.
+**The slate's past.** An edge that started in an outage lacked the slate's earlier groups, so HLS listed gaps for segments that it had served. The slate's feed kept only 4 s, and the filler dropped older groups. The feed now has the viewers' budget, and a track is given that past until it has had a fresh group. A source that has brought only its own past, and is not working, is not waited for. Test: `TestAMoverWithALongBudgetGetsTheSlatesPastAtAnEdgeThatNobodyWatched`.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world/network"
 	"github.com/hitless/hitless/internal/core/status"
 )
@@ -86,20 +85,24 @@ func (sc *screen) wantEveryGroup() {
 
 func TestAMoverWithALongBudgetGetsTheSlatesPastAtAnEdgeThatNobodyWatched(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `lacks group \d+`)
-	withSlate(t, pal, func(st *station, sc *screen, _ func()) {
-		long := client.SubscribeOptions{Budget: 20 * s}
-		defer st.newScreenWith(st.sites[2], long).close()
-		st.main.kill()
-		st.backup.kill()
-		st.play(5 * s)
-		long.Start = sc.latest()
-		st.play(8 * s)
-		mover := st.newScreenWith(st.sites[0], long)
-		defer mover.close()
-		st.play(6 * s)
-		if mover.want("slate"); mover.sources("video")[long.Start] == "" {
-			t.Errorf("the mover lacks group %d", long.Start)
-		}
-	})
+	for _, fault := range []string{"crash", "stall"} {
+		withSlate(t, pal, func(st *station, sc *screen, _ func()) {
+			long := client.SubscribeOptions{Budget: 20 * s}
+			defer st.newScreenWith(st.sites[2], long).close()
+			st.backup.kill()
+			if st.main.deaf = true; fault == "crash" {
+				st.main.kill()
+			}
+			st.play(5 * s)
+			long.Start = sc.latest()
+			st.play(8 * s)
+			mover := st.newScreenWith(st.sites[0], long)
+			defer mover.close()
+			st.play(6 * s)
+			if mover.want("slate"); mover.sources("video")[long.Start] == "" {
+				t.Errorf("after a %s the mover lacks group %d", fault, long.Start)
+			}
+			mover.wantNoHole()
+		})
+	}
 }

@@ -170,6 +170,7 @@ func (*slate) Replaced() {}
 
 // slateView is what a viewer has had of the slate.
 type slateView struct {
+	budget   time.Duration
 	gotAt    time.Duration // its latest group from anywhere
 	unowedAt time.Duration // when it last was not owed the slate
 	realAt   time.Duration // its latest from a real source
@@ -188,7 +189,7 @@ func (v *viewer) deliverSlate(g *media.Group) {
 			v.breach("slate", "%v: group %d is not the slate's, or not whole", v, g.Seq)
 		}
 	}
-	if age := v.Elapsed() - v.sources[0].Nominal(group, 0); age > max(media.DefaultBudget, v.period+slateWithin) {
+	if age := v.Elapsed() - v.sources[0].Nominal(group, 0); age > max(media.DefaultBudget, v.period+slateWithin, v.slate.budget) {
 		v.breach("slate", "%v: group %d is %v old", v, g.Seq, age)
 	}
 	v.result.SlateGroups++

@@ -68,6 +68,7 @@ func (r *relay) watch(c *channel) {
 				sink = w.tamper(v)
 			}
 			var err error
+			v.slate.budget = s.first.Audience.Budget
 			if v.watch, err = r.node.Watch(w.Now(), c.spec.Path, name, s.first.Audience.Budget, sink); err != nil {
 				w.breach("refused", "%s: %v", r.Name, err)
 				return

@@ -43,7 +43,8 @@ const (
 type Facts struct {
 	Offered  bool // a slate is in reach, and the channel has not finished
 	Finished bool
-	Lacks    bool // a slate is in reach, and has nothing for this track
+	Budget   time.Duration // the longest among the viewers
+	Lacks    bool          // a slate is in reach, and has nothing for this track
 	// Sourceless: no real source is connected, and none can be beyond a cut or unheard of yet.
 	Sourceless bool
 	InFullView bool // no other relay can know of more sources
@@ -76,6 +77,7 @@ type Filler struct {
 	condition  contract.Condition
 	detail     string
 	cutOff     bool // the real splicer said so before it gave up
+	current    bool // the sink has had a group that was not from the past
 	running    bool // the splicer of the slates is
 	recounts   bool // and must start again, on new numbers
 	wantedAt   time.Time
@@ -139,6 +141,9 @@ func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
 	}
 	if !facts.Frames {
 		f.unheard = f.now
+	}
+	if !f.current && f.supplier == &f.real && !facts.InTime && f.kind == Programme {
+		f.real.heard = f.last.born.Add(f.period()) // it has had only the past, from a source that has since stopped
 	}
 	taken := f.channel.taken && f.kind == Programme
 	if !taken || facts.Finished || facts.Lacks {
@@ -215,10 +220,15 @@ func (f *Filler) otherCount(seq media.Seq, born time.Time) bool {
 	return f.supplier == &f.slate && (ahead > dating.FarFromHistory || seq <= f.last.seq && ahead < -max(2*f.period(), dating.WorkingSlack))
 }
 
-// Budget returns that for the splicer of the slates. It is an ordinary one, or what long groups need: viewers have no use for a slate's backlog.
+// Budget returns the least for the splicer of the slates. It is an ordinary one, or what long groups need.
 func (f *Filler) Budget() time.Duration { return max(media.DefaultBudget, 2*f.period()) }
 
 func (f *Filler) old(g *media.Group) bool { return f.kind != State && f.now.Sub(g.Born) > f.Budget() }
+
+// spent reports whether a group has waited for too long. A track that starts is owed the slate's past, within its viewers' budget.
+func (f *Filler) spent(in *input, g arrival) bool {
+	return f.old(g.Group) && (in == &f.real || f.current || f.now.Sub(g.Born) > f.facts.Budget)
+}
 
 // take judges a group that has just become whole.
 func (f *Filler) take(in *input, g *media.Group) {
@@ -257,7 +267,7 @@ func (f *Filler) advance() {
 func (f *Filler) release(in *input, hasTurn func(arrival) bool) {
 	for ; len(in.waiting) > 0; in.waiting = in.waiting[1:] {
 		switch g := in.waiting[0]; {
-		case !f.follows(in, g.Seq, g.Born) || f.old(g.Group):
+		case !f.follows(in, g.Seq, g.Born) || f.spent(in, g):
 			f.hideGroup(in, g.Seq)
 		case f.leads(in, g.Seq) || hasTurn(g):
 			f.pass(in, g.Group)
@@ -316,7 +326,7 @@ func (f *Filler) pass(in *input, g *media.Group) {
 	}
 	f.sink.Deliver(g)
 	f.noteSupplier(in, g.Seq)
-	f.served = f.now
+	f.served, f.current = f.now, f.current || !f.old(g)
 	f.shown, f.supplier, f.filled = nil, in, f.filled || in == &f.slate
 	if f.last = (mark{g.Seq, g.Born, f.now}); !f.count.at.Equal(f.now) {
 		f.count = f.last

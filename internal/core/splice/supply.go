@@ -40,6 +40,9 @@ func (s *Splicer) IsStranded(now time.Time) bool {
 	return s.condition.now == contract.Unavailable && s.stranded(now)
 }
 
+// Budget returns the largest among the viewers.
+func (s *Splicer) Budget() time.Duration { return s.budget }
+
 // HasEvents reports whether the track is one of events.
 func (s *Splicer) HasEvents() bool { return s.edge.Events() }
 
