@@ -46,9 +46,19 @@ func TestMoversResumeInTimeThoughABurstTakesOverASecond(t *testing.T) {
 	}
 }
 
-func TestAFewStockViewersDoNotWaitOutABurstThatHasGrown(t *testing.T) {
+func TestAHostThatWithholdsAThirdOfItsTimeLengthensNoBurst(t *testing.T) {
 	t.Parallel()
 	starved := thinBurstWith(t, 120, "{do: kill, relays: [other], at: 17s}, {do: starve, relays: [edge], at: 24s, speed: 62%, for: 8s}")
+	sweep(t, "starved", starved, 1, "", func(t *testing.T, r *judge.Report) {
+		if unharmed(t, r); r.RawLateness.Max > 1200 {
+			t.Errorf("the burst took %v ms", r.RawLateness.Max)
+		}
+	})
+}
+
+func TestAFewStockViewersDoNotWaitOutABurstThatHasGrown(t *testing.T) {
+	t.Parallel()
+	starved := thinBurstWith(t, 120, "{do: kill, relays: [other], at: 17s}, {do: starve, relays: [edge], at: 24s, speed: 32%, for: 8s}")
 	sweep(t, "starved", starved, 1, "", func(t *testing.T, r *judge.Report) {
 		if r.RawLateness.Max < 1400 {
 			t.Errorf("the burst took only %v ms", r.RawLateness.Max)

@@ -19,8 +19,9 @@ type Load struct {
 
 // Port is the narrowest place that all viewers share.
 type Port struct {
-	// Load is kept up to date by the caller.
-	Load Load
+	// Load is kept up to date by the caller, and so is whether any sends are Waiting for their turns.
+	Load    Load
+	Waiting bool
 
 	pacer
 	finder

@@ -24,6 +24,7 @@ const (
 type pacer struct {
 	pace float64   // the latest, or 0
 	free time.Time // when the port will have carried what was let through
+	stalls
 
 	trialAt     time.Time
 	trialFrom   float64 // the rate then
@@ -40,7 +41,7 @@ type pacer struct {
 
 // Wait returns how long the next send has to wait for the port.
 func (p *Port) Wait(now time.Time) time.Duration {
-	if ahead := p.free.Sub(now); ahead > TimerGrain {
+	if ahead := max(p.free.Sub(now), p.rushed.Sub(now)); ahead > TimerGrain {
 		return ahead - TimerGrain/2
 	}
 	return 0
@@ -56,10 +57,13 @@ func (p *Port) Book(bits float64, now time.Time) {
 	if p.pace == 0 {
 		return
 	}
-	if now.Sub(p.free) > 2*TimerGrain {
-		p.free = now
+	behind := now.Sub(p.free)
+	if owed := p.owe(behind, p.Waiting, now); behind > owed+2*TimerGrain {
+		p.free = now.Add(-owed)
 	}
-	p.free = p.free.Add(time.Duration(bits / p.pace * float64(time.Second)))
+	takes := time.Duration(bits / p.pace * float64(time.Second))
+	p.free = p.free.Add(takes)
+	p.give(takes, now)
 }
 
 // Pace is the rate of sends outside a trial, or 0. The rate that was found may be wrong, so

@@ -46,6 +46,8 @@ type Probe struct {
 	pace    float64 // that sends were held to, or 0
 	inTrial bool    // the pace was above the rate, or had just been
 
+	// Behind is how much later it may be answered, since it follows sends that made up for a stall.
+	Behind time.Duration
 	// Late says that its first packets were not acknowledged in time, and Timely that they
 	// were. Neither is set if that cannot be told. Lost says that it lost packets.
 	Late, Timely, Lost bool
@@ -96,6 +98,9 @@ func (p *Port) Latest(now time.Time) Probe {
 	for _, s := range p.starts {
 		probe.needs = max(probe.needs, (last.sent-s.sent)/(last.at-s.at+unseenQueue.Seconds()))
 	}
+	if probe.Behind = p.behind(now); probe.Behind > 0 {
+		probe.needs = min(probe.needs, p.Pace())
+	}
 	return probe
 }
 
@@ -142,6 +147,9 @@ func (p *Port) noteStart(s start) {
 
 // Observe takes a probe whose fate is known. It leaves the rate no lower than floor.
 func (p *Port) Observe(probe Probe, floor float64, now time.Time) {
+	if p.noteFate(probe, now); probe.Lost && probe.Behind > 0 {
+		return // the port's queue may be short, which says nothing of its rate
+	}
 	if p.lostRun++; !probe.Lost {
 		p.lostRun = 0
 	} else if p.lostRun >= witnesses/2 {

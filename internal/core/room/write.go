@@ -16,6 +16,12 @@ type Write struct {
 // Wait returns how long the next send has to wait for the port.
 func (r *Room) Wait(now time.Time) time.Duration { return r.egress.Wait(now) }
 
+// SetWaiting says whether any sends are waiting for their turns. They make up for no stall while the machine
+// drops packets, or if its cores are fuller than its port: the pace's rests are then the links' time.
+func (r *Room) SetWaiting(waiting bool, now time.Time) {
+	r.egress.Waiting = waiting && !r.Braking(now) && r.mean.bits > r.cores.busy*r.port().Pace()
+}
+
 // Book is egress.Port.Book.
 func (r *Room) Book(bits float64, now time.Time) { r.port().Book(bits*(1+r.brake.stretch), now) }
 

@@ -38,7 +38,7 @@ func (q *queues) atPort() bool { return q.late > 0.1 }
 // It times only the first acknowledgement, which a slow line delays no more than a fast one.
 func (m *Meter) watch(session transport.Path, probe egress.Probe, size int) {
 	before, began, onTCP := session.Progress(), time.Now(), !session.Kind().OverQUIC()
-	allowed := before.MinRTT + before.MinRTT/8 + egress.QueueAllowance
+	allowed := before.MinRTT + before.MinRTT/8 + egress.QueueAllowance + probe.Behind
 	m.answers.AfterFunc(allowed, func() {
 		after := session.Progress()
 		idle, late := before.InFlight < leastProbe, after.Answered == before.Answered

@@ -193,6 +193,7 @@ func (s *scheduler) takeTurn() (j job, coresFree bool) {
 			s.begin(sub, r, now)
 			j = sub
 		}
+		r.SetWaiting(s.waiting()+s.players.size > 0, now)
 		if saturated := s.waiting() > 0 && now.Sub(s.caughtUp) > saturatedAfter; saturated != s.saturated.Load() {
 			s.saturated.Store(saturated)
 		}
