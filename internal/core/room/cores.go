@@ -15,9 +15,9 @@ const slowCore = 4e9
 
 // Reading is what a relay has done since the last one.
 type Reading struct {
-	// CPU is the process's time, less that of handshakes. Those pass, and a crowd that is
-	// turned away for its own handshakes only comes back.
-	CPU time.Duration
+	// CPU is the process's time, less the most that handshakes can have taken. Those pass, and a crowd that is
+	// turned away for its own handshakes only comes back. They may have taken less, by up to Doubt.
+	CPU, Doubt time.Duration
 	// Stolen is the time that the cores waited for their host, for each second that they ran, and Withheld is that as a share of all their time.
 	Stolen, Withheld float64
 	// Forwarded is the bits that went to other relays.
@@ -56,7 +56,9 @@ func (r *Room) Read(m Reading, now time.Time) {
 	weight := min(span/(2*ReadEvery).Seconds(), 1)
 	const usuallyStolen = 0.2 // the limits leave room for this
 	c.stolen, c.lastStolen = max(min(c.lastStolen, m.Stolen)-usuallyStolen, 0), m.Stolen
-	c.busy += weight * (max(m.CPU.Seconds(), 0)*(1+c.stolen)/span/c.count - c.busy)
+	share := func(d time.Duration) float64 { return max(d.Seconds(), 0) * (1 + c.stolen) / span / c.count }
+	// What is known of the cores stands, unless the reading rules it out.
+	c.busy += weight * (min(max(c.use(c.done/span), share(m.CPU)), share(m.CPU+m.Doubt)) - c.busy)
 	c.covered += weight * (c.done/span - c.covered)
 	c.forwarded, c.lastForwarded = min(c.lastForwarded, m.Forwarded/span), m.Forwarded/span
 	r.readCalm(c.readAt)

@@ -40,3 +40,33 @@ func TestTheCoresHaveTimeForTheLinksSecondCopiesToo(t *testing.T) {
 		}
 	}
 }
+
+// A handshake costs each machine something else, so a rush of them says little of what the viewers cost.
+func TestARushOfHandshakesDoesNotHideTheViewersLoad(t *testing.T) {
+	const speed, rush, most = 10e9, 1000, time.Millisecond
+	for _, each := range []time.Duration{most * 2 / 5, most * 7 / 10, most} {
+		now := time.Unix(0, 0)
+		r, class, work := room.New(room.Config{Cores: 1}, now), new(room.Class), room.Work(group, 1)
+		price := room.Price{Period: period, Size: group, AtEnd: group / batches, Left: left, Weight: 1, Holds: true}
+		viewers := 0
+		for range 50 {
+			ends := now.Add(period)
+			for range viewers {
+				w := room.Write{Bits: group, Work: work, Began: now}
+				r.Send(w, false)
+				now = now.Add(time.Duration(work / speed * 1e9))
+				r.Done(w, now)
+			}
+			now = ends
+			r.Read(room.Reading{CPU: time.Duration(float64(viewers)*work/speed*1e9) + rush*(each-most), Doubt: rush * most * 2 / 3}, now)
+			for range rush {
+				if _, ok := r.Admit(class, price, false, now); ok {
+					viewers++
+				}
+			}
+		}
+		if busy := float64(viewers) * work / speed / period.Seconds(); busy > 0.61 || busy < 0.35 {
+			t.Errorf("with handshakes of %v, %d viewers keep the core %.2f busy", each, viewers, busy)
+		}
+	}
+}

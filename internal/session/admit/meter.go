@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// What a client's arrival costs a fast core, with and without its handshake.
-	joinCost, refusalCost = time.Millisecond, 50 * time.Microsecond
+	// The most that a client's arrival is taken to cost, with and without its handshake. A fast core saves doubtful of that.
+	joinCost, refusalCost, doubtful = time.Millisecond, 150 * time.Microsecond, 2.0 / 3
 
 	// quicWeight is the work of a bit on QUIC, relative to TLS.
 	quicWeight = 2
@@ -48,7 +48,7 @@ func newMeter(cfg room.Config) *Meter {
 
 // Meter runs a relay's room.Room: it has the lock, the clock and the measurements.
 type Meter struct {
-	arrivals    atomic.Int64              // the CPU time that they are taken to have cost
+	arrivals    atomic.Int64              // the CPU time that they may have cost, since the last reading
 	toPlayers   atomic.Int64              // bytes of HLS, since the last reading
 	awaited     atomic.Int64              // likewise; see room.Reading
 	newPlayer   atomic.Pointer[time.Time] // when one was last admitted
@@ -102,11 +102,12 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 		case <-ticker.C:
 		}
 		spentBefore, sentBefore := spent, sent
-		spent = cfg.CPU() - time.Duration(m.arrivals.Load())
+		spent = cfg.CPU()
 		if cfg.Forwarded != nil {
 			sent = cfg.Forwarded() // it falls when a link goes
 		}
-		reading := room.Reading{CPU: spent - spentBefore, Forwarded: 8 * float64(sent-min(sentBefore, sent))}
+		arrivals := time.Duration(m.arrivals.Swap(0))
+		reading := room.Reading{CPU: spent - spentBefore - arrivals, Doubt: time.Duration(doubtful * float64(arrivals)), Forwarded: bitsBetween(sentBefore, sent)}
 		reading.ToPlayers = 8 * float64(m.toPlayers.Swap(0))
 		reading.Awaited = 8 * float64(m.awaited.Swap(0))
 		if cfg.Stolen != nil {
