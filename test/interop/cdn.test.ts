@@ -2,9 +2,10 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import http, { createServer } from "node:http";
 import https from "node:https";
+import net from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
@@ -248,4 +249,26 @@ test("nginx takes a chain with two intermediates", { skip }, async (t) => {
   const status = (): Promise<number> => fetch(`http://${cdn}/good/hls/tv/video.list.m3u8`).then((r) => r.status, () => 0);
   await until("nginx to start", async () => (await status()) > 0);
   assert.equal(await status(), 200);
+});
+
+test("checks of tokens that fall due together take a bounded number of connections, and none fails", { skip }, async (t) => {
+  const { dir, relay } = await startCache(t);
+  const [far, cdn, own] = [await freeAddress(), await freeAddress(), mkdtempSync(join(tmpdir(), "hitless-cdn-"))];
+  const split = (address: string) => ({ host: address.split(":")[0], port: Number(address.split(":")[1]) });
+  let connections = 0;
+  // The relay, at a round trip of 20 ms.
+  const path = net.createServer((near) => {
+    connections++;
+    const back = net.connect(split(relay));
+    near.pipe(back).on("data", (data: Buffer) => setTimeout(() => near.write(data), 20));
+    for (const end of [near, back]) end.on("error", () => undefined).on("close", () => (near.destroy(), back.destroy()));
+  }).listen(split(far));
+  t.after(() => path.close());
+  copyFileSync(join(dir, "ca.crt"), join(own, "ca.crt"));
+  startNginx(t, own, cdn, [far, far]);
+  const status = (jwt: string): Promise<number> => fetch(`http://${cdn}/${jwt}/hls/${channel}/video.list.m3u8`).then(async (r) => (await r.arrayBuffer(), r.status), () => 0);
+  await until("the relay to answer", async () => (await status("first")) === 401);
+  const answers = await Promise.all(Array.from({ length: 700 }, (_, i) => status(`unknown${i}`)));
+  assert.deepEqual(new Set(answers), new Set([401]));
+  assert.ok(connections <= 300, `${connections} connections`);
 });

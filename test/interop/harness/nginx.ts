@@ -11,7 +11,7 @@ export function startNginx(t: TestContext, dir: string, cdn: string, [first, bac
     .replace(/listen 443 ssl .*\s*ssl_certificate .*\s*ssl_certificate_key .*/, `listen ${cdn};`)
     .replaceAll(/\/(var\/log|etc)\/nginx|\/var\/cache/g, dir);
   const temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map((kind) => `${kind}_temp_path ${dir};`).join("\n");
-  writeFileSync(join(dir, "nginx.conf"), `daemon off; master_process off; pid ${dir}/pid; events {} http { access_log off; ${temporary}\n${recipe} }`);
+  writeFileSync(join(dir, "nginx.conf"), `daemon off; master_process off; pid ${dir}/pid; events { worker_connections 4096; } http { access_log off; ${temporary}\n${recipe} }`);
   start(t, "nginx", "nginx", ["-e", "stderr", "-c", join(dir, "nginx.conf")]);
   t.after(() => rmSync(dir, { recursive: true, force: true, maxRetries: 3 }));
 }

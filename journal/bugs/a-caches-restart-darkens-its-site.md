@@ -1,0 +1,13 @@
+# The packaged cache's restart darkens its site
+
+**Found by** an independent test of overload.
+
+**How it showed.** With 2,000 players who each had a token, nobody played after the cache's restart, direct viewers included.
+
+**Cause.** Every token's check fell due at once. Each took a handshake, timed out behind the others, and took another.
+
+**Fix.** Checks have upstreams of their own, with 64 connections to a relay for each of nginx's workers, so the bound grows with the cache. Those beyond it wait their turn, at 500 a second.
+
+**Test.** "checks of tokens that fall due together" in `test/interop/cdn.test.ts`.
+
+**What failed.** Failing the checks beyond the bound. They fall due together again every 10 s, and a busy worker starts hundreds in one pass, so players kept stopping for 39 s.
