@@ -34,6 +34,8 @@ const (
 	// idleRefresh replaces that while it has requests but promises nothing, as on a state
 	// track, because a browser has no other way to see a WebSocket die.
 	idleRefresh Time = 1000
+	// darkRefresh replaces that in a crowd whose relay has said that it has no groups.
+	darkRefresh Time = 4000
 	// While the clock is loose it is asked again up to looseTries times: at once, and then after doubling waits.
 	looseTries      = 3
 	looseWait  Time = 500
@@ -272,7 +274,11 @@ func (p *Policy) dialLimit() Time {
 func (c *conn) keepAsking() Time {
 	at := c.refresh
 	if len(c.legs) > 0 && c.promise() == Never {
-		at = min(at, max(c.answered+idleRefresh, c.heard+idleRefresh, c.p.gate.askAt(c.relay)))
+		idle := idleRefresh
+		if c.crowd >= leastCrowd && !slices.ContainsFunc(c.legs, func(l *leg) bool { return l.verdict == "" }) {
+			idle = darkRefresh
+		}
+		at = min(at, max(c.answered+idle, c.heard+idle, c.p.gate.askAt(c.relay)))
 	}
 	for _, l := range c.legs {
 		at = min(at, l.checkUp())

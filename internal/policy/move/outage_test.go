@@ -131,3 +131,18 @@ func TestAnOutageThatBeganInASilenceIsWaitedOutAtFewRelays(t *testing.T) {
 		}
 	}
 }
+
+// A browser that waits for a track's info is promised nothing, and so has to ask whether its relays live.
+func TestACrowdWithNoPictureSeldomAsksWhetherItsRelaysLive(t *testing.T) {
+	w := newWorld(t, "a", "a", inOrder)
+	w.browser = true
+	w.each("a", func(r *relay) { r.viewers, r.cutOff, r.verdict = 1000, true, move.Unavailable })
+	w.watch()
+	w.until(10_000)
+	asks := func() int { return strings.Count(w.trace.String(), `"ask"`) }
+	before := asks()
+	if w.until(30_000); asks() == before || asks()-before > 6 {
+		t.Errorf("it asked %d times in 20 s", asks()-before)
+	}
+	w.share("dark-crowd")
+}

@@ -15,7 +15,7 @@ const maxSlack = 450;
 const outage = 1000;
 const suspectGrace = 50;
 const maxRoundTrip = 300;
-const [clockRefresh, idleRefresh] = [30_000, 1000];
+const [clockRefresh, idleRefresh, darkRefresh] = [30_000, 1000, 4000];
 const [looseTries, looseWait] = [3, 500];
 
 /** A connection to one relay. */
@@ -187,7 +187,8 @@ export class Conn {
 
   #keepAsking(): Time {
     let at = Math.min(this.#refresh, ...this.legs.map((leg) => leg.checkUp()));
-    if (this.legs.length > 0 && this.#promise() === never) at = Math.min(at, Math.max(this.#answered + idleRefresh, this.#heard + idleRefresh, this.#p.gate.askAt(this.relay)));
+    const idle = this.crowd >= leastCrowd && this.legs.every(({ verdict }) => verdict) ? darkRefresh : idleRefresh;
+    if (this.legs.length > 0 && this.#promise() === never) at = Math.min(at, Math.max(this.#answered + idle, this.#heard + idle, this.#p.gate.askAt(this.relay)));
     if (this.#p.now >= at) this.ask();
     return this.asked === never ? at : never;
   }
