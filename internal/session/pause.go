@@ -61,7 +61,7 @@ func (srv *Server) woke(since time.Time, pause time.Duration) {
 		}
 		switch patient := s.isReady() && s.viewer.Parks && s.conn.Kind() == transport.QUIC; {
 		case patient && s.isParked() && pause < transport.ParkedIdle:
-		case patient && pause < transport.ViewerIdle && srv.hub.Crowded(): // it waits unless it has found room elsewhere
+		case patient && pause < transport.ViewerIdle && srv.hub.ToldOfCrowd(): // it waits unless it has found room elsewhere
 			ask(transport.QUICIdle)
 		case pause >= stockPatience || s.isReady() && s.viewer.LeavesSilence():
 			go dismiss()

@@ -86,6 +86,7 @@ func (s *session) start() {
 func (s *session) discover() {
 	if !s.asked.Swap(true) {
 		transport.Trust(s.conn, ledger.Source)
+		s.server.Sources.Note(s.conn.RemoteAddr())
 	}
 	s.source.Discover()
 }

@@ -48,6 +48,8 @@ type HandshakeQueue struct {
 	// Busy reports whether the relay would turn a viewer away. It is asked only
 	// for a viewer's purposes, so it can never lock out a source.
 	Busy func(Purpose) bool
+	// Turn, if set, waits until the handshake of a client that may be a viewer can begin, and reports false if ctx ends first.
+	Turn func(context.Context, Purpose, netip.Addr) bool
 	// Pause is how long each core should rest between handshakes just now.
 	Pause func(Purpose) time.Duration
 	// OnRefusal is called for each client that is refused, spares and peers aside.
@@ -98,6 +100,9 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, from netip.Addr, 
 	if waiting.Add(1) > t.maxWaiting && (p >= Peer || !h.MakeRoom(from)) || full() {
 		return ErrBusy
 	}
+	if !h.awaitTurn(ctx, p, from) {
+		return ErrBusy
+	}
 	own := h.addresses.join(p, from)
 	defer h.addresses.quit(own)
 	if !own.await(ctx, t.patience-q.wait(), t.smoothing) {
@@ -121,6 +126,15 @@ func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, from netip.Addr, 
 	}
 	runtime.Gosched()
 	return nil
+}
+
+func (h *HandshakeQueue) awaitTurn(ctx context.Context, p Purpose, from netip.Addr) bool {
+	if h.Turn == nil || p == Publish || p >= Peer {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, policies[p].patience)
+	defer cancel()
+	return h.Turn(ctx, p, from)
 }
 
 // turnQueue is first come, first served, and knows how fast it moves.

@@ -25,14 +25,24 @@ const (
 	knockVersion = 0x0a1a2a3a
 )
 
+type knockFirstKey struct{}
+
+// KnockFirst returns a context for a viewer's dial to a relay that has just been silent. On QUIC it begins once a knock
+// is answered, since a handshake that has no answer sends eight packets in two seconds.
+func KnockFirst(ctx context.Context) context.Context {
+	return context.WithValue(ctx, knockFirstKey{}, true)
+}
+
 // dialWhenThere calls dial, and once more on the relay's return if that failed while the relay was absent.
 func (d *Dialer) dialWhenThere(ctx context.Context, addrs []string, every time.Duration, dial func() (*quic.Conn, error)) (*quic.Conn, error) {
-	answered := make(chan bool, 1)
-	knock := time.AfterFunc(firstKnock, func() { answered <- d.knock(ctx, addrs) })
-	conn, err := dial()
-	_, unanswered := errors.AsType[*quic.IdleTimeoutError](err)
-	if knock.Stop() || !unanswered || <-answered {
-		return conn, err
+	if ctx.Value(knockFirstKey{}) == nil {
+		answered := make(chan bool, 1)
+		knock := time.AfterFunc(firstKnock, func() { answered <- d.knock(ctx, addrs) })
+		conn, err := dial()
+		_, unanswered := errors.AsType[*quic.IdleTimeoutError](err)
+		if knock.Stop() || !unanswered || <-answered {
+			return conn, err
+		}
 	}
 	for {
 		next := time.After(every)

@@ -78,3 +78,27 @@ func TestAViewersDialOnQUICIsNotRepeatedAtARelayThatIsOnlySwamped(t *testing.T) 
 		t.Errorf("after %d knocks: %v", knocks.Load(), err)
 	}
 }
+
+func TestADialToARelayThatWasSilentWaitsOutItsJam(t *testing.T) {
+	t.Parallel()
+	l, _ := listen(t, transport.Config{Dev: true})
+	l.SetPressure(transport.Jammed)
+	var knocks, early atomic.Int32
+	addr := filtered(t, l, func(handshake bool) bool {
+		if handshake && knocks.Load() < 2 {
+			early.Add(1)
+		} else if !handshake && knocks.Add(1) == 2 {
+			l.SetPressure(transport.Easy)
+		}
+		return true
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	s, err := (&transport.Dialer{TLS: insecure}).DialFor(transport.KnockFirst(ctx), "moql://"+addr, transport.Move)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.Close(0, ""); early.Load() > 0 {
+		t.Error("it began a handshake during the jam")
+	}
+}

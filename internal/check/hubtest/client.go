@@ -110,7 +110,12 @@ func (c *Client) Mark() func() bool {
 }
 
 // Ping implements transport.Session.
-func (c *Client) Ping() func() bool { return func() bool { return !c.Stopped.Load() } }
+func (c *Client) Ping() func() bool {
+	c.Mu.Lock()
+	defer c.Mu.Unlock()
+	c.sendPackets(1)
+	return func() bool { return !c.Stopped.Load() }
+}
 
 // Pad takes the line as a stream does, but is no record.
 func (c *Client) Pad(size int, by time.Time) (mux.Padding, error) {

@@ -71,6 +71,9 @@ func (c *Client) Progress() (p transport.Progress) {
 			p.Answered++
 		}
 	}
+	if c.Arrivals == nil { // a packet counts as one byte
+		p.Arrived, p.InFlight = p.Answered, int(p.Sent-p.Answered)
+	}
 	return p
 }
 

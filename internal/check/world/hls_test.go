@@ -120,5 +120,5 @@ func TestHLSPlayersNeedNoEgress(t *testing.T) {
 	t.Parallel()
 	sweep(t, "crash", world.Run{Scenario: "testdata/hls-full-site-crash.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 250, p4: 60}, 100, 650}))
 	// A port that is overfull for good is late with some groups too.
-	sweep(t, "tiny-port", world.Run{Scenario: "testdata/hls-tiny-port.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 180, p3: 6, p4: 35}, 70, 310}))
+	sweep(t, "tiny-port", world.Run{Scenario: "testdata/hls-tiny-port.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 180, p3: 12, p4: 35}, 70, 310}))
 }

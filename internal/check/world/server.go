@@ -50,7 +50,7 @@ func (m *machines) addServer() *server {
 	card := network.Line{Packets: float64(s.Packets), Burst: 2 * time.Millisecond, Queue: portQueue}
 	s.Out, s.In, s.LineTo = new(card), new(card), map[*network.Host]*network.Line{}
 	if t := s.Machine.Tunnel; t != nil {
-		s.Host.Tunnel = &network.Tunnel{Packets: float64(t.Packets), Out: network.TunnelQueue{Limit: max(t.Queue, portQueue)}, In: network.TunnelQueue{Limit: max(t.Backlog, portQueue)}}
+		s.Host.Tunnel = &network.Tunnel{Packets: float64(t.Packets), Shared: t.Shared, Out: network.TunnelQueue{Limit: max(t.Queue, portQueue)}, In: network.TunnelQueue{Limit: max(t.Backlog, portQueue)}}
 	}
 	if port := m.plan.Mesh.Port; port > 0 {
 		s.Port = &network.Line{Bits: float64(port), Burst: max(4*time.Millisecond, port.Time(128<<10))}

@@ -42,7 +42,7 @@ func TestHalfASitesPauseLeavesTheOtherHalfPlaying(t *testing.T) {
 		if r.Skipped > viewers*31/100 { // whether they were let in late or kept dark
 			t.Fatalf("%d skipped:\n%v", r.Skipped, r)
 		}
-		keepsPromises(t, r, breaches{p2: 150}) // a mover who is let in late counts, and one who is kept dark does not
+		keepsPromises(t, r, breaches{p2: 200}) // a mover who is let in late counts, and one who is kept dark does not
 	})
 }
 

@@ -10,14 +10,21 @@ import (
 
 // Crowd is the size of the audience as libraries are told it. They space their retries by it, and take a relay
 // to have a port of a gigabit or more. Where a crowd has a slower one, each viewer counts for as many more.
+// One that has lately jammed the relay is large, whatever its number.
 func (g *Gate) Crowd() uint64 {
-	const assumedPort = 1e9
+	const assumedPort, jammingCrowd, jamLasts = 1e9, 10_000, 30 * time.Second
 	viewers := float64(g.lately())
 	if viewers >= crowd && g.egress > 0 {
 		viewers *= max(assumedPort/g.egress, 1)
 	}
+	if at := g.jammedAt.Load(); at != nil && time.Since(*at) < jamLasts {
+		viewers = max(viewers, jammingCrowd)
+	}
 	return uint64(viewers)
 }
+
+// ToldOfCrowd reports whether libraries take the audience for one whose relay is worth waiting for.
+func (g *Gate) ToldOfCrowd() bool { return g.Crowded() || g.Crowd() >= defaultCrowded }
 
 // lately counts those too who have left in the last minute or so. After a collapse they are still there, and asking.
 func (g *Gate) lately() int64 { return max(g.Viewers(), g.peak.Load()) }
@@ -33,7 +40,7 @@ func (g *Gate) WasLate() bool {
 	}
 	lag, deaf := g.sends.Lag(), g.deafness.tick()
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
-		if deaf || r.Late(lag) || r.Struggles(now) {
+		if deaf || g.door.shut.Load() || r.Late(lag) || r.Struggles(now) {
 			g.lateAt = now
 		}
 	})

@@ -34,6 +34,10 @@ func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
 func (g *Gate) Retry(mover bool) (wait time.Duration) {
 	full := g.Busy(mover)
 	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = r.Retry(mover, full, now) })
+	if g.door.shut.Load() {
+		const drains = 3 * time.Second
+		wait = max(wait, drains+rand.N(drains))
+	}
 	return g.forSite(wait, mover)
 }
 

@@ -93,7 +93,7 @@ func (g *Gate) WantsSpares() bool {
 	g.spares.mu.Lock()
 	full := g.spares.weight >= float64(sparesPerCore*g.cores)
 	g.spares.mu.Unlock()
-	return !full && g.memory.used() < spareMemory && !g.Busy(true)
+	return !full && !g.door.limiting.Load() && g.memory.used() < spareMemory && !g.Busy(true)
 }
 
 // NeedsSparesMemory reports whether spares should be closed for the sake of newcomers.

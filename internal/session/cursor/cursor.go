@@ -30,6 +30,8 @@ type Contract struct {
 	State bool
 	// Mover says that it was watching already, and Rejoins that it has had a state at another relay.
 	Mover, Rejoins bool
+	// Patient says that the viewer has just been told `unavailable`, and needs no reminder. Each would cost six packets.
+	Patient bool
 	// Dark says that it subscribed in an outage, and so has no picture to lose.
 	Dark bool
 }

@@ -15,6 +15,8 @@ const (
 	// HoldUnavailable is how long a new request waits on a track that is already
 	// unavailable, even if its last group is still fresh. It lets a client ask again at once without spinning.
 	HoldUnavailable = 3 * time.Second
+	// holdPatient replaces it for a Cursor that is Patient.
+	holdPatient = 30 * time.Second
 	// starvation is how long a viewer may get nothing from a track that flows.
 	starvation = 6 * time.Second
 	// SignalLimit is how long after its last group a viewer must have a signal, with a margin.
@@ -32,6 +34,9 @@ func (t *Turn) fail(kind Kind, code lite.Code, text string) {
 func (t *Turn) judge() {
 	v := &t.View
 	budget, latest, held := t.Terms.MaxLatency, v.Latest(), t.asked.Add(HoldUnavailable)
+	if t.Patient && v.Condition == contract.Unavailable {
+		held = t.asked.Add(holdPatient)
+	}
 	switch {
 	case v.Condition == contract.Ended, !t.wants(t.next):
 		t.do(Action{Kind: Finish})

@@ -13,6 +13,7 @@ type Gate interface {
 	AdmitPlayer(rate float64) bool
 	PlayersTurn(ctx context.Context, asked time.Time, size int) (granted int)
 	ProbePlayer(path transport.Path, size int, first bool)
+	Writing(path transport.Path)
 	SentToPlayer(bytes int)
 	AwaitedByPlayer(bytes int)
 }

@@ -9,6 +9,9 @@ import (
 
 // writePaced writes media in the turns that the relay's queue gives it, so that a crowd of players delays no other viewer.
 func (h *Handler) writePaced(w http.ResponseWriter, r *http.Request, f file) error {
+	if path := transport.PathOf(r); path != nil {
+		h.gate.Writing(path)
+	}
 	if f.playlist != nil { // a player that waited for it would ask for its media late too
 		return transport.WriteBody(w, r, f.body)
 	}

@@ -50,6 +50,7 @@ type Subscription struct {
 	// Since its last group, the time by which it was to be spoken to has passed; and it was then told that the relay is starved.
 	overdue, sentAway atomic.Bool
 	signalled         atomic.Bool
+	parked            atomic.Bool // see hushed
 
 	// These belong to whoever moved turn from idle.
 	footprint    footprint.List // of a turn
@@ -115,6 +116,7 @@ func (v *Peer) NewSubscription(request Request, id uint64, path string, held fan
 	if v := held.Look(); v.Latest() != nil && v.Steady && terms.Start == 0 {
 		s.cursor.Dark = s.asked.Sub(v.WholeAt) > v.Period+media.DefaultBudget
 	}
+	s.cursor.Patient = v.Notices.Taken() && v.InCrowd() && v.knowsDark(held.Key.Channel)
 	s.cursor.Line.Revocable = v.Session.Kind().OverQUIC()
 	s.pulse.ring, s.again.ring, s.held.over.ring = s.missPulse, s.wake, s.endHold
 	s.turn.Store(busy)

@@ -21,6 +21,9 @@ type waits struct {
 	mu     sync.Mutex
 	first  time.Time // its first request for a track
 	tracks map[fanout.Key]wait
+	// The channel that it was last told is unavailable, and when.
+	dark   string
+	darkAt time.Time
 }
 
 type wait struct{ since, paused time.Time }
@@ -56,6 +59,22 @@ func (v *Peer) ResumeWait(key fanout.Key) time.Time {
 		return v.Began.Add(-v.Waited)
 	}
 	return now
+}
+
+// noteDark follows the signal that a channel is unavailable.
+func (v *Peer) noteDark(channel string) {
+	w := &v.waits
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.dark, w.darkAt = channel, time.Now()
+}
+
+// knowsDark reports whether the session has just had that signal.
+func (v *Peer) knowsDark(channel string) bool {
+	w := &v.waits
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.dark == channel && time.Since(w.darkAt) <= sameWait
 }
 
 // endWait follows a track's first group.

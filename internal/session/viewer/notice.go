@@ -45,7 +45,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	v.Session.Hold()
 	out.Flush()
-	v.refer()
+	v.referAlone()
 	v.Session.Flush()
 	for _, sub := range v.subscriptions() {
 		v.offerBridge(sub)
@@ -60,6 +60,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 			return
 		}
 		v.hub.Meter.Sign()
+		v.hub.Writing(v.Session)
 		v.Session.Hold() // one packet
 		defer v.Session.Flush()
 		answer()

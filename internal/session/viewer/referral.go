@@ -27,7 +27,7 @@ const (
 // Its calls must not overlap.
 func (v *Viewer) refer() {
 	now, first := time.Now(), v.referred.IsZero()
-	if !v.Near || v.hub.refer == nil || !first && now.Sub(v.referred) < referEvery {
+	if !v.Near || !v.notices.Taken() || v.hub.refer == nil || !first && now.Sub(v.referred) < referEvery {
 		return
 	}
 	if v.referred = now; !first && v.Spare && !v.peer.Admitted() {
@@ -36,6 +36,13 @@ func (v *Viewer) refer() {
 	if referral, ok := v.hub.refer(first && !v.Mover); ok {
 		v.tell(referral)
 	}
+}
+
+// referAlone is refer outside an answer.
+func (v *Viewer) referAlone() {
+	v.answering.Lock()
+	defer v.answering.Unlock()
+	v.refer()
 }
 
 func (v *Viewer) tell(referral lite.Referral) {

@@ -2,7 +2,9 @@ package viewer_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
 	"github.com/hitless/hitless/internal/core/site"
@@ -18,6 +20,21 @@ func TestNeighboursAreToldOnlyOfTracksThatHaveBroughtGroups(t *testing.T) {
 		r.JunkSessions(10)
 		if got, want := r.Hub.Popular(), []site.Track{{Channel: "news", Name: "video", Viewers: 1}}; !slices.Equal(got, want) {
 			r.Errorf("they are told of %v", got)
+		}
+	})
+}
+
+func TestADrainingRelayNamesItsNeighboursAgain(t *testing.T) {
+	var near []lite.Neighbour
+	refer := func(bool) (lite.Referral, bool) { return lite.Referral{Near: near}, len(near) > 0 }
+	hubtest.Run(t, viewer.Options{Refer: refer}, func(r *hubtest.Rig) {
+		c := r.ConnectAs(0, viewer.Config{Near: true})
+		c.WatchWithNotices(lite.Terms{})
+		hubtest.Sleep(5 * time.Second)
+		near = []lite.Neighbour{{Address: "back:4443", Public: true}}
+		c.Move()
+		if !slices.ContainsFunc(c.Notices(), func(n lite.Notice) bool { return n.Kind == lite.NoticeNear && strings.Contains(n.Text, "back:4443") }) {
+			r.Errorf("it was told %v", c.Notices())
 		}
 	})
 }

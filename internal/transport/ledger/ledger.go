@@ -166,15 +166,15 @@ func withoutSeniors(all []holding, room int64) []holding {
 // grace is how long an honest client may need from its hello to its first request.
 const grace = time.Second
 
-// longestRest is how long a player may need between two requests.
-const longestRest = 12 * time.Second
+// longestRest is how long a player may need between two requests. One that takes over usualRest has more likely dialled twice, or moved on.
+const longestRest, usualRest = 12 * time.Second, 4 * time.Second
 
 // FreeFile closes the connection of a player that has gone, or else the stranger's or HTTP connection that has been idle
-// for the longest, and reports whether it closed any. If there is none and the need is dire, it takes a session that has been
-// let in and is not in use. Up to spared of those two kinds are left their first second, or a crowd would push out its own members.
+// for the longest, and reports whether it closed any. If there is none and the need is dire, it takes a player's that is likely spare,
+// or a session that has been let in and is not in use. Up to spared of those two kinds are left their first second, or a crowd would push out its own members.
 func (l *Ledger) FreeFile(spared int, dire bool) bool {
 	return l != nil && (l.closeOldest(&l.resting, math.MaxInt, longestRest) ||
-		l.closeOldest(&l.idle, spared, grace) || dire && l.closeOldest(&l.waiting, spared, grace))
+		l.closeOldest(&l.idle, spared, grace) || dire && (l.closeOldest(&l.resting, math.MaxInt, usualRest) || l.closeOldest(&l.waiting, spared, grace)))
 }
 
 func (l *Ledger) closeOldest(idlers *list.List, spared int, left time.Duration) bool {

@@ -43,6 +43,8 @@ type Tunnel struct {
 	Backlog time.Duration `yaml:"backlog,omitempty"`
 	// Queue is that for those that wait to go out. By default they are soon dropped.
 	Queue time.Duration `yaml:"queue,omitempty"`
+	// Shared puts both ways, and links too, in one queue as long as Backlog. It is beyond the machine, which sees no drops.
+	Shared bool `yaml:"shared,omitempty"`
 }
 
 // WithDefaults returns m with its unset keys filled in.

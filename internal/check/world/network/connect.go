@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -18,6 +19,8 @@ type listener struct {
 	closed    bool
 	queue     []*Conn
 	acceptors waiter
+	ignored   float64 // the share of SYNs, but for those of the exempt
+	exempt    []netip.Addr
 }
 
 // Listen opens a TCP port.
@@ -52,6 +55,11 @@ func (l *listener) Accept() (_ net.Conn, err error) {
 	}
 	l.host.work(TCPAccept, 1, c.far)
 	return shift(&l.queue), nil
+}
+
+// AnswerSYNs is for socket.AnswerSYNs.
+func (l *listener) AnswerSYNs(share float64, exempt []netip.Addr) {
+	l.host.n.Change(func() { l.ignored, l.exempt = 1-share, exempt })
 }
 
 func (l *listener) Addr() net.Addr { return tcpAddr(l.host, l.port) }
@@ -124,6 +132,7 @@ func (h *Host) answerSyn(p *packet, now time.Duration) {
 	case !p.syn:
 	case l == nil:
 		h.send(&packet{to: p.from, tcpHeader: tcpHeader{receiver: caller, reset: true}}, now)
+	case l.ignored > 0 && !slices.Contains(l.exempt, p.from.Addr) && h.n.random.Float64() < l.ignored:
 	case len(l.queue) < backlog:
 		c := caller.called
 		if c == nil || c.listener != l {

@@ -10,6 +10,8 @@ const bytesPerPacket = 2000
 type Tunnel struct {
 	// Packets is how many small ones it carries in a second. A run of datagrams that is written at once counts as one.
 	Packets float64
+	// Shared has every packet wait in In, where a run has been cut into its datagrams.
+	Shared  bool
 	Out, In TunnelQueue
 	// Drops counts the packets that could not go out.
 	Drops uint64
@@ -38,7 +40,8 @@ type TunnelQueue struct {
 // queued is a packet with what it added to Waiting, since the Tunnel's speed may change before it leaves.
 type queued struct {
 	*packet
-	work time.Duration
+	work     time.Duration
+	outgoing bool
 }
 
 func (t *Tunnel) timeFor(p *packet) time.Duration {
@@ -50,20 +53,23 @@ func (t *Tunnel) timeFor(p *packet) time.Duration {
 }
 
 func (t *Tunnel) enter(q *TunnelQueue, p *packet, now time.Duration) {
-	count := &q.Passed
-	if q == &t.In && !p.from.Home {
+	traffic, outgoing := &q.Traffic, q == &t.Out
+	count := &traffic.Passed
+	if t.Shared {
+		q, p.inRun = &t.In, false
+	} else if q == &t.In && !p.from.Home {
 		q, t.mesh.Limit = &t.mesh, q.Limit
 	}
 	if !p.inRun {
 		q.full = q.Waiting > q.Limit
 	}
 	if q.full {
-		if count = &q.Dropped; q == &t.Out {
+		if count = &traffic.Dropped; q == &t.Out {
 			t.Drops++
 		}
 	} else {
 		work := t.timeFor(p)
-		q.packets, q.Waiting = append(q.packets, queued{p, work}), q.Waiting+work
+		q.packets, q.Waiting = append(q.packets, queued{p, work, outgoing}), q.Waiting+work
 	}
 	if !p.inRun {
 		*count += p.weight
@@ -87,7 +93,7 @@ func (t *Tunnel) carry(now time.Duration) {
 			q = &t.In
 		}
 		p := shift(&q.packets)
-		if t.last, t.free, q.Waiting = q, t.free+t.timeFor(p.packet), q.Waiting-p.work; q == &t.Out {
+		if t.last, t.free, q.Waiting = q, t.free+t.timeFor(p.packet), q.Waiting-p.work; p.outgoing {
 			t.Sent += float64(len(p.data)) * p.weight
 			p.cross(now)
 		} else {

@@ -53,6 +53,9 @@ func (d *door) leave(c *Conn) {
 	}
 }
 
+// IgnoreKnocks says whether packets of other versions go unanswered. Our library dials only once it has an answer to one.
+func (s *Server) IgnoreKnocks(ignore bool) { s.deaf.Store(ignore) }
+
 // meetStranger takes a datagram that belongs to no connection, and returns any answer to it. That is always the smaller.
 func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
 	switch {
@@ -62,7 +65,7 @@ func (s *Server) meetStranger(h *packet.Header, d *socket.Datagram) []byte {
 		return s.resets.answer(h)
 	case len(d.Bytes) < packet.MinSize:
 		return nil
-	case h.Type == packet.OtherVersion && s.door.answers.allow(s.now(), d.Remote):
+	case h.Type == packet.OtherVersion && !s.deaf.Load() && s.door.answers.allow(s.now(), d.Remote):
 		return packet.AppendNegotiation(nil, h)
 	case h.Type != packet.Initial || len(h.Destination) < packet.MinFirstID:
 		return nil

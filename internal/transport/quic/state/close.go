@@ -54,6 +54,7 @@ type ending struct {
 	why       *Error
 	forgetAt  time.Duration
 	forgotten bool
+	once      bool // see IgnoreRepeats
 	heard     uint // datagrams since
 	due       bool // CONNECTION_CLOSE is to be sent
 }
@@ -83,6 +84,12 @@ func (c *Conn) Close(now time.Duration, why *Error) {
 	c.end = &ending{why: why, forgetAt: now + linger, due: !why.Remote}
 }
 
+// IgnoreRepeats follows Close. The client is told once, and is remembered for as long as it may repeat its hello.
+func (c *Conn) IgnoreRepeats(now time.Duration) {
+	const repeats = 2 * time.Second
+	c.end.forgetAt, c.end.once = now+repeats, true
+}
+
 // Release lets go of all that a connection which has ended does not need in order to say so. Whoever has one of its streams can still read that.
 func (c *Conn) Release() {
 	c.streamTable, c.app.history, c.inFlight = streamTable{}, history{}, 0
@@ -103,7 +110,7 @@ func (c *Conn) Abandon(now time.Duration, reason string) {
 // hear answers ever fewer of the datagrams of a client that has not heard of the end.
 func (e *ending) hear() {
 	e.heard++
-	e.due = e.due || !e.why.Remote && !e.forgotten && bits.OnesCount(e.heard) == 1
+	e.due = e.due || !e.why.Remote && !e.forgotten && !e.once && bits.OnesCount(e.heard) == 1
 }
 
 // sendClose says why at every level that the client may be reading.

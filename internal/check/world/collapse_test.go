@@ -1,0 +1,79 @@
+package world_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/check/world"
+)
+
+// sharedQueue is a site whose ports have about twice the packets that its viewers need, and a queue that no relay can see.
+const sharedQueue = `
+duration: %ds
+sample: 60s
+over_capacity: true
+mesh:
+  machine: {cores: 1, files: 420, tunnel: {packets: 4400, backlog: 2500ms, shared: true}, links: 25%%, mtu: 60000, egress: 24Mbit}
+  regions: {count: 1, relays: 3, gateways: 2, inside: {rtt: 1ms}}
+  public: true
+  relays: [a, b]
+  links: [{between: [r0-0, a, r0-1, b, r0-0], rtt: 40ms, cost: 10}]
+channels:
+  - {name: aligned, count: 2, bitrate: 11kbit, frames: 20, tracks: [video], sources: &sources [{at: [a]}, {at: [b], cost: 100, skew: -200ms..200ms}]}
+  - {name: staggered, count: 10, stagger: true, bitrate: 11kbit, frames: 20, tracks: [video], sources: *sources}
+viewers:
+  - {count: 1500, at: [r0], fallback: [r0], zipf: 0.8, hot: 40%%, join: 2s..12s, spare: true, quic: 75%%, %s}
+faults: [{at: 22s, %s}]
+`
+
+// recovery runs such a site through a fault that ends at some second, and returns how many later 99% play for good, or -1.
+func recovery(t *testing.T, viewers, fault string, ends, watched int) (int, *judge.Report) {
+	t.Helper()
+	r := run(t, world.Run{Scenario: saved(t, fmt.Sprintf(sharedQueue, ends+watched, viewers, fault)), Seed: *firstSeed})
+	if h := harmOf(r); playingBy(r, 20) < 1500 || h.p1+h.p5 > 0 {
+		t.Fatal(r)
+	}
+	took := -1
+	for second := (ends + watched) / 2 * 2; second >= ends && playingBy(r, second) >= 1485; second -= 2 {
+		took = second - ends
+	}
+	return took, r
+}
+
+const (
+	sitePauses  = "do: pause, relays: [r0], for: 6s"
+	thirdOnHLS  = "hls: 33%, tuned: true"
+	slowToClimb = "99% played again after [0-9]+ s"
+)
+
+func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		viewers, fault string
+		ends, within   int
+	}{
+		"libraries": {"hls: 0%", sitePauses, 28, 16},
+		"untuned":   {"hls: 33%", sitePauses, 28, 30},
+		"outage":    {thirdOnHLS, "do: kill, sources: {role: both}, for: 14s", 36, 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if took, r := recovery(t, c.viewers, c.fault, c.ends, c.within+4); took < 0 || took > c.within {
+				t.Errorf("99%% played again after %d s:\n%v", took, r)
+			}
+		})
+	}
+}
+
+func TestPlayersAreBackWithinTenSecondsOfSuchASitesPause(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, slowToClimb)
+	switch took, r := recovery(t, thirdOnHLS, sitePauses, 28, 32); {
+	case took < 0 || took > 30:
+		t.Fatal(r)
+	case took > 10:
+		t.Fatalf("99%% played again after %d s", took)
+	}
+}

@@ -1,0 +1,117 @@
+package valve_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/valve"
+)
+
+// relay writes to some clients in each tick, and a few handshakes always wait.
+type relay struct {
+	*valve.Valve
+	now     time.Time
+	crowded bool
+	owed    []write
+}
+
+type write struct {
+	at    time.Time
+	delay time.Duration
+}
+
+const never = time.Hour
+
+func newRelay() *relay { return &relay{Valve: valve.New(1), now: time.Unix(0, 0), crowded: true} }
+
+// run has each tick's writes answered after delays, and returns the handshakes that began.
+func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (handshakes int) {
+	for end := r.now.Add(d); r.now.Before(end); {
+		for _, delay := range delays {
+			r.owed = append(r.owed, write{r.now, delay})
+		}
+		r.now = r.now.Add(valve.TickEvery)
+		var kept []write
+		for _, w := range r.owed {
+			switch waited := r.now.Sub(w.at); {
+			case waited >= w.delay:
+				r.Answered(w.at, waited)
+			case waited >= valve.Late:
+				r.Unanswered(w.at, waited)
+			default:
+				if kept = append(kept, w); waited >= valve.Quick && waited < valve.Quick+valve.TickEvery {
+					r.Unanswered(w.at, waited)
+				}
+			}
+		}
+		r.owed = kept
+		r.Tick(valve.Reading{Crowded: r.crowded, Following: len(kept) > 0 || dialling, Waiting: dialling}, r.now)
+		for n := 0; dialling && n < 50 && r.TakeTurn(); n++ {
+			handshakes++
+		}
+	}
+	return handshakes
+}
+
+func all(delay time.Duration) []time.Duration {
+	return []time.Duration{delay, delay, delay, delay, delay, delay, delay, delay}
+}
+
+func TestAJamShutsOutHandshakesThenTheUnseatedAndOnlyThenTheRest(t *testing.T) {
+	r := newRelay()
+	if r.run(time.Second, true, all(0)...); r.Limiting() {
+		t.Fatal("it limits with no queue")
+	}
+	r.run(700*time.Millisecond, true, all(never)...)
+	if n := r.run(2*time.Second, true, all(never)...); n < 10 || n > 25 || r.Served() != valve.Seated || !r.Shut() {
+		t.Fatalf("%d handshakes in 2 s, and %v are served", n, r.Served())
+	}
+	if r.run(3*time.Second, true, all(never)...); r.Served() > 0.05 || r.Served() == 0 {
+		t.Fatalf("after a long jam %v are served", r.Served())
+	}
+	r.run(3500*time.Millisecond, true, all(0)...)
+	if n := r.run(time.Second, true, all(0)...); r.Served() != 1 || n < 900 {
+		t.Fatalf("after it, %d handshakes in a second, and %v are served", n, r.Served())
+	}
+	if r.run(11*time.Second, false, all(0)...); r.Limiting() {
+		t.Error("it never opened for good")
+	}
+}
+
+func TestItClosesOnlyIfNobodyInACrowdIsAnsweredInTime(t *testing.T) {
+	r := newRelay()
+	r.run(10*time.Second, true, append(all(never), 0)...)
+	r.run(10*time.Second, true, all(300*time.Millisecond)...)
+	r.crowded = false
+	if r.run(10*time.Second, true, all(never)...); r.Limiting() {
+		t.Error("it has closed")
+	}
+}
+
+func TestItOpensOnlyOnProofWhileClientsKeepDialling(t *testing.T) {
+	r := newRelay()
+	r.run(time.Second, true, all(never)...)
+	r.run(200*time.Millisecond, true, 0)
+	r.run(time.Second, true)
+	if n := r.run(10*time.Second, true); n > 110 {
+		t.Errorf("%d handshakes began in 10 s, though none was answered", n)
+	}
+}
+
+func TestItOpensOnceEverybodyHasVanished(t *testing.T) {
+	r := newRelay()
+	r.run(5*time.Second, false, all(never)...)
+	if r.run(5*time.Second, false); r.State() != valve.Clear || r.Served() != 1 {
+		t.Errorf("in state %d, %v are served", r.State(), r.Served())
+	}
+}
+
+func TestAfterAPauseARelayWithRoomIsSoonOpen(t *testing.T) {
+	r := newRelay()
+	if r.Woke(); r.Served() > 0.05 || r.TakeTurn() || r.Shut() {
+		t.Fatalf("%v are served at once", r.Served())
+	}
+	if r.run(600*time.Millisecond, false, all(0)...); r.Limiting() {
+		t.Errorf("%v are served", r.Served())
+	}
+}

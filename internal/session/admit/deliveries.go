@@ -1,0 +1,119 @@
+package admit
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/valve"
+	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/mux"
+)
+
+const (
+	// followEvery spaces the writes that are followed, but for followBurst after a rest.
+	followEvery, followBurst = 5 * time.Millisecond, 8
+	// longestLine is how much longer than the shortest of late a client's own round trip is taken to be at most. One that
+	// came during a jam has never had a short one.
+	longestLine = 300 * time.Millisecond
+	// One witness is found in each tick at most, so that no crowd's burst crowds out the others.
+	mostWitnesses = 128
+)
+
+// deliveries follows a few of the writes to clients until they are acknowledged.
+type deliveries struct {
+	next   atomic.Int64 // when the next may be, in Unix ns
+	wanted atomic.Bool  // the relay has a crowd
+
+	mu    sync.Mutex
+	fresh []delivery
+
+	// These are the regulator's.
+	followed  []delivery
+	shortest  time.Duration       // of clients' round trips
+	witnesses []transport.Session // that have lately answered at once, the next to be pinged first
+}
+
+type delivery struct {
+	path    transport.Path
+	written time.Time
+	before  mux.Progress
+	slow    bool // it has been reported as not quick
+}
+
+// Writing comes just before a write to a client.
+func (g *Gate) Writing(path transport.Path) {
+	d := &g.deliveries
+	if !d.wanted.Load() {
+		return
+	}
+	now, next := time.Now(), d.next.Load()
+	if now.UnixNano() < next || !d.next.CompareAndSwap(next, max(next, now.Add(-followBurst*followEvery).UnixNano())+int64(followEvery)) {
+		return
+	}
+	one := delivery{path: path, written: now, before: path.Progress()}
+	d.mu.Lock()
+	d.fresh = append(d.fresh, one)
+	d.mu.Unlock()
+}
+
+// review tells v what has become of the writes. If the relay was held up, their answers may only be waiting to be read.
+func (d *deliveries) review(v *valve.Valve, heldUp bool, now time.Time) {
+	d.mu.Lock()
+	d.followed, d.fresh = append(d.followed, d.fresh...), nil
+	d.mu.Unlock()
+	if !v.Limiting() {
+		d.shortest += valve.TickEvery / 4 // that client may have left
+	}
+	var witness transport.Session
+	kept := d.followed[:0]
+	for _, w := range d.followed {
+		if w.before.MinRTT > 0 {
+			d.shortest = min(d.shortest, w.before.MinRTT)
+		}
+		after, delay := w.path.Progress(), now.Sub(w.written)-min(w.before.MinRTT, d.shortest+longestLine)
+		// Only a connection that was idle is sure to have no queue of its own, and was not dead already.
+		telling := w.before.InFlight == 0 && after.Sent > w.before.Sent
+		switch {
+		case after.Arrived > w.before.Arrived+uint64(w.before.InFlight):
+			v.Answered(w.written, delay)
+			if s, ok := w.path.(transport.Session); ok && delay <= valve.Quick && !slices.Contains(d.witnesses, s) {
+				witness = s
+			}
+		case heldUp:
+		case delay >= valve.Late:
+			if telling {
+				v.Unanswered(w.written, delay)
+			}
+		default:
+			if telling && !w.slow && delay >= valve.Quick {
+				w.slow = true
+				v.Unanswered(w.written, delay)
+			}
+			kept = append(kept, w)
+		}
+	}
+	clear(d.followed[len(kept):])
+	d.followed = kept
+	d.witnesses = slices.DeleteFunc(d.witnesses, func(s transport.Session) bool { return s.Context().Err() != nil })
+	if witness != nil {
+		d.witnesses = append(slices.Delete(d.witnesses, 0, max(len(d.witnesses)+1-mostWitnesses, 0)), witness)
+	}
+}
+
+// ping follows a packet to each of the next n witnesses that owe no answer.
+func (d *deliveries) ping(n int, now time.Time) {
+	const looks = 4 // for each
+	for range min(len(d.witnesses), looks*n) {
+		s := d.witnesses[0]
+		d.witnesses = append(slices.Delete(d.witnesses, 0, 1), s)
+		if before := s.Progress(); before.InFlight == 0 {
+			d.followed = append(d.followed, delivery{path: s, written: now, before: before})
+			go s.Ping()
+			if n--; n == 0 {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package admit
+
+import (
+	"context"
+	"time"
+
+	"github.com/hitless/hitless/internal/core/valve"
+)
+
+const (
+	// A relay with no crowd looks for one every restingTick.
+	restingTick = 200 * time.Millisecond
+	// A pause of longPause has brought the relay's links down, so it has no groups to send just after.
+	longPause = 1500 * time.Millisecond
+)
+
+// regulator runs a Gate's valve: deliveries measures for it, and door and hush apply it.
+type regulator struct {
+	*Gate
+	valve  *valve.Valve
+	last   time.Time
+	askers float64 // about how many HLS players and callers there have lately been
+}
+
+// regulate runs the valve, until ctx ends.
+func (g *Gate) regulate(ctx context.Context) {
+	r := &regulator{Gate: g, valve: valve.New(g.cores), last: time.Now()}
+	g.deliveries.shortest = time.Hour
+	g.hush.served.Store(ranks)
+	var tick func()
+	tick = func() {
+		if ctx.Err() == nil {
+			time.AfterFunc(r.tick(time.Now()), tick)
+		}
+	}
+	time.AfterFunc(restingTick, tick)
+}
+
+// tick returns the time until the next.
+func (r *regulator) tick(now time.Time) time.Duration {
+	d, v, took, asked := &r.deliveries, r.valve, now.Sub(r.last), float64(r.asked.Swap(0))
+	// Each asks about once a second. After a collapse they are still there for a minute or so.
+	r.last, r.askers = now, max(r.askers*max(1-took.Minutes(), 0), r.askers*max(1-took.Seconds(), 0)+asked)
+	crowded := float64(r.lately())+r.askers >= crowd
+	if d.wanted.Store(crowded); crowded && took > longPause {
+		v.Woke()
+	}
+	d.review(v, took > valve.TickEvery+valve.Quick, now)
+	v.Tick(valve.Reading{Crowded: crowded, Following: len(d.followed) > 0 || asked > 0, Waiting: r.door.wanted()}, now)
+	r.door.follow(v)
+	r.hush.follow(v.Served())
+	if d.ping(v.Witnesses(), now); v.State() == valve.Jammed {
+		r.jammedAt.Store(&now)
+	}
+	if crowded || v.Limiting() {
+		return valve.TickEvery
+	}
+	return restingTick
+}
