@@ -6,7 +6,7 @@
 
 **Cause.** Every token's check fell due at once. Each took a handshake, timed out behind the others, and took another.
 
-**Fix.** Checks have upstreams of their own, with 64 connections to a relay for each of nginx's workers, so the bound grows with the cache. Those beyond it wait their turn, at 500 a second.
+**Fix.** Checks have upstreams of their own, with 64 connections to a relay for each of nginx's workers, so the bound grows with the cache. Those beyond it wait their turn, at 500 a second. One that then still finds no place fails, and its player asks again.
 
 **Test.** "checks of tokens that fall due together" in `test/interop/cdn.test.ts`.
 
