@@ -39,7 +39,7 @@ const (
 	doorsTurn, servedCut, leastServed = 3 * time.Second, 0.8, 0.02
 	// They then grow by a step each tick, which itself grows by stepGain while there is no queue.
 	firstStep, stepGain = 0.01, 1.2
-	// Each core may make leastDials handshakes a second. That grows by dialsGain each tick in which some wait, and falls by dialsCut for each queue.
+	// Each core may make leastDials handshakes a second. That grows by dialsGain each tick in which they were too few, and falls by dialsCut for each queue.
 	leastDials, dialsGain, dialsCut = 10, 1.1, 0.7
 	// untriedGain replaces both gains after a pause, until there is a queue.
 	untriedGain = 1.6
@@ -71,6 +71,7 @@ type Valve struct {
 	tight        bool      // it has met a queue since it began to be
 	heldAt       time.Time // when it last held anybody back for one
 	served, step float64
+	short        bool    // a handshake has had no turn since the last tick
 	dials, turns float64 // handshakes a second, and those that may begin now
 }
 
@@ -130,7 +131,6 @@ func (v *Valve) close() {
 type Reading struct {
 	Crowded   bool // the relay has so many clients that their trouble is not one network's
 	Following bool // some write has yet to be answered
-	Waiting   bool // some handshake waits for its turn
 }
 
 // Tick moves the valve.
@@ -149,30 +149,31 @@ func (v *Valve) Tick(r Reading, now time.Time) {
 	if v.state > before {
 		v.dials = max(v.dials*dialsCut, least)
 	}
-	if v.tight = v.tight || len(v.slow.missed) >= queuedWrites; v.state == Jammed || v.tight && (r.Waiting || v.served < 1) {
+	if v.tight = v.tight || len(v.slow.missed) >= queuedWrites; v.state == Jammed || v.tight && (v.short || v.served < 1) {
 		v.heldAt = now
 	}
 	rate := least
 	switch v.state {
 	case Clear:
-		v.widen(r.Waiting)
+		v.widen()
 		rate = v.dials
 	case Queued:
 		v.served, v.step = min(v.served+firstStep/8, 1), firstStep // every line may be slow to answer
 	case Jammed:
 	}
 	v.turns = min(v.turns, 1) + rate*TickEvery.Seconds()
-	if v.served == 1 && !r.Waiting && now.Sub(v.heldAt) >= wary {
+	if v.served == 1 && !v.short && now.Sub(v.heldAt) >= wary {
 		v.limiting, v.tight = false, false
 	}
+	v.short = false
 }
 
-func (v *Valve) widen(dialling bool) {
+func (v *Valve) widen() {
 	steps, dials := stepGain, dialsGain
 	if !v.tight {
 		steps, dials = untriedGain, untriedGain
 	}
-	if v.served, v.step = min(v.served+v.step, 1), min(v.step*steps, 1); dialling && v.served >= Seated {
+	if v.served, v.step = min(v.served+v.step, 1), min(v.step*steps, 1); v.short && v.served >= Seated {
 		v.dials *= dials
 	}
 }
@@ -224,6 +225,7 @@ func (v *Valve) Served() float64 { return v.served }
 // TakeTurn reports whether a handshake may begin, and counts it if so.
 func (v *Valve) TakeTurn() bool {
 	if v.limiting && v.turns < 1 {
+		v.short = true
 		return false
 	}
 	v.turns = max(v.turns-1, 0)

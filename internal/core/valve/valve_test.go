@@ -7,7 +7,7 @@ import (
 	"github.com/hitless/hitless/internal/core/valve"
 )
 
-// relay writes to some clients in each tick, and a few handshakes always wait.
+// relay writes to some clients in each tick, and may have 50 handshakes to begin.
 type relay struct {
 	*valve.Valve
 	now     time.Time
@@ -45,7 +45,7 @@ func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (ha
 			}
 		}
 		r.owed = kept
-		r.Tick(valve.Reading{Crowded: r.crowded, Following: len(kept) > 0 || dialling, Waiting: dialling}, r.now)
+		r.Tick(valve.Reading{Crowded: r.crowded, Following: len(kept) > 0 || dialling}, r.now)
 		for n := 0; dialling && n < 50 && r.TakeTurn(); n++ {
 			handshakes++
 		}
@@ -73,8 +73,8 @@ func TestAJamShutsOutHandshakesThenTheUnseatedAndOnlyThenTheRest(t *testing.T) {
 	if n := r.run(time.Second, true, all(0)...); r.Served() != 1 || n < 900 {
 		t.Fatalf("after it, %d handshakes in a second, and %v are served", n, r.Served())
 	}
-	if r.run(11*time.Second, false, all(0)...); r.Limiting() {
-		t.Error("it never opened for good")
+	if r.run(11*time.Second, true, all(0)...); r.Limiting() {
+		t.Error("clients who keep coming, and are all let in, keep it from opening for good")
 	}
 }
 

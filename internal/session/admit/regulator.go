@@ -46,7 +46,7 @@ func (r *regulator) tick(now time.Time) time.Duration {
 		v.Woke()
 	}
 	d.review(v, took > valve.TickEvery+valve.Quick, now)
-	v.Tick(valve.Reading{Crowded: crowded, Following: len(d.followed) > 0 || asked > 0, Waiting: r.door.wanted()}, now)
+	v.Tick(valve.Reading{Crowded: crowded, Following: len(d.followed) > 0 || asked > 0}, now)
 	r.door.follow(v)
 	r.hush.follow(v.Served())
 	if d.ping(v.Witnesses(), now); v.State() == valve.Jammed {
