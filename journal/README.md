@@ -119,6 +119,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [spares](spares.md) | Spare connections, and the density at which they lose |
 | [crowded-pause](crowded-pause.md) | Why a crowded relay's pause still freezes some of its viewers |
 | [names](names.md) | Each address of a name is a relay, and when a relay with no link is ready |
+| [valve](valve.md) | A relay whose writes go unacknowledged limits handshakes, and then groups |
 | [site](site.md) | Near relays refer viewers, warn them and even their load |
 
 ## Sources and operators
@@ -137,13 +138,17 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [feed-times](feed-times.md) | A publisher exits when its times go back, and asks the mesh after a wrap |
 | [encoder-headers](encoder-headers.md) | The encoder's own header travels whole, with each group |
 | [access](access.md) | Who may link, publish and watch, and how that is revoked |
+| [revocations](revocations.md) | Revocations are flooded and saved |
 | [master-control](master-control.md) | Takes, manual failback and previews |
 | [line-up](line-up.md) | The operator states a channel's sources, relays and tracks |
 | [configuration](configuration.md) | One mesh file, and how it is reloaded |
 | [who-gives-way-in-a-pair](who-gives-way-in-a-pair.md) | The newcomer gives way when a pair's times differ |
 | [two-encoders](two-encoders.md) | A change between encoders that share no clock skips, and repeats nothing |
+| [following-a-partners-clock](following-a-partners-clock.md) | Of two encoders that drift apart, the one that nobody watches moves |
+| [going-home](going-home.md) | A pair's publisher goes back to its first relay |
 | [trial-of-a-source](trial-of-a-source.md) | A source is checked before it has any effect |
 | [takes](takes.md) | Only operators write takes, and relays save them |
+| [older-builds](older-builds.md) | What was kept for builds before 2bde6d45 |
 | [breaks](breaks.md) | One tracker of breaks, and where a cancellation goes |
 
 ## Checking
@@ -185,12 +190,14 @@ One entry for each: who found it, how it showed, its cause, the fix, its test an
 Those that are still open are in [the full list of known issues](known-issues.md).
 
 - ["Groups skipped" is 0 during an outage, and far too high after it](bugs/skipped-groups-are-miscounted-in-an-outage.md)
+- [A CPU limit of one core counts as two](bugs/cpu-limit-of-one-core-counts-as-two.md)
 - [A QUIC client's stateless reset is ignored](bugs/quic-clients-reset-is-ignored.md)
 - [A QUIC connection moves to a path that cannot carry it](bugs/quic-moves-to-a-path-that-cannot-carry-it.md)
 - [A QUIC viewer goes dark beside one download](bugs/quic-viewer-goes-dark-beside-a-download.md)
 - [A UDP datagram that comes twice spoils a group](bugs/repeated-datagram-spoils-a-group.md)
 - [A UDP sender that returns from a new port loses its first group](bugs/new-udp-port-loses-a-group.md)
 - [A `too long` signal has no figures](bugs/too-long-has-no-figures.md)
+- [A backlog never drains after an outage of S3](bugs/backlog-never-drains-after-an-outage-of-s3.md)
 - [A backlog of single pictures without timestamps is served as fresh](bugs/backlog-of-single-pictures-is-served-as-fresh.md)
 - [A backlog of sound passed for live if the video's came first (partly open)](bugs/backlog-of-sound-passes-for-live-after-the-videos.md)
 - [A backlog of sound passes for live at an ingress that has not seen its pace](bugs/backlog-of-sound-at-a-new-ingress-passes-for-live.md)
@@ -198,6 +205,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A backlog on a narrow link costs a fresh group](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
 - [A backlog teaches a young track its pace, and the live source then looks slow (partly open)](bugs/backlog-teaches-a-young-track-its-pace.md)
 - [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
+- [A black source got its viewers back each time that its publisher restarted](bugs/black-source-gets-its-viewers-back-at-a-restart.md)
 - [A bridge outlives its removal from the line-up](bugs/bridge-outlives-its-removal.md)
 - [A bridge stays on the source that it should avoid](bugs/bridge-stays-on-the-source-that-it-should-avoid.md)
 - [A browser is told `unavailable` of idle cues, and never hears of an end that it missed](bugs/browser-cannot-subscribe-to-a-track-with-no-timescale.md)
@@ -213,6 +221,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A catalog goes back to an older version for a moment](bugs/catalog-goes-back-for-a-moment.md)
 - [A catalog makes a refused newcomer a mover](bugs/a-catalog-makes-a-refused-newcomer-a-mover.md)
 - [A change of frame rate misdates groups](bugs/change-of-frame-rate-misdates-groups.md)
+- [A changed PMT keeps its version when the output restarts](bugs/new-map-keeps-its-version-after-a-restart.md)
 - [A channel is withdrawn just before a standby's group comes](bugs/channel-is-withdrawn-just-before-a-standbys-group.md)
 - [A channel never ends after an ingress restarts in a mixed mesh](bugs/no-end-after-a-restart-in-a-mixed-mesh.md)
 - [A channel that ends while a transit relay is silent is `unavailable`](bugs/end-beside-a-silent-transit-relay-is-unavailable.md)
@@ -227,14 +236,18 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A copy that is dropped during `Close` outranks the finish](bugs/copy-dropped-during-close-outranks-the-finish.md)
 - [A copy that was lost beyond a cut outranks a later finish](bugs/lost-copy-beyond-a-cut-outranks-a-finish.md)
 - [A crash during a cut counts as a finish](bugs/crash-during-a-cut-counts-as-a-finish.md)
+- [A crash is called ended once a stand-in has finished](bugs/crash-is-called-ended-after-a-stand-in-finishes.md)
 - [A crash passes for a clean exit, and viewers are told `ended`](bugs/crash-passes-for-a-clean-exit.md)
 - [A crash within 40 s of a namesake's clean exit is called `ended`](bugs/crash-after-a-namesakes-exit-is-called-ended.md)
 - [A crashed source that was restarted under a new name stays lost](bugs/restarted-source-stays-lost.md)
 - [A crowd of older libraries resumes late where relays have no public address](bugs/older-libraries-get-no-room-to-move.md)
 - [A crowd takes up to 29 s to find a relay that has returned](bugs/crowd-is-slow-to-find-a-relay-that-returns.md)
 - [A crowd that fits is refused while spares are being made](bugs/a-crowd-that-fits-is-refused-while-spares-are-made.md)
+- [A crowd that is being refused makes a core admit a third too many](bugs/a-refused-crowd-overfills-a-core.md)
 - [A crowd that waits for a programme takes all the room that is kept for a neighbour](bugs/a-waiting-crowd-takes-the-whole-reserve.md)
 - [A crowded relay's pause or crash breaks the 3 s, at a fifth of its cores](bugs/crowded-relays-pause-breaks-the-three-seconds.md)
+- [A cue at a step back came twice](bugs/cue-at-a-step-back-comes-twice.md)
+- [A cue came after a gap as if it were fresh](bugs/cue-after-a-gap-comes-as-fresh.md)
 - [A cue came again after the end](bugs/forgotten-cue-comes-again.md)
 - [A cue comes twice while a pair has two shifts](bugs/cue-comes-twice-while-shifts-differ.md)
 - [A cue is misplaced by a step while the picture is out](bugs/cue-misses-a-step-while-the-picture-is-out.md)
@@ -243,11 +256,13 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A cue that opens a step in the timestamps lands on another picture](bugs/cue-at-a-step-lands-on-another-picture.md)
 - [A cut ends one of two encoders that share a name](bugs/cut-ends-one-of-two-encoders-with-one-name.md)
 - [A cut that frames still cross is noticed only when the link closes](bugs/one-way-cut-is-noticed-late.md)
+- [A day's cues stall the recorder](bugs/a-days-cues-stall-the-recorder.md)
 - [A dead channel's viewers fill every relay that they ask](bugs/a-dead-channel-fills-every-relay.md)
 - [A dip of a wide link slows a later failover](bugs/dip-of-a-wide-link-slows-a-later-failover.md)
 - [A discontinuity flag hides a loss that RTP has reported](bugs/discontinuity-flag-hides-a-reported-loss.md)
 - [A drain of many sources takes twice as long](bugs/a-drain-of-many-sources-takes-twice-as-long.md)
 - [A drained viewer asks only its full successor](bugs/a-drained-viewer-asks-only-its-full-successor.md)
+- [A drained viewer asks only its full successor](bugs/a-drained-viewer-knows-only-its-full-successor.md)
 - [A draining relay ignores a revocation](bugs/draining-relay-ignores-a-revocation.md)
 - [A draining relay refuses a source that has nowhere else](bugs/draining-relay-refuses-a-source-with-nowhere-else.md)
 - [A drill blames a breach on a fault of long ago, and accepts a false `renumbered`](bugs/drill-blames-an-old-fault.md)
@@ -260,6 +275,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A drill's judge allows for a slower port than the relays were given](bugs/judge-allows-for-a-slower-port.md)
 - [A drill's relays read the operator's `HITLESS_CONFIG`](bugs/drill-inherits-the-operators-settings.md)
 - [A failback on a lossy link cuts a group](bugs/failback-on-a-lossy-link-cuts-a-group.md)
+- [A failback that the picture called off stopped the sound](bugs/failback-that-the-picture-calls-off-stops-the-sound.md)
 - [A failback to a source that trails cuts its first group, again and again](bugs/failback-to-a-trailing-source-cuts-its-first-group.md)
 - [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
 - [A failover outlives manual failback](bugs/failover-outlives-manual-failback.md)
@@ -292,7 +308,9 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
 - [A half-upgraded mesh fails back under manual failback](bugs/half-upgraded-mesh-fails-back-under-manual.md)
 - [A handshake that has queued is thrown away as it ends](bugs/a-queued-handshake-is-thrown-away-as-it-ends.md)
+- [A healthy RTMP pair raised `misaligned`](bugs/healthy-rtmp-pair-raises-misaligned.md)
 - [A healthy channel is `off_air` for six minutes after a track is removed](bugs/removed-track-raises-off-air.md)
+- [A healthy ring raises `shared_path`](bugs/healthy-ring-raises-shared-path.md)
 - [A hello in two packets is not asked to prove its address](bugs/hello-in-pieces-passes-the-retry.md)
 - [A joiner at an isolated ingress starts late](bugs/joiner-at-an-isolated-ingress-starts-late.md)
 - [A joiner behind a narrow link starts late, beside a source with another count](bugs/joiner-behind-a-narrow-link-starts-late-beside-another-count.md)
@@ -320,6 +338,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A lag that no frame shows, and a pause that looks like one (open)](bugs/lag-that-no-frame-shows.md)
 - [A language that comes in bursts takes the whole channel off the air](bugs/sound-in-bursts-ends-the-publisher.md)
 - [A late group could be 0.5 s over the budget if no running relay had heard of the earlier source](bugs/late-group-of-a-source-whose-partner-no-relay-knew.md)
+- [A late group puts MPEG-TS out out of step](bugs/late-sound-puts-the-output-out-of-step.md)
 - [A late heir moves the live edge](bugs/late-heir-moves-the-live-edge.md)
 - [A late or slow source without timestamps is served over the budget](bugs/late-source-without-timestamps-is-served-over-the-budget.md)
 - [A late source and one behind an overfull link change places once a minute](bugs/late-source-and-narrow-link-change-places.md)
@@ -352,6 +371,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A lone source stays on an ingress whose link has slowed](bugs/source-stays-behind-a-slow-link.md)
 - [A lone source that returns late loses groups 20 s afterwards](bugs/lone-source-that-returns-late-loses-groups.md)
 - [A lone source with short groups loses several when its site is cut off](bugs/slow-move-loses-short-groups.md)
+- [A lone source's opening backlog was served as live](bugs/opening-backlog-is-served-as-live.md)
 - [A lone source's short group passed for whole if its frames came unevenly](bugs/uneven-frames-let-a-short-group-pass.md)
 - [A long group of state never crosses a full link](bugs/long-state-never-crosses-a-full-link.md)
 - [A long path that opens is asked twice, and signalled as unavailable](bugs/long-path-is-asked-twice.md)
@@ -359,6 +379,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A loss that hides a step leaves a pair with two shifts](bugs/loss-that-hides-a-step-parts-a-pair.md)
 - [A lost programme table hides a damaged picture](bugs/lost-table-hides-a-damaged-picture.md)
 - [A lost source that is no longer in the line-up keeps its channel from ending](bugs/source-that-left-the-line-up-keeps-a-channel-from-ending.md)
+- [A low-latency player does not wait for a source that lags](bugs/low-latency-player-does-not-wait-for-a-late-source.md)
 - [A manual failover can't be ended between programmes](bugs/failover-cannot-be-ended-between-programmes.md)
 - [A mesh that was short of CPU stayed collapsed (not reproduced)](bugs/a-starved-mesh-stays-collapsed.md)
 - [A misaligned standby's cue stops all later ones](bugs/misaligned-standby-stops-all-cues.md)
@@ -368,6 +389,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A mover loses a group that the standby has](bugs/mover-loses-a-group-that-the-standby-has.md)
 - [A mover on QUIC stays slow after a jam](bugs/a-quic-mover-stays-slow-after-a-jam.md)
 - [A narrow link loses groups after an outage, a new path or a lag](bugs/narrow-link-loses-groups-after-it-recovers.md)
+- [A new PID at a break cost the next group too](bugs/new-pid-at-a-break-costs-the-next-group.md)
 - [A new count behind a long link changes source twice too often](bugs/new-count-behind-a-long-link-changes-source-twice.md)
 - [A new count that answers first after an outage renumbers the track](bugs/new-count-that-answers-first-renumbers-the-track.md)
 - [A new token key revokes every token after an incomplete restore](bugs/new-token-key-revokes-every-token.md)
@@ -382,6 +404,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
 - [A pair that starts together gives `audio` two languages](bugs/pair-that-starts-together-splits-the-names.md)
 - [A parameter set that ends early darkens the channel](bugs/cut-off-parameter-set-darkens-the-channel.md)
+- [A part outlasts `PART-TARGET` when a picture is held (open)](bugs/part-outlasts-its-target.md)
 - [A passing rise in the round trip brings a false `too long`](bugs/long-round-trip-brings-a-false-too-long.md)
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
@@ -393,14 +416,107 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A picture that returns seconds after its sound loses lip sync for good](bugs/picture-that-returns-late-loses-lip-sync.md)
 - [A picture with 16 flagged or scrambled packets passes for whole](bugs/unreadable-packets-pass-for-whole.md)
 - [A planned move changes the source in mid-group](bugs/planned-move-changes-the-source-in-mid-group.md)
+- [A player says `unavailable` when its tab wakes, and gives no plain reason](bugs/woken-player-says-unavailable.md)
 - [A player starts with another language](bugs/default-sound-is-another-language.md)
+- [A player's freeze is not counted after an outage](bugs/freeze-after-an-outage-is-not-counted.md)
 - [A player's tracks stay at two relays after an outage](bugs/players-tracks-stay-at-two-relays.md)
 - [A player's further connection is refused at its hello](bugs/players-further-connection-is-refused.md)
+- [A pool's edge can write a take, or fail a source, for the whole mesh](bugs/pools-edge-moves-the-whole-mesh.md)
+- [A programme that ends early never ends in a browser](bugs/programme-that-ends-early-never-ends.md)
+- [A publisher exited if it started while its encoder was skipping pictures](bugs/publisher-exits-if-it-starts-while-its-encoder-skips.md)
+- [A receiver that started at a splice kept its sound out of step](bugs/receiver-that-starts-at-a-splice-has-its-sound-out-of-step.md)
 - [A receiver that started on a late word shifted its feed by a group](bugs/late-word-shifts-a-receiver-that-starts.md)
 - [A receiver's gap at a step repeated pictures, where groups have several keyframes](bugs/gap-at-a-step-repeats-pictures.md)
+- [A recorder denies a channel that it has saved](bugs/recorder-denies-a-channel-that-it-has-saved.md)
+- [A recorder misses a revocation, or obeys half a mesh file](bugs/recorder-misses-a-revocation.md)
+- [A recorder saves no sound after a change of language](bugs/recorder-saves-no-sound-after-a-change-of-language.md)
+- [A recorder with a fast clock removes listed groups](bugs/recorder-with-a-fast-clock-removes-listed-groups.md)
+- [A recorder writes under an absent volume](bugs/recorder-writes-under-an-absent-volume.md)
+- [A recording lists a break twice after a stall](bugs/recording-lists-a-break-twice.md)
+- [A recording's sound turns into another language](bugs/recorded-sound-turns-into-another-language.md)
 - [A relay that restarts into an overload lists a gap for a segment that it had listed (open)](bugs/restarted-relay-lists-a-gap-for-a-segment.md)
 - [A region with HLS players collapses (open)](bugs/a-region-with-hls-players-collapses.md)
-- [Viewers behind a twin resume late (open)](bugs/viewers-behind-a-twin-resume-late.md)
+- [A relay that was paused blames its peer](bugs/paused-relay-blames-its-peer.md)
+- [A request for lost sound spoils every player's parts](bugs/request-for-lost-sound-spoils-the-parts.md)
+- [A restart of MPEG-TS out is not marked](bugs/restart-of-the-output-is-not-marked.md)
+- [A restart of every relay undoes a manual failover](bugs/staggered-restart-undoes-a-manual-failover.md)
+- [A retired channel stays off the air for an hour](bugs/retired-channel-stays-off-air.md)
+- [A revocation ends with the relay that listed it, or at a restart](bugs/revocation-ends-with-the-relay-that-listed-it.md)
+- [A rolling restart leaves both sources at one relay](bugs/rolling-restart-leaves-both-sources-at-one-relay.md)
+- [A short budget got a stale group while a pair's lead was in doubt](bugs/short-budget-gets-a-stale-group.md)
+- [A short period in the line-up fails healthy sources](bugs/line-ups-short-period-fails-healthy-sources.md)
+- [A silent main sound stayed on the air beside a standby with a silent spare](bugs/silent-main-sound-ties-with-a-silent-spare.md)
+- [A site that is short of packets stays dark after a fault](bugs/a-site-short-of-packets-stays-dark.md)
+- [A slate retries for ever a name that is too long for it](bugs/slate-retries-a-name-that-is-too-long.md)
+- [A slate's sound was lost, or drifted from its picture](bugs/slates-sound-is-lost-or-drifts.md)
+- [A slow link crashed the relay that sent on it](bugs/slow-link-crashes-the-relay.md)
+- [A source's first captions came as fresh from a backlog](bugs/first-captions-in-a-backlog-come-as-fresh.md)
+- [A standby that started at a break cost viewers of a healthy source](bugs/standby-that-starts-at-a-break-costs-viewers-pictures.md)
+- [A standby's slow start numbered it ahead for good](bugs/standbys-slow-start-numbers-it-ahead.md)
+- [A steered Shaka shows no subtitles](bugs/steered-shaka-shows-no-subtitles.md)
+- [A stock source that fails is called ended](bugs/stock-source-that-fails-is-called-ended.md)
+- [A take, or manual failback, gave way to a fault of the path](bugs/takes-and-manual-failback-give-way.md)
+- [A token in a channel's place reaches logs and metrics, and a source can be named `slate`](bugs/token-in-a-names-place-is-logged.md)
+- [A track stayed on a detour through a draining relay](bugs/track-stays-on-a-draining-transit.md)
+- [A wrong language in the line-up takes the sound from every newcomer](bugs/line-up-edit-takes-the-sound.md)
+- [AAC at 96 kHz from MP4 has no sound in the player](bugs/player-has-no-sound-at-96-khz.md)
+- [An HLS player that changes language counts twice](bugs/hls-player-that-changes-language-counts-twice.md)
+- [An SRT caller hangs up at a small MTU, or tries only one address](bugs/srt-caller-hangs-up-or-never-connects.md)
+- [An SRT output gives a protected channel to anybody](bugs/srt-output-is-open-to-anybody.md)
+- [An advert break cost a lower rendition two groups](bugs/advert-break-costs-a-lower-rendition-two-groups.md)
+- [Captions come twice after both sources restart](bugs/captions-come-twice-after-both-sources-restart.md)
+- [Drift and lateness put holes and wrong dates in a recording](bugs/drift-puts-holes-in-a-recording.md)
+- [Each change between stereo and 5.1 lost a group of sound](bugs/change-of-sound-format-loses-a-group.md)
+- [Every change to or from the slate cut a group](bugs/slate-changes-in-mid-group.md)
+- [Four URLs take all of a relay's memory for HLS](bugs/periods-in-urls-take-all-of-hls-memory.md)
+- [Freezes of Shaka, and of hls.js on radio, are not counted](bugs/freezes-of-shaka-and-radio-are-not-counted.md)
+- [GStreamer aborts at a gap](bugs/gstreamer-aborts-at-a-gap.md)
+- [GStreamer loses each segment's last subtitle](bugs/gstreamer-loses-each-segments-last-subtitle.md)
+- [GStreamer never starts with subtitles or MP2, past 33 bits](bugs/gstreamer-never-starts-past-33-bits.md)
+- [HLS dates leapt ahead and went back after a pause over a step](bugs/dates-go-back-after-a-pause-over-a-step.md)
+- [Large blocks of sound overfill a decoder's buffer](bugs/ac3-overfills-a-decoders-buffer.md)
+- [Long groups and long budgets lost fresh groups](bugs/long-budgets-lose-fresh-groups.md)
+- [MPEG-TS out sends stale pictures after a pause, and stays late](bugs/paused-output-sends-stale-pictures.md)
+- [One bad group stops the recording of other channels](bugs/one-bad-group-stops-the-recording-of-others.md)
+- [One early splice made every later change of source skip](bugs/early-splice-makes-every-take-skip.md)
+- [One encoder's sound played with the other's picture](bugs/one-encoders-sound-plays-with-the-others-picture.md)
+- [One file closes a recording, or stops `--keep`](bugs/one-file-closes-a-recording-or-stops-keep.md)
+- [One refused channel takes its session's others off the air](bugs/refused-channel-closes-its-whole-session.md)
+- [RTMP's sound tracks swapped at a reconnect](bugs/rtmp-sound-tracks-swap-at-a-reconnect.md)
+- [Reports of freezes fill a relay's memory](bugs/freeze-reports-fill-a-relays-memory.md)
+- [Rotating the token key takes both sources off the air](bugs/key-rotation-takes-both-sources-off-the-air.md)
+- [Sessions keep rights that an edit has taken away](bugs/sessions-keep-rights-that-an-edit-took.md)
+- [Shaka in Chromium can't load a channel whose only sound is AC-3](bugs/shaka-cannot-load-a-channel-of-ac3.md)
+- [Shaka stops beside a neighbour whose name is within its relay's](bugs/shaka-bars-a-neighbour-with-a-shorter-name.md)
+- [Short stalls halve a relay's pace, however idle it is](bugs/short-stalls-halve-a-relays-pace.md)
+- [Silence refuses the part that its playlist hints at](bugs/silence-refuses-its-hinted-part.md)
+- [Silence that two encoders shared made them repeat](bugs/shared-silence-makes-two-encoders-repeat.md)
+- [The PCR runs fast after a feed begins to come sooner](bugs/pcr-runs-fast-after-a-change-of-delay.md)
+- [The UDP output sends nothing through a tunnel, and seems healthy](bugs/udp-output-sends-nothing-through-a-tunnel.md)
+- [The judge of blank pictures took the first block's quantiser for the picture's](bugs/blank-judge-takes-the-first-blocks-quantiser-for-the-pictures.md)
+- [The manual's steps for pools, services and the cache fail as written](bugs/manuals-steps-fail-as-written.md)
+- [The packaged cache gives new players the last programme's end](bugs/cache-gives-new-players-the-last-end.md)
+- [The packaged cache redirects a preflight, and refuses a long chain](bugs/cache-redirects-a-preflight.md)
+- [The packaged cache's restart darkens its site](bugs/a-caches-restart-darkens-its-site.md)
+- [The packaged recorder and output stop after a day, and nothing warns of an expiry](bugs/packaged-services-stop-after-a-day.md)
+- [The page hides that a taken source is blank, and guesses what is on the air](bugs/page-hides-that-a-taken-source-is-blank.md)
+- [The page shows the programme while the slate is on the air](bugs/page-shows-the-programme-while-the-slate-is-on.md)
+- [The player drops pictures when a feed's sound is multiplexed a second from them](bugs/player-drops-pictures-when-sound-trails.md)
+- [The player loses the last group of a language that the standby lacks](bugs/player-loses-a-languages-last-group.md)
+- [The player shows pictures twice between encoders that share no clock](bugs/player-repeats-pictures-between-two-encoders.md)
+- [The player steps down to its lowest rendition some seconds after a failover](bugs/ladder-steps-down-after-a-failover.md)
+- [The programme went out while the slate was taken](bugs/programme-goes-out-while-the-slate-is-taken.md)
+- [The runbook omits what ends HLS sessions and tokens](bugs/runbook-omits-what-ends-hls-sessions.md)
+- [The slate kept viewers from the programme, or from its sound](bugs/slate-keeps-viewers-from-the-programme.md)
+- [The status hides a take between programmes](bugs/status-hides-a-take-between-programmes.md)
+- [Two breaks within a second cost a group of sound](bugs/two-close-breaks-cost-a-group-of-sound.md)
+- [Two recorders of separate encoders repeat pictures](bugs/two-recorders-repeat-pictures.md)
+- [Two saved scenarios fail on some seeds (open)](bugs/two-saved-scenarios-fail-on-some-seeds.md)
+- [Under manual failback, a short stall splits the mesh](bugs/short-stall-splits-the-mesh-under-manual-failback.md)
+- [Unlocked encoders drifted apart until a failover was dark](bugs/unlocked-encoders-drift-until-a-failover-is-dark.md)
+- [Unlocked encoders repeated pictures after their publishers restarted together](bugs/unlocked-encoders-that-restart-together-repeat.md)
+- [Unlocked encoders that started together renumbered their viewers at a failover](bugs/unlocked-encoders-that-start-together-renumber-at-a-failover.md)
+- [Viewers behind a twin resumed late](bugs/viewers-behind-a-twin-resume-late.md)
 - [Newcomers took HLS players' open files](bugs/newcomers-take-players-open-files.md)
 - [Receivers that were a sample apart repeated a block of sound](bugs/receivers-a-sample-apart-repeat-a-block-of-sound.md)
 - [Shaka takes a cut-off relay's gap for a group's first part](bugs/shaka-takes-a-gap-for-a-first-part.md)
@@ -445,7 +561,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A relay that is out of files stops answering its peers](bugs/a-relay-that-is-out-of-files-stops-answering-its-peers.md)
 - [A relay that starts during another's removal ignores that one's takes](bugs/take-of-a-removed-relay-is-lost.md)
 - [A relay that starts serves an ended playlist's URL as live (open)](bugs/ended-playlist-is-live-at-a-relay-that-starts.md)
-- [A relay that starts serving a channel lacks recent groups that only the other source has (open)](bugs/starting-relay-lacks-the-other-sources-past.md)
+- [A relay that starts serving a channel lacks recent groups that only the other source has](bugs/starting-relay-lacks-the-other-sources-past.md)
 - [A relay that starts while its only peer hangs never becomes ready](bugs/relay-beside-a-hung-peer-is-never-ready.md)
 - [A relay that wakes closes its stock viewers on QUIC, though they have waited](bugs/woken-relay-closes-stock-viewers-who-waited.md)
 - [A relay that was drained and starts again beyond a cut is never looked for](bugs/drained-relay-returns-behind-a-cut.md)
@@ -789,7 +905,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [In a hidden tab, a silent relay costs 3.5 to 4.5 s and a group](bugs/hidden-tab-leaves-a-silent-relay-late.md)
 - [In an outage, a player with a long budget emits one group again and again](bugs/player-repeats-a-group-in-an-outage.md)
 - [Keyframes that move a little raise both sources' numbers, and the next move costs a group](bugs/moved-keyframes-raise-a-pairs-numbers.md)
-- [Lost packets cut a group, with no fault (open)](bugs/lost-packets-cut-a-group.md)
+- [Lost packets cut a group, with no fault](bugs/lost-packets-cut-a-group.md)
 - [Manual failback acts as automatic while most relays are down](bugs/manual-failback-needs-a-majority.md)
 - [Many viewers leaving at once darken a site](bugs/many-viewers-leaving-darken-a-site.md)
 - [Muting a publisher's page tells viewers `ended`](bugs/muted-page-ends-the-channel.md)
@@ -1010,6 +1126,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [Viewers stay at an edge whose link has slowed, and lose every other group](bugs/viewers-stay-behind-a-slow-link.md)
 - [Viewers stay on a costlier source that has another clock](bugs/viewers-stay-on-a-costlier-source-with-another-clock.md)
 - [Viewers stayed off a taken source for minutes](bugs/taken-source-waits-minutes-to-return.md)
+- [Viewers stop the recording](bugs/viewers-stop-the-recording.md)
 - [Viewers take the files that are kept for sources](bugs/viewers-take-the-files-that-are-kept-for-sources.md)
 - [Viewers who left during a relay's pause keep their seats](bugs/viewers-who-left-during-a-pause-keep-their-seats.md)
 - [Viewers who start in the past make the others skip](bugs/one-viewers-backlog-makes-others-skip.md)
@@ -1025,13 +1142,16 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [With groups of over 4 s, the signal comes after more than 10 s](bugs/long-groups-get-a-late-signal.md)
 - [With half the viewers on poor lines, a trial of the pace builds a queue of over 100 ms](bugs/trial-of-the-pace-runs-long-past-poor-lines.md)
 - [With no fault, the recipes lose a group a minute at 29.97 frames a second, and exit at 59.94](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md)
+- [`--keep` removes groups that have no run](bugs/keep-removes-groups-that-have-no-run.md)
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
 - [`certs --new-token-key` drops every earlier key](bugs/new-token-key-drops-earlier-keys.md)
 - [A QUIC client that is sending is cut off when its NAT gives it a new address](bugs/quic-client-behind-a-rebinding-nat-is-cut-off.md)
 - [`go test` passes when a run of test/promises is void](bugs/void-run-of-the-promises-passes.md)
 - [`hitless certs` prints `kept` for credentials that no relay can load](bugs/certs-keeps-unusable-credentials.md)
 - [`hitless certs` prints `kept`, and erases a key from a relay's file](bugs/certs-erases-a-relays-own-keys.md)
+- [`hitless certs` says "kept" of files that it has changed](bugs/certs-says-kept-of-files-that-it-changed.md)
 - [`hitless check --strict` passes a mesh that is too wide for a route](bugs/check-passes-a-mesh-too-wide-for-a-route.md)
+- [`hitless check` passes a file that leaves out what only the operator knows](bugs/check-passes-a-file-that-leaves-facts-out.md)
 - [`hitless init` overwrites a running relay's credentials](bugs/init-overwrites-a-relays-credentials.md)
 - [`hitless mend` takes the stamp of a 192-byte packet for its start](bugs/mend-takes-a-stamp-for-a-packet.md)
 - [`hitless publish` advises `--group 501ms`, which loses pictures](bugs/advised-group-length-loses-pictures.md)
@@ -1042,6 +1162,10 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [MPEG-TS out takes every destination for a decoder that keeps up](bugs/mpegts-out-loses-what-it-was-given.md)
 - [A late recorder's copy replaces a listed segment](bugs/late-copy-replaces-a-recorded-segment.md)
 - [One recorder's wrong clock spoils a shared recording](bugs/recorder-wrong-clock.md)
+- [`revoked-relays` does nothing to a relay that has its own entry](bugs/revoked-relay-with-its-own-entry-stays.md)
+- [ffmpeg gets a recording's sound years out](bugs/ffmpeg-gets-recorded-sound-years-out.md)
+- [hls.js never reaches the end of a programme in parts](bugs/hls-js-never-ends-a-programme-in-parts.md)
+- [hls.js plays a quarter of a channel whose sound is MP2, in parts](bugs/hls-js-plays-a-quarter-of-mp2-in-parts.md)
 - [hls.js stops at a gap in a recording](bugs/hls-js-stops-at-a-gap-in-a-recording.md)
 - [`hitless watch` records one language, and says nothing](bugs/watch-records-one-language.md)
 - [`hitless watch --track` writes text into its pipe if a named track is missing at the start](bugs/watch-writes-text-for-a-missing-track.md)
