@@ -16,11 +16,12 @@ var errRepeats = fmt.Errorf("%w: it has pictures of the last, which another enco
 
 // yield reports whether another recorder has saved a group's number. If that one had another copy of the group before,
 // it waits until this one is overdue, and then fails with errRepeats if this one would show some pictures again.
+// A slate is no rival.
 func (c *channel) yield(ctx context.Context, a *arrival) (taken bool, _ error) {
 	const patience, every, jitter = time.Second, 400 * time.Millisecond, 150 * time.Millisecond
 	best := func(number media.Seq) (*listed, error) {
 		groups, err := c.readTrack(ctx, number, a.track)
-		if i := slices.IndexFunc(groups, func(g listed) bool { return g.number == number && !g.damaged }); i >= 0 {
+		if i := slices.IndexFunc(groups, func(g listed) bool { return g.number == number && !g.damaged && !g.slate }); i >= 0 {
 			return &groups[i], nil
 		}
 		return nil, err

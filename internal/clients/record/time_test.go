@@ -312,3 +312,17 @@ func TestTwoRecordersOfSeparateEncodersRepeatNoPicture(t *testing.T) {
 		a.expect(settled(began), "mmmm"+"bbbb"+"bbbb"+".mmm")
 	})
 }
+
+func TestAPartnersSlateKeepsNoSeparateEncodersProgrammeOut(t *testing.T) {
+	story(t, 0, func(t *testing.T, m *memory, cutOff *rig, main *source, began time.Time) {
+		slate := newSource(t, time.Since(main.origin))
+		main.ownClock, slate.name = true, client.Slate
+		slate.play(t, 4*s, cutOff)
+		var both sync.WaitGroup
+		both.Go(func() { time.Sleep(s / 2); slate.play(t, 8*s, cutOff) })
+		main.play(t, 8*s, start(t, m, 0))
+		both.Wait()
+		time.Sleep(outageWait)
+		cutOff.expect(between(began, began.Add(12*s)), "ss"+"mmmm")
+	})
+}
