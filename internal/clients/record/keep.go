@@ -59,8 +59,8 @@ func (c *channel) horizon(now time.Time) time.Time {
 	if k == nil {
 		return time.Time{}
 	}
-	if borne := c.borneOut(k); now.Sub(borne) > grace {
-		now = borne
+	if latest := c.borneOut(k).Add(grace); now.After(latest) { // it stops there, since no playlist may go back
+		now = latest
 	}
 	return now.Add(-c.Keep)
 }

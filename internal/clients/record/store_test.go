@@ -89,6 +89,18 @@ func TestKeepRemovesNothingWhileTheChannelCannotBeWatched(t *testing.T) {
 	})
 }
 
+func TestAPlaylistGoesNoFurtherBackWhileTheChannelCannotBeWatched(t *testing.T) {
+	story(t, time.Minute, func(t *testing.T, _ *memory, r *rig, src *source, _ time.Time) {
+		src.play(t, 2*time.Minute, r)
+		p := r.player("video", "window=1h")
+		r.channel.health.watching(errNoRelay)
+		for range 60 {
+			p.reload(r)
+			time.Sleep(period)
+		}
+	})
+}
+
 func TestKeepRemovesByTheStoresDatesWhatHasNoRun(t *testing.T) {
 	story(t, time.Hour, func(t *testing.T, m *memory, r *rig, src *source, _ time.Time) {
 		src.play(t, 10*time.Minute, r)
