@@ -128,16 +128,19 @@ func (c *channel) readTrack(ctx context.Context, number media.Seq, track string)
 		for rivals < len(rest) && rest[rivals].number == rest[0].number && rest[rivals].saved.Sub(rest[0].saved) < groupWait-fresh {
 			rivals++
 		}
-		slices.SortStableFunc(rest[:rivals], func(a, b listed) int {
-			const alike = 250 * time.Millisecond
-			rank := map[bool]int{true: 1}
-			return cmp.Or(rank[a.slate]-rank[b.slate], cmp.Compare(b.duration.Round(alike), a.duration.Round(alike)))
-		})
+		slices.SortStableFunc(rest[:rivals], byProgramme)
 		for first := rest[0].number; len(rest) > 0 && rest[0].number == first; {
 			rest = rest[1:]
 		}
 	}
 	return groups, err
+}
+
+// byProgramme puts first the copy that has more of it.
+func byProgramme(a, b listed) int {
+	const alike = 250 * time.Millisecond
+	rank := map[bool]int{true: 1}
+	return cmp.Or(rank[a.slate]-rank[b.slate], cmp.Compare(b.duration.Round(alike), a.duration.Round(alike)))
 }
 
 // isDamaged reads a group again a minute after it was found to be, since it may have been restored.

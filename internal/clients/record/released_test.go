@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/clients/record/store"
 )
 
@@ -67,6 +68,29 @@ func TestARecordingOfTheFirstReleaseOpensWholeUnderTheSameURLs(t *testing.T) {
 			if strings.Contains(link, groupSuffix) && !strings.Contains(link, "_t") && !slices.Contains(offered, link) {
 				t.Errorf("no playlist of the index has %s:\n%s", link, index)
 			}
+		}
+	})
+}
+
+// That release listed the programme's copy in place of the slate's, however much later it was saved.
+func TestARunOfTheFirstReleaseListsTheCopiesThatItDid(t *testing.T) {
+	story(t, 0, func(t *testing.T, m *memory, a *rig, src *source, began time.Time) {
+		b := start(t, m, 0)
+		src.play(t, 4*s, a, b)
+		src.name = client.Slate
+		src.play(t, period, a)
+		src.name = "main"
+		late, all := src.group(t, "video"), between(began, time.Now())
+		time.Sleep(10 * s)
+		late.Age += 10 * s
+		b.channel.Group("video", late)
+		time.Sleep(outageWait)
+		key := a.channel.runs.key(0)
+		text, err := m.Get(t.Context(), key)
+		must(t, err)
+		must(t, m.Put(t.Context(), key, regexp.MustCompile(`,"stated":\d+`).ReplaceAll(text, nil)))
+		if r := start(t, m, 0); r.shape(r.list("video", all)) != "mmm" {
+			t.Errorf("the recording is %s", r.shape(r.list("video", all)))
 		}
 	})
 }

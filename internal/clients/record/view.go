@@ -140,15 +140,21 @@ func (v *view) aged(g *listed) bool { return v.storeNow.Sub(g.saved).Abs() >= gr
 // groups yields the best copy of each that a track has in a page of the view.
 func (v *view) groups(p page, track string) iter.Seq[*listed] {
 	return func(yield func(*listed) bool) {
-		var last *listed
+		var best *listed
 		for i := range p[track] {
-			g := &p[track][i]
-			if g.damaged || g.number < v.lowest || g.number > v.to || last != nil && last.number == g.number || !v.known.holds(g.group) {
-				continue
+			switch g := &p[track][i]; {
+			case g.damaged || g.number < v.lowest || g.number > v.to || !v.known.holds(g.group):
+			case best == nil || best.number != g.number:
+				if best != nil && !yield(best) {
+					return
+				}
+				best = g
+			case v.known[v.known.of(g.number)].Stated == nil && byProgramme(*g, *best) < 0:
+				best = g // the first release's runs keep what it listed, however late that was saved
 			}
-			if last = g; !yield(g) {
-				return
-			}
+		}
+		if best != nil {
+			yield(best)
 		}
 	}
 }
