@@ -11,7 +11,7 @@
 | A damaged group [is served though the partner has it whole](bugs/group-in-doubt-is-served-though-the-partner-has-it.md) if its source loses a picture in every group, for 30 groups after the frame rate has varied, or if ffmpeg's MP4 leaves a hole at its very end. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossInEveryGroupIsNeverServedBesideAWholeCopy`, for the first |
 | If an encoder of MP4 with a fragment a GOP hangs just after its first scene cut, [that group is published short, as whole](bugs/dropped-frames-cost-whole-groups.md) (P1). | Give MP4 a fragment a picture. | `TestAFragmentThatEndsAtAFirstSceneCutIsNoWholeGroup` |
 | Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. Such a pair does not follow its clocks' drift either. | Set `encoders: separate`. | `TestEncodersThatRestartTogetherRepeatNoPicture`, though locked encoders, or a late receiver, give the same input |
-| Between [encoders with keyframes of their own](two-encoders.md), an HLS player can get up to 1 s twice if it changes relay, or its relay restarts onto the other source (P1). That struck four of seven runs of `test/recorded`'s mode `apart`. If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | `TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound`, and none for HLS |
+| Between [encoders with keyframes of their own](two-encoders.md), an HLS player can get up to 1 s twice if it changes relay, or its relay restarts onto the other source (P1). That struck four of seven runs of `test/recorded`'s mode `apart`. If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | `TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound`, `TestAnHLSPlayerThatChangesRelayBetweenUnlockedEncodersGetsNoPictureTwice` |
 | Between such encoders, a change of source [skips up to 3 s, and resumes after up to 4.5 s](two-encoders.md) (P2). An outage of the sound alone costs the picture such a skip, and another at the failback. As their clocks drift, [one leaves out a group](following-a-partners-clock.md), about twice a day at 50 ppm. | Lock their keyframes and timestamps. | None: `test/feeds/two_encoders_test.go` bounds it |
 | A failover between two RTMP or SRT encoders with the same keyframes, but times of their own, [skips a group](two-encoders.md). So does one between two RTMP ingests of one encoder, in silence or on a still picture. | Set `encoders: shared`. | None: `test/feeds/two_encoders_test.go` allows the first |
 | A receiver that [starts on a late word](bugs/late-word-shifts-a-receiver-that-starts.md) shifts its feed by a group if the publishers' clocks differ by over 1.5 s. The browser library can then show that group twice (P1). | Run NTP. | None |
@@ -31,7 +31,7 @@
 | The [cutter's hold](moved-keyframes.md) freezes viewers of early frames for up to 1.7 s, at a feed's first restart of the interval and its first two scene cuts. | | None |
 | A break often [moves viewers to a standby that has just started](bugs/standby-that-starts-at-a-break-costs-viewers-pictures.md), with no fault and no loss. | | None: seen in 7 of 30 stories |
 | For up to 40 s after [a change of the sound's format](bugs/change-of-sound-format-loses-a-group.md), a failover to a receiver that has started since can skip a group of sound. | | None |
-| MP4 with a fragment a GOP loses its first group, for a viewer that was waiting. | Give MP4 a fragment a picture. | None: seen on real processes |
+| MP4 with a fragment a GOP loses its first group, for a viewer that was waiting. | Give MP4 a fragment a picture. | `TestAWaitingViewerGetsTheFirstGroupOfFragmentsOfAGOP` |
 | Seen once each, and not traced: a gap of 0.7 s over an MP4 source's keyframe made groups of sound that were numbered unlike the partner's, and after restarts in a feed with breaks one rendition was dated 1.4 s too old, and lost groups. | | Not reproduced |
 | An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |
 | A source other than `hitless publish` that restarts its numbering may be served only after 20 s. If its relays restart too, and it goes back by under 30 s, library viewers wait until it catches up. | Number groups by the clock. | `TestASourceThatRestartsALittleLowerIsServedAtOnce`, `TestALowerNumberAfterASignalIsANewCountIfItIsNewer` |
@@ -49,9 +49,9 @@
 | A programme starts at a cut-off relay, and crashes with it. If its numbers began lower, or under two groups higher, a stock viewer that names a start group gets [the earlier programme's `ended`](bugs/earlier-finish-ends-a-programme-that-crashed.md). | Number groups by the clock. | None: its request is that of the earlier one's viewer |
 | After an outage, a web player's picture and sound can [stay at two relays](bugs/players-tracks-stay-at-two-relays.md), which both count it. | | "the player is back at one relay" in `test/interop/page-outage.test.ts` |
 | A taken stock source that returns with other group numbers than its partner's [is not played](bugs/taken-source-waits-minutes-to-return.md). | Stop the partner. | `TestATakenSourceThatReturnsWithAnotherCountIsPlayed` |
-| A relay that restarts just after [a take of the slate](bugs/programme-goes-out-while-the-slate-is-taken.md) has ended can give a long budget groups that the take kept off the air. | | None |
+| A relay that restarts just after [a take of the slate](bugs/programme-goes-out-while-the-slate-is-taken.md) has ended can give a long budget groups that the take kept off the air. | | `TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast` |
 | A monitor's word that a source is blank is lost when that source moves to another ingress, and viewers go back to it. | Report it again there. | `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` |
-| With `blank` over about 7 s, a black source that restarts [gets its viewers back](bugs/black-source-gets-its-viewers-back-at-a-restart.md) for a time. | Take the standby first. | None |
+| With `blank` over about 7 s, a black source that restarts [gets its viewers back](bugs/black-source-gets-its-viewers-back-at-a-restart.md) for a time. | Take the standby first. | `TestABlackSourceThatRestartsGetsNoViewersBackThoughItIsSlowlyJudged` |
 | A take of a source that lags by just under 1 s can leave [just over 3 s between two groups](bugs/four-seeds-of-the-sweep-with-events.md) (P2). | | `TestATakeOfASourceThatLagsByASecondLeavesNoLongWait` |
 | A stock source that changes a track's language before it sends a new catalog is heard in the wrong language meanwhile. | Send the catalog first, or use a new track name. | `TestAStockSourceThatChangesItsLanguageBeforeItsCatalog` |
 | A finished channel is `unavailable`, not `ended`, while a relay listed for its sources is down. Without a line-up, any relay counts. | Bring it back, or take it out of the mesh file. | `TestAChannelEndsWhileARelayIsDead` |
@@ -62,7 +62,7 @@
 | In a handover to an unlisted standby that started beyond a partition, groups of one frame [come up to 1.7 s late](bugs/handover-beyond-a-cut-skips-a-group.md). A group can be skipped if the standby has no catalog or declarations, and its relay has not served the channel for an hour. | List it in the line-up. | `TestSequences/hands-over-to-a-standby-beyond-a-cut` |
 | At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced |
 | The source can [change in mid-group](bugs/lost-packets-cut-a-group.md) with no fault (P5) if a packet between relays is lost three times, if a publisher's own line loses packets, or on a lossy path through a relay of 2bde6d45. Only viewers of early frames see it. | | None: `TestLostPacketsCutNoGroup` has the cases that are fixed |
-| A source that is [silent for 0.2 s](independent-check.md), with no fault, is left in mid-group (P5). Full size had 316,557 needless changes of source, counted by viewer. | Give ingresses cores that are not shared. | None |
+| A source that is [silent for 0.2 s](independent-check.md), with no fault, is left in mid-group (P5). Full size had 316,557 needless changes of source, counted by viewer. | Give ingresses cores that are not shared. | `TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup` |
 | If an ingress that has a crowd of its own finds its network slowed, behind a queue of 300 ms, far edges leave its healthy sources. | Keep crowds off ingresses, or keep that queue short. | None: seen on real processes |
 | Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | `TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour` |
 | If a shared feed comes in batches of 0.9 s, a source that also trails [takes about a minute to fail back](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md). | | None |
@@ -98,7 +98,7 @@
 |---|---|---|
 | A lone source that is late from its first frame, or a stock source that is late when it is first asked for a track, [is served as live](bugs/lag-that-no-frame-shows.md). | Run a standby | `TestALoneSourceThatIsLateFromItsFirstFrameIsNotServedAtOnce`, `TestTheFirstViewerOfASourceWithNoPeriodStartsWell` |
 | A stock source's [opening backlog](bugs/opening-backlog-is-dated-before-its-end.md) passes for live if it comes at under 1.1 times real time, or takes over a minute without a line-up period. With a period and no media time, the limit is 10 s, and it also passes if its first group is served before the period is contradicted. | Use `hitless publish`, or declare media time and a line-up period | `TestABacklogThatOpensAListedTrackIsOld` |
-| A lone hitless publisher's [opening backlog](bugs/opening-backlog-is-served-as-live.md) passes for live too if it comes at under 1.12 times real time. | Run a standby | None: a fast clock gives the same input |
+| A lone hitless publisher's [opening backlog](bugs/opening-backlog-is-served-as-live.md) passes for live too if it comes at under 1.12 times real time. | Run a standby | `TestALoneSourcesSlowOpeningBacklogIsNotServedAsLive`, though a fast clock gives the same input |
 | If both sources were always late and one restarts on time, [the late one stays the live edge](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md). | Restart the other when `misaligned` shows | `TestASourceThatRestartsOnTimeShowsThatItsPairWasAlwaysLate` |
 | When a source that had become the live edge catches up, [the first group of its burst](bugs/backlog-of-a-forgiven-source-is-replayed.md) is still served. With no clock, several are. | | `TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed` |
 | After the earlier source has gone, a late group can be [0.5 s over the budget](bugs/survivor-loses-groups-within-the-budget.md) if no relay knows of that source. While its lead is unmeasured, [so can](bugs/short-budget-gets-a-stale-group.md) groups of under 0.25 s, or of over 3 s with the default budget. | List both sources in the line-up | None: `TestAShortBudgetHoldsLongAfterTheEarlierSourceHasGone` has the cases that are fixed |
@@ -115,7 +115,7 @@
 | A first stock standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
 | If a lone publisher dies just after a picture's group, and within 10 s of a hiccup, that group can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md). | Use a silent slate. | `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture` |
-| A slate that restarts during an outage has only `video` and `audio`, so other renditions and languages go dark. | Run a second slate | None |
+| A slate that restarts during an outage has only `video` and `audio`, so other renditions and languages go dark. One that is back at once can be spared. | Run a second slate | `TestASlateThatRestartsInAnOutageKeepsEveryRendition` |
 | A source that returns from the slate [can be on the air a group later](bugs/slate-changes-in-mid-group.md) than P2 and P4 allow. When a taken slate dies, players can freeze or skip a group. | | None: `bench/sim -slate` shows the first, on about one seed in 300 |
 | Seen with a slate before its changes came between groups, and not tried since: one that started in an outage took 6 s to go on the air, a budget of 2.5 s got none while the source was stalled, and an encoder's restart under a take left a hole of 1.5 s. | | Not reproduced |
 | Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
@@ -270,7 +270,7 @@ Speeds are in multiples of the channel's bitrate.
 |---|---|---|
 | With their default timeouts, players [freeze for up to 10 s](hls-viewers.md#what-it-found) when their relay goes silent (P2, P4), and Shaka can stop. | [Use the presets](../docs/hls.md#when-the-players-relay-goes), or put a cache in front. | `TestDrillsWithHLSViewers/edge-silence-defaults` |
 | A player of parts that moves within a group, between relays that were already on different sources, can [join their two copies](bugs/parts-of-two-copies.md) (P1). When its relay dies with its source, Shaka can skip the rest of a group. | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
-| One segment URL [has two bodies](bugs/one-segment-url-has-two-sources-bytes.md) if two encoders both have the first source's name, or while an edit of the sources' order spreads. | Give each source its own name. | None |
+| One segment URL [has two bodies](bugs/one-segment-url-has-two-sources-bytes.md) if two encoders both have the first source's name, or while an edit of the sources' order spreads. | Give each source its own name. | `TestTwoEncodersWithTheFirstSourcesNameShareNoURL` |
 | Players of parts [freeze for up to 1.5 s](bugs/shaka-takes-a-gap-for-a-first-part.md) as they leave a relay that is cut off. | Use the presets, or a cache. | `TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff` |
 | Native players, and Shaka at a relay that still has a neighbour, [stay at a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) (P2, P4). | Put a cache in front. | None |
 | After an outage hls.js can [freeze once more](hls-viewers.md#a-reload-that-just-misses-a-segment), for up to 1 s, or if it is steered for as long as its source trails the other. | | `TestDrillsWithHLSViewers/outage` |
@@ -283,7 +283,7 @@ Speeds are in multiples of the channel's bitrate.
 | A relay that starts [serves an ended playlist's URL as live](bugs/ended-playlist-is-live-at-a-relay-that-starts.md), once the channel is back. | | `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` |
 | A relay that is cut off just after a channel ends refuses the index. But for two target durations it [gives that end](bugs/cut-off-edge-repeats-ended.md) to a new player that has the index from elsewhere, though the channel may be back. | Reload the index. | None: it arrives as a reload does, which is owed the end |
 | At a relay that starts serving a channel, a moq-lite viewer with a long budget [lacks recent groups](bugs/starting-relay-lacks-the-other-sources-past.md) that only the other source has. | | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
-| For 12 s after the ingress of a lone source, of a stock source or of an unlocked encoder restarted, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). So it does if the past takes over 0.6 s to come. A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | None |
+| For 12 s after a lone source, a stock source or an unlocked encoder has restarted, or its ingress has, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). So it does if the past takes over 0.6 s to come. A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | `TestARelayThatRestartsKeepsTheSegmentsOfItsLoneSource` |
 | If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
 | With 8,000 HLS players among 25,000 viewers a relay, a region [collapsed and stayed so](bugs/a-region-with-hls-players-collapses.md) once slow hosts or a crash filled the other relays. Its libraries on QUIC got no more groups either. [The valve](valve.md) ends such a collapse on one machine, but the region has not run with it, and HLS players still hold no seats. | Put a cache in front. | None: seen in `scale/region-hls` |
 | A relay that restarts into an overload can [list a gap for a segment that it had listed](bugs/restarted-relay-lists-a-gap-for-a-segment.md) (P1). | | None: seen in `scale/region-hls` |
@@ -298,12 +298,12 @@ Speeds are in multiples of the channel's bitrate.
 
 | What happens | What to do | Test |
 |---|---|---|
-| A recorder that [starts before its volume is mounted](bugs/recorder-writes-under-an-absent-volume.md) records beneath it. Once the volume is there it saves nothing, and `/healthz` fails. What it had listed stays beneath. | Start it after the mount, or restart it. | None: that folder looks like a new one |
+| A recorder that [starts before its volume is mounted](bugs/recorder-writes-under-an-absent-volume.md) records beneath it. Once the volume is there it saves nothing, and `/healthz` fails. What it had listed stays beneath. | Start it after the mount, or restart it. | `TestARecorderThatStartsBeforeItsVolumeIsMountedSavesThere` |
 | If a store dates objects by the start of their upload, a slow upload of another source's copy [replaces a listed segment](bugs/late-copy-replaces-a-recorded-segment.md). | | `TestASlowUploadReplacesNoListedCopy` |
 | A listed gap [is filled](recording.md) if its only copy comes over 12 s late, as from a paused recorder. A browser's silence is replaced after 4 s. | | `TestAListedGapStays` |
 | Two recorders of separate encoders can [mix their copies](bugs/two-recorders-repeat-pictures.md) while both drain a backlog, and so repeat pictures. A run's file has no checksum, so a wrong digit in it can misdate or hide a recording. | | None: found by reading |
 | On a local folder, a recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that begins a channel's recording dates it wrongly, until a partner with a right clock joins. | Run NTP. | None: there is no third clock |
-| Of two recorders with different `--keep`, the shorter removes the other's past. `--keep` frees nothing in a versioned bucket. | Give both one value, and have the bucket expire old versions. | None |
+| Of two recorders with different `--keep`, the shorter removes the other's past. `--keep` frees nothing in a versioned bucket. | Give both one value, and have the bucket expire old versions. | `TestARecorderRemovesNothingThatItsPartnerKeeps`, for the first |
 | A recording's target duration rises for a group of over 1.75 periods, or for a much longer period. | | `TestATargetDurationOutlastsAGroupOfTwoPeriods` |
 | With `--keep`, a browser's `start=` playlist drops `EVENT` when its start expires. | | `TestABrowsersEventPlaylistOutlastsKeep` |
 | If a rendition's codec changes, the index names only its usual one. | | `TestAnIndexNamesEveryCodecOfItsSpan` |

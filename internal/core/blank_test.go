@@ -279,3 +279,14 @@ func TestAMonitorsWordGoesWithItsSourceToAnotherIngress(t *testing.T) {
 	main.leave(false)
 	viewer.mustSee(time.Minute, "main backup")
 }
+
+func TestABlackSourceThatRestartsGetsNoViewersBackThoughItIsSlowlyJudged(t *testing.T) {
+	knownbug.Always(t, `has seen "main backup main backup"`)
+	m, main, _, viewer := filmed(t, lineup.Entry{Prefer: "main", Blank: lineup.Blank{Picture: 20 * time.Second}}, 0)
+	main.picture = media.Empty
+	viewer.mustSee(30*time.Second, "main backup")
+	main.leave(false)
+	m.run(2 * time.Second)
+	m.film("in1", "main", 0, 0).picture = media.Empty
+	viewer.mustSee(40*time.Second, "main backup")
+}

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/hitless/hitless/internal/auth"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -110,5 +111,22 @@ func TestNoCacheMayShareARedirectThatHasAToken(t *testing.T) {
 		expect(t, r.ask("video.102.m4s?jwt=secret"), http.StatusTemporaryRedirect, "Cache-Control", "private, max-age=1", "X-Accel-Expires", "")
 		expect(t, r.get("video.102.m4s?jwt=secret"), http.StatusOK, "Cache-Control", "private, max-age=26")
 		expect(t, r.get("video.init.mp4?jwt=secret"), http.StatusOK, "Cache-Control", "private, max-age=1")
+	})
+}
+
+func TestTwoEncodersWithTheFirstSourcesNameShareNoURL(t *testing.T) {
+	knownbug.Always(t, `video\.102\.m4s has two bodies`)
+	synctest.Test(t, func(t *testing.T) {
+		var relays []*relay
+		for _, encoder := range []string{"one", "another"} {
+			r := carrying("main", runFrom(1, 100))
+			for seq := range media.Seq(3) {
+				g, _ := testGroup(100+seq, encoder)
+				g.Source = "main"
+				r.deliver(g)
+			}
+			relays = append(relays, r)
+		}
+		oneBodyEach(t, "video.102.m4s", relays...)
 	})
 }

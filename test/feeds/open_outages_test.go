@@ -1,0 +1,190 @@
+package feeds
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/format/media"
+)
+
+// These show bugs that journal/known-issues.md lists, as those of open_cutter_test.go do.
+
+// showsIn runs a story that reports whether it met its bug, and says so only if nothing else is wrong.
+func showsIn(t *testing.T, story func() bool) {
+	t.Helper()
+	t.Parallel()
+	knownbug.Always(t, `the story has met its bug`)
+	if story() && !t.Failed() {
+		t.Error("the story has met its bug")
+	}
+}
+
+func TestALoneSourcesSlowOpeningBacklogIsNotServedAsLive(t *testing.T) {
+	showsIn(t, func() (stale bool) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.main.stall(6*s, 1.08)
+			st.viewer.excuse(0, st.now()+4*s)
+			st.play(10 * s)
+			st.viewer.mu.Lock()
+			defer st.viewer.mu.Unlock()
+			stale = slices.ContainsFunc(st.viewer.got["video"], func(g group) bool { return g.came-g.from > media.DefaultBudget+2*s })
+		})
+		return stale
+	})
+}
+
+func TestAWaitingViewerGetsTheFirstGroupOfFragmentsOfAGOP(t *testing.T) {
+	showsIn(t, func() (lost bool) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.main.byGOP = true
+			st.viewer.excuse(0, 2*s)
+			st.play(10 * s)
+			st.viewer.mu.Lock()
+			defer st.viewer.mu.Unlock()
+			lost = lacksPicture(s)(st.viewer)
+		})
+		return lost
+	})
+}
+
+func TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast(t *testing.T) {
+	showsIn(t, func() (shown bool) {
+		withSlate(t, pal, func(st *station, during *screen, _ func()) {
+			long := client.SubscribeOptions{Budget: 20 * s}
+			st.list(withBridges)
+			st.takeSlate(true)
+			defer st.newScreenWith(st.sites[0], client.SubscribeOptions{Budget: long.Budget, Avoid: "backup"}).close() // so that the ingress keeps its past
+			long.Start = during.latest()
+			st.play(13 * s)
+			st.takeSlate(false)
+			st.play(3 * s)
+			aired := during.sources("video")
+			st.sites[2].kill()
+			st.sites[2].start()
+			st.play(s)
+			newcomer := st.newScreenWith(st.sites[2], long)
+			defer newcomer.close()
+			st.play(6 * s)
+			for seq, source := range newcomer.sources("video") {
+				shown = shown || aired[seq] == client.Slate && aired[seq+1] == client.Slate && source != client.Slate
+			}
+		})
+		return shown
+	})
+}
+
+func TestASlateThatRestartsInAnOutageKeepsEveryRendition(t *testing.T) {
+	showsIn(t, func() (dark bool) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			st.viewer.excuse(0, time.Hour)
+			st.backup.kill()
+			st.main.rung = &rung{track: st.encoder.picture.Track.As(3, 90000)}
+			st.play(10 * s)
+			stop := st.startSlate(st.sites[1])
+			sc := st.newScreen(st.sites[2], "video1")
+			defer sc.close()
+			st.play(8 * s)
+			st.main.kill()
+			st.play(8 * s)
+			sc.want("main slate", "video", "video1")
+			stop()
+			st.play(time.Minute)
+			defer st.startSlate(st.sites[1])()
+			st.play(20 * s)
+			sc.mu.Lock()
+			defer sc.mu.Unlock()
+			plays := func(track string) bool {
+				last := sc.got[track][len(sc.got[track])-1]
+				return last.source == client.Slate && st.now()-last.at < 3*s
+			}
+			dark = plays("video") && !plays("video1")
+		})
+		return dark
+	})
+}
+
+func TestARelayThatRestartsKeepsTheSegmentsOfItsLoneSource(t *testing.T) {
+	showsIn(t, func() (lost bool) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.viewer.excuse(0, time.Hour)
+			st.backup.kill()
+			ingress, edge := st.sites[0], st.sites[2]
+			edge.playlist("video.list.m3u8")
+			st.play(12 * s)
+			st.main.kill()
+			ingress.kill()
+			ingress.start()
+			st.main.start()
+			st.play(5 * s)
+			ingress.playlist("video.list.m3u8")
+			for _, segment := range edge.playlist("video.list.m3u8").Segments {
+				lost = lost || !segment.Gap && ingress.getHLS(segment.URI).Code == http.StatusNotFound
+			}
+		})
+		return lost
+	})
+}
+
+// madeIn returns the part of the programme that a segment of the picture has.
+func (m *site) madeIn(number int) span {
+	labels := bytes.Split(m.getHLS(fmt.Sprintf("video.%d.m4s", number)).Body.Bytes(), []byte("made="))[1:]
+	if len(labels) == 0 {
+		m.st.t.Fatalf("%s has no segment %d", m.name, number)
+	}
+	var made [2]time.Duration
+	for i, text := range [][]byte{labels[0], labels[len(labels)-1]} {
+		_, err := fmt.Sscanf("made="+string(text), label, &made[i])
+		m.st.must(err)
+	}
+	return span{made[0], made[1]}
+}
+
+// The standby's keyframes come 0.8 s before the main source's, which goes with the player's relay.
+func TestAnHLSPlayerThatChangesRelayBetweenUnlockedEncodersGetsNoPictureTwice(t *testing.T) {
+	showsIn(t, func() (twice bool) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.viewer.excuse(0, time.Hour)
+			st.state(media.SeparateEncoders)
+			st.backup.kill()
+			st.play(3200 * ms)
+			st.backup.otherBytes()
+			st.backup.startOwnEncoder(fromStart)
+			own, next := st.sites[0], st.sites[1]
+			own.playlist("video.list.m3u8")
+			st.play(9 * s)
+			list := own.playlist("video.list.m3u8")
+			last := list.MediaSequence + len(list.Segments) - 1
+			had := own.madeIn(last)
+			st.main.kill()
+			own.kill()
+			st.play(4 * s)
+			next.playlist("video.list.m3u8")
+			twice = next.madeIn(last+1).from < had.to
+		})
+		return twice
+	})
+}
+
+func TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup(t *testing.T) {
+	showsIn(t, func() (cut bool) {
+		onAir(t, pal, usualStart, func(st *station) {
+			sc := st.newScreenWith(st.sites[2], client.SubscribeOptions{Early: true})
+			defer sc.close()
+			st.play(9880 * ms)
+			st.main.stall(330*ms, 1000)
+			st.play(4 * s)
+			sc.mu.Lock()
+			defer sc.mu.Unlock()
+			cut = slices.ContainsFunc(sc.got["video"], func(g showing) bool { return g.source == "cut" })
+		})
+		return cut
+	})
+}
