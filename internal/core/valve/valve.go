@@ -30,6 +30,8 @@ const (
 
 	// So many writes that are not quick show a queue, and so many late ones a jam, once witnesses have had hearing to disprove it.
 	queuedWrites, jammedWrites, hearing = 3, 16, 350 * time.Millisecond
+	// A queue brings its answers in the end. With none for desertedAfter, which is short of doorsTurn, the clients have gone.
+	desertedAfter = 2500 * time.Millisecond
 	// forgotten is how long they count after the last write that was followed.
 	forgotten = 3 * time.Second
 	// A valve that is limiting opens only on proof that there is no queue, which holds for proofLasts.
@@ -63,7 +65,8 @@ type Valve struct {
 
 	slow, late evidence
 	followed   time.Time
-	unheard    int // ticks, since the last answer
+	deserted   time.Duration // for which there has been trouble, and nobody has been heard at all
+	unheard    int           // ticks, since the last answer
 	state      State
 	since      time.Time // when it was last Clear, or last not Jammed if it is that
 
@@ -99,7 +102,7 @@ func New(cores int) *Valve { return &Valve{cores: float64(cores), served: 1} }
 
 // Answered takes a write that has been acknowledged, at most so much later than its line's round trip.
 func (v *Valve) Answered(written time.Time, delay time.Duration) {
-	v.unheard = 0
+	v.unheard, v.deserted = 0, 0
 	if v.late.note(written, true); delay <= Quick {
 		v.slow.note(written, true)
 	}
@@ -114,10 +117,13 @@ func (v *Valve) Unanswered(written time.Time, waited time.Duration) {
 	}
 }
 
+// HeardLate says that a client whose write was late is still there.
+func (v *Valve) HeardLate() { v.deserted = 0 }
+
 // Woke says that the process has been paused. All that has piled up meanwhile would otherwise be answered at once.
 func (v *Valve) Woke() {
 	v.close()
-	v.served = leastServed
+	v.served, v.deserted = leastServed, 0
 }
 
 func (v *Valve) close() {
@@ -141,6 +147,9 @@ func (v *Valve) Tick(r Reading, now time.Time) {
 		if v.served = min(v.served, Seated); now.Sub(v.since) >= doorsTurn {
 			v.served = max(v.served*servedCut, leastServed)
 		}
+	}
+	if v.deserted >= desertedAfter { // or are cut off, and will all be back at once
+		*v = Valve{cores: v.cores, served: 1, slow: v.slow, late: v.late, followed: v.followed, since: now, deserted: v.deserted}
 	}
 	if !v.limiting {
 		return
@@ -182,11 +191,14 @@ func (v *Valve) judge(r Reading, now time.Time) {
 	if v.unheard++; r.Following {
 		v.followed = now
 	}
+	if v.state != Clear {
+		v.deserted += TickEvery
+	}
 	switch {
 	case !r.Crowded || now.Sub(v.followed) > forgotten:
 		v.slow.missed, v.late.missed = nil, nil
 		fallthrough
-	case len(v.slow.missed) < queuedWrites && (!v.limiting || now.Sub(v.slow.met) < proofLasts):
+	case v.deserted >= desertedAfter, len(v.slow.missed) < queuedWrites && (!v.limiting || now.Sub(v.slow.met) < proofLasts):
 		v.state, v.since = Clear, now
 	case len(v.late.missed) < jammedWrites:
 		v.state = Queued
@@ -199,10 +211,12 @@ func (v *Valve) judge(r Reading, now time.Time) {
 
 // Witnesses is how many clients that have lately answered at once should be pinged in this tick. The writes that
 // happen to be due may all be to one crowd.
-func (v *Valve) Witnesses() int {
+func (v *Valve) Witnesses(now time.Time) int {
 	const inDoubt = 4
 	switch {
 	case v.state == Queued && v.unheard > 2: // while any are answered in time there is nothing to disprove
+		return inDoubt
+	case v.state == Jammed && now.Sub(v.since) < doorsTurn:
 		return inDoubt
 	case v.state != Clear && v.limiting:
 		return 1

@@ -12,6 +12,7 @@ type relay struct {
 	*valve.Valve
 	now     time.Time
 	crowded bool
+	gone    bool // no late write is ever answered
 	owed    []write
 }
 
@@ -37,7 +38,9 @@ func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (ha
 			case waited >= w.delay:
 				r.Answered(w.at, waited)
 			case waited >= valve.Late:
-				r.Unanswered(w.at, waited)
+				if r.Unanswered(w.at, waited); !r.gone {
+					r.HeardLate()
+				}
 			default:
 				if kept = append(kept, w); waited >= valve.Quick && waited < valve.Quick+valve.TickEvery {
 					r.Unanswered(w.at, waited)
@@ -93,15 +96,20 @@ func TestItOpensOnlyOnProofWhileClientsKeepDialling(t *testing.T) {
 	r.run(time.Second, true, all(never)...)
 	r.run(200*time.Millisecond, true, 0)
 	r.run(time.Second, true)
-	if n := r.run(10*time.Second, true); n > 110 {
-		t.Errorf("%d handshakes began in 10 s, though none was answered", n)
+	if n := r.run(1500*time.Millisecond, true); n > 20 {
+		t.Errorf("%d handshakes began, though none was answered", n)
 	}
 }
 
 func TestItOpensOnceEverybodyHasVanished(t *testing.T) {
 	r := newRelay()
-	r.run(5*time.Second, false, all(never)...)
-	if r.run(5*time.Second, false); r.State() != valve.Clear || r.Served() != 1 {
+	r.gone = true
+	for range 5 * time.Second / valve.TickEvery {
+		if r.run(valve.TickEvery, true, all(never)...); r.Served() < valve.Seated {
+			t.Fatal("it left out some who have a seat")
+		}
+	}
+	if r.Limiting() || r.Served() != 1 {
 		t.Errorf("in state %d, %v are served", r.State(), r.Served())
 	}
 }

@@ -18,21 +18,25 @@ const (
 	// came during a jam has never had a short one.
 	longestLine = 300 * time.Millisecond
 	// One witness is found in each tick at most, so that no crowd's burst crowds out the others.
+	// The first half of them stay for as long as they are connected, so that no crowd that comes later does either.
 	mostWitnesses = 128
+	// Up to mostAwaited late writes are followed further, for longestAwaited, to tell a queue from clients who have gone.
+	mostAwaited, longestAwaited = 64, 8 * time.Second
 )
 
 // deliveries follows a few of the writes to clients until they are acknowledged.
 type deliveries struct {
-	next   atomic.Int64 // when the next may be, in Unix ns
-	wanted atomic.Bool  // the relay has a crowd
+	next atomic.Int64 // when the next may be, in Unix ns
 
 	mu    sync.Mutex
 	fresh []delivery
 
 	// These are the regulator's.
 	followed  []delivery
-	shortest  time.Duration       // of clients' round trips
-	witnesses []transport.Session // that have lately answered at once, the next to be pinged first
+	shortest  time.Duration // of clients' round trips
+	awaited   []delivery
+	witnesses []transport.Session // that have answered in time, the oldest first
+	pinged    int                 // counts round those
 }
 
 type delivery struct {
@@ -45,9 +49,6 @@ type delivery struct {
 // Writing comes just before a write to a client.
 func (g *Gate) Writing(path transport.Path) {
 	d := &g.deliveries
-	if !d.wanted.Load() {
-		return
-	}
 	now, next := time.Now(), d.next.Load()
 	if now.UnixNano() < next || !d.next.CompareAndSwap(next, max(next, now.Add(-followBurst*followEvery).UnixNano())+int64(followEvery)) {
 		return
@@ -78,13 +79,16 @@ func (d *deliveries) review(v *valve.Valve, heldUp bool, now time.Time) {
 		switch {
 		case after.Arrived > w.before.Arrived+uint64(w.before.InFlight):
 			v.Answered(w.written, delay)
-			if s, ok := w.path.(transport.Session); ok && delay <= valve.Quick && !slices.Contains(d.witnesses, s) {
+			if s, ok := w.path.(transport.Session); ok && delay < valve.Late && !slices.Contains(d.witnesses, s) {
 				witness = s
 			}
 		case heldUp:
 		case delay >= valve.Late:
 			if telling {
 				v.Unanswered(w.written, delay)
+			}
+			if w.before = after; len(d.awaited) < mostAwaited {
+				d.awaited = append(d.awaited, w)
 			}
 		default:
 			if telling && !w.slow && delay >= valve.Quick {
@@ -96,18 +100,31 @@ func (d *deliveries) review(v *valve.Valve, heldUp bool, now time.Time) {
 	}
 	clear(d.followed[len(kept):])
 	d.followed = kept
+	d.awaited = slices.DeleteFunc(d.awaited, func(w delivery) bool {
+		heard := w.path.Progress().Answered > w.before.Answered
+		if heard {
+			v.HeardLate()
+		}
+		return heard || now.Sub(w.written) > longestAwaited
+	})
 	d.witnesses = slices.DeleteFunc(d.witnesses, func(s transport.Session) bool { return s.Context().Err() != nil })
 	if witness != nil {
-		d.witnesses = append(slices.Delete(d.witnesses, 0, max(len(d.witnesses)+1-mostWitnesses, 0)), witness)
+		if len(d.witnesses) == mostWitnesses {
+			d.witnesses = slices.Delete(d.witnesses, mostWitnesses/2, mostWitnesses/2+1)
+		}
+		d.witnesses = append(d.witnesses, witness)
 	}
 }
 
 // ping follows a packet to each of the next n witnesses that owe no answer.
 func (d *deliveries) ping(n int, now time.Time) {
 	const looks = 4 // for each
+	if n == 0 {
+		d.pinged = 0
+	}
 	for range min(len(d.witnesses), looks*n) {
-		s := d.witnesses[0]
-		d.witnesses = append(slices.Delete(d.witnesses, 0, 1), s)
+		s := d.witnesses[d.pinged%len(d.witnesses)]
+		d.pinged++
 		if before := s.Progress(); before.InFlight == 0 {
 			d.followed = append(d.followed, delivery{path: s, written: now, before: before})
 			go s.Ping()

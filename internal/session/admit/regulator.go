@@ -42,14 +42,14 @@ func (r *regulator) tick(now time.Time) time.Duration {
 	// Each asks about once a second. After a collapse they are still there for a minute or so.
 	r.last, r.askers = now, max(r.askers*max(1-took.Minutes(), 0), r.askers*max(1-took.Seconds(), 0)+asked)
 	crowded := float64(r.lately())+r.askers >= crowd
-	if d.wanted.Store(crowded); crowded && took > longPause {
+	if crowded && took > longPause {
 		v.Woke()
 	}
 	d.review(v, took > valve.TickEvery+valve.Quick, now)
 	v.Tick(valve.Reading{Crowded: crowded, Following: len(d.followed) > 0 || asked > 0}, now)
 	r.door.follow(v)
 	r.hush.follow(v.Served())
-	if d.ping(v.Witnesses(), now); v.State() == valve.Jammed {
+	if d.ping(v.Witnesses(now), now); v.State() == valve.Jammed {
 		r.jammedAt.Store(&now)
 	}
 	if crowded || v.Limiting() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/core/valve"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -52,6 +53,30 @@ func TestACrowdThatVanishesOrHoldsBackItsAcknowledgementsClosesNothing(t *testin
 			delayAcks(crowd, delay)
 			if play(10); pressure() != transport.Easy {
 				r.Errorf("with answers after %v: %+v", delay, r.Hub.Stats())
+			}
+		})
+	}
+}
+
+func TestAFewKeepPlayingBesideACrowdThatVanishesOrHoldsBackItsAcknowledgements(t *testing.T) {
+	for _, c := range []struct {
+		delay     time.Duration
+		fewBefore bool
+	}{{time.Hour, true}, {time.Hour, false}, {time.Second, true}} {
+		inCrowd(t, 0, func(r *hubtest.Rig, join func(int) []*hubtest.Client, play func(int)) {
+			first := join(3)
+			play(3)
+			crowd := join(1500)
+			if play(10); !c.fewBefore {
+				crowd = append(crowd, first...)
+				join(3)
+			}
+			play(2)
+			var cut atomic.Bool
+			r.Hub.OnPressure(func(transport.Pressure) { cut.CompareAndSwap(false, r.Hub.Figures().Served < valve.Seated) })
+			delayAcks(crowd, c.delay)
+			if play(10); cut.Load() {
+				r.Errorf("with answers after %v, some who have a seat were left out", c.delay)
 			}
 		})
 	}
