@@ -77,7 +77,7 @@ func (t *trial) checkListings(listed []record.Listing) {
 	}
 	for _, w := range t.windows {
 		limit := w.At + resumeTime
-		if w.Undo || w.class == untouched || t.yieldsToDeath(w) || !t.couldResume(w.At) {
+		if w.Undo || w.class == untouched || t.yieldsToDeath(w, resumeTime) || !t.couldResume(w.At, resumeTime) {
 			continue
 		}
 		for _, l := range listed {

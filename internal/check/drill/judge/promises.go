@@ -56,26 +56,33 @@ func (t *trial) orderUnknown(i int, before record.Event) bool {
 
 // checkResumption checks P2's clock. Its limit on skips is checked with the hits.
 func (t *trial) checkResumption() {
+	t.checkResumptionWithin(resumeTime)
+	if longer := t.resumeTime(); longer > resumeTime {
+		t.checkResumptionWithin(longer)
+	}
+}
+
+func (t *trial) checkResumptionWithin(within time.Duration) {
 	for _, w := range t.windows {
-		limit := w.At + t.resumeTime()
-		if w.Undo || w.class == untouched || len(t.deliveries) == 0 || w.At < t.deliveries[0].At || limit > t.To || t.yieldsToDeath(w) {
+		limit := w.At + within
+		if w.Undo || w.class == untouched || len(t.deliveries) == 0 || w.At < t.deliveries[0].At || limit > t.To || t.yieldsToDeath(w, within) {
 			continue
 		}
 		resumed := t.To + 1
 		if i := slices.IndexFunc(t.deliveries, func(e record.Event) bool { return e.At >= w.At && t.ended(e) > w.At }); i >= 0 {
 			resumed = t.deliveries[i].At
 		}
-		if resumed > limit && t.couldResume(w.At) {
-			t.breach(2, limit, t.explains(resumed-limit, w.At, resumed), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), t.resumeTime())
+		if resumed > limit && t.couldResume(w.At, within) {
+			t.breach(2, limit, t.explains(resumed-limit, w.At, resumed), "no group that ended after the fault at %.3fs came within %v", w.At.Seconds(), within)
 		}
 	}
 }
 
 // yieldsToDeath reports whether a fault only lengthens a link, and something dies before its clock has run.
 // The clock is then the death's.
-func (t *trial) yieldsToDeath(w *window) bool {
+func (t *trial) yieldsToDeath(w *window, within time.Duration) bool {
 	return w.Fault.Do == scenario.Slow && w.Fault.By > 0 && slices.ContainsFunc(t.windows, func(later *window) bool {
-		return !later.Undo && later.class > planned && later.class != gray && w.At < later.At && later.At < w.At+t.resumeTime()
+		return !later.Undo && later.class > planned && later.class != gray && w.At < later.At && later.At < w.At+within
 	})
 }
 
@@ -102,15 +109,15 @@ func (t *trial) finish(s *plan.Source, group int) (at time.Duration, whole bool)
 }
 
 // couldResume reports whether a perfect mesh would meet P2's clock after a fault.
-func (t *trial) couldResume(fault time.Duration) bool {
+func (t *trial) couldResume(fault, within time.Duration) bool {
 	group, _ := t.Channel.GroupAt(fault)
-	for group--; t.possible(group) < fault+t.resumeTime(); group++ {
+	for group--; t.possible(group) < fault+within; group++ {
 		endedBefore := slices.ContainsFunc(t.Channel.Sources, func(s *plan.Source) bool {
 			at, whole := t.finish(s, group)
 			return whole && at <= fault
 		})
 		// Nothing can resume if the last path fails before a standby could be asked.
-		if due := t.possible(group); !endedBefore && t.owed(group) && t.connected(due, min(due+playerMargin, fault+t.resumeTime())) {
+		if due := t.possible(group); !endedBefore && t.owed(group) && t.connected(due, min(due+playerMargin, fault+within)) {
 			return true
 		}
 	}
@@ -345,7 +352,7 @@ func (t *trial) spoiltAt(s *plan.Source, group int) bool {
 	return !t.world.healthy(s, t.track, from, to)
 }
 
-// resumeTime is P2's. No group of 3 s or more could meet the usual one, so those have a second more than their length.
+// resumeTime is P2's at any phase. Groups of 3 s or more can meet the usual one only after a late fault, so have a second more than their length.
 func (t *trial) resumeTime() time.Duration {
 	if t.Channel.Group >= resumeTime {
 		return t.Channel.Group + time.Second
