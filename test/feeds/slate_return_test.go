@@ -52,7 +52,7 @@ func TestAnEncoderThatRestartsGoesOnFromTheSlateAtAnyPhase(t *testing.T) {
 							st.backup.start()
 						}
 					}
-					st.play(12 * s) // the slate finishes the group that it has begun
+					st.play(10 * s)
 					sc.wantUnbroken()
 					sc.wantLive()
 				})

@@ -60,6 +60,7 @@ func TestAGroupIsOwedWhenItsViewerNeedsIt(t *testing.T) {
 		"one who has always come last":          {watcher{waits: waited(0, 900*ms, 900*ms)}, 450 * ms},
 		"a newcomer":                            {watcher{waits: waited(0)}, 400 * ms},
 		"a library from the head of a burst":    {watcher{Contract: holding, waits: waited(0, 0)}, 900 * ms},
+		"one from its tail":                     {watcher{Contract: holding, waits: waited(0, 800*ms)}, 950 * ms},
 		"one that resumes with the group":       {watcher{Contract: holding, waits: waited(0, 0), failed: 1900 * ms}, 550 * ms},
 		"one whose groups go ahead":             {watcher{Contract: holding, sentAhead: true, waits: waited(0, 0)}, 750 * ms},
 		"the same from the tail":                {watcher{Contract: holding, sentAhead: true, waits: waited(0, 200*ms)}, 850 * ms},
