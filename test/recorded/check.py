@@ -414,5 +414,4 @@ class Check:
                     again = next((g['who'] for g in groups if g['seq'] == e['seq']), None)
                     was = next((g['who'] for g in events if g['t'] == 'early' and g['seq'] == e['seq']), None) or next((g['who'] for g in groups[::-1] if g['at'] < e['at']), again)
                     self.judge('mid-group', again in (None, was) or self.troubled(ch, e['at'] - 5000, e['at']) or self.within(self.changes, ch, e['at'] - 2500, e['at']), e['at'], f'{ch} {w}',
-                               f"group {e['seq']} was cut with no fault", e['at'] - 3000,
-                               (was or '').startswith('slate|') and "the manual says that a source's return withdraws the slate's early frames")
+                               f"group {e['seq']} was cut with no fault", e['at'] - 3000)
