@@ -1,5 +1,64 @@
 # Were the checks eased?
 
+## Since 2bde6d45
+
+A model that wrote none of the changes read the diff of every older test, judge and rig, and tried old limits on today's code. No scenario file changed. Checks not listed here are as strict or stricter, or only follow a new signature.
+
+### Eased without need, and put back
+
+| Check | Change | Now |
+|---|---|---|
+| `TestAnEncoderThatRestartsGoesOnFromTheSlateAtAnyPhase` | It played 12 s after the restart, for 10 s. | 10 s, which passed four runs of four. |
+| P2's clock in the drill's judge | Groups of 3 s or more had a group plus 1 s, even after a fault so late in the group that 3 s could be met. | Both limits apply, each where a perfect mesh could meet it. 600 stretched seeds pass. |
+| `TestAGroupIsOwedWhenItsViewerNeedsIt` | Its library from the tail of a burst was deleted with the cases of older libraries. | It is back. |
+
+### Looser
+
+| Check | Change | Verdict |
+|---|---|---|
+| Two cases of `TestSavedScenarios` | Each is marked `Sometimes`, for one breach. Both fail today. | **No ruling requires it.** The bugs are [old and open](bugs/two-saved-scenarios-fail-on-some-seeds.md), and the marks are narrow. But these cases no longer guard against that one skip. |
+| `TestAStockViewersSecondCopyIsConfirmedThough…` | It lost its bound of 1 s on the first lateness, which is now 1.03 s. | It follows the ruling that a stock viewer's group is confirmed. **The cost is P2 on that line**, and the lateness has no bound now. |
+| `TestDoubtAboutAgeIsHeldBackFromEveryBudget` | Its tight viewer has 2.6 s. With the old 2.5 s it gets nothing. | It follows the ruling that a short budget allows for the whole skew. |
+| `TestAWindowSlidesAndNeverChangesWhatItListed` | A window may stand still for 32 s and two groups, for 10 s and two. The old limit fails. | It follows the ruling that a recording takes nothing back and has every group within its budget. |
+| `TestAFailoverCostsNobodyItsMargin`, `TestViewersWithSoundKeepTheirMargin` | Lateness is judged after a library's hold of 900 ms, for the relay's 750 ms. Both fail on raw arrivals. | Looser by 150 ms, since [the relay's hold is gone](older-builds.md). The hold is the test's own model of the library. |
+| The tests of held ends, of stated paces, of sources with no process, and of mesh protocol 6 | Deleted, or moved to the one hold that is left. `TestAMoverWhoseGroupWentAheadIsNotPutLast` has no successor. | Their mechanisms were deleted. |
+| The simulator's age of a slate's group | The viewer's budget, where that is over 4 s. | It is P3's own limit. With budgets of 16 s, the old one fails 5 seeds of 60, and the new one none. |
+| The simulator's flow of groups | Groups of 3 s or more have a group plus 1 s. | P2's figures are for groups of 2 s. The manual states no figure for longer ones. |
+| The simulator's lossy links | They flag their loss from the first report, where a real link must first measure it. | `TestLostPacketsCutNoGroup` lost its mark with that help, so it says nothing of the measure. |
+| `TestAnOutputThatIsHeldUpGoesOnWithItsUsualDelay` | It may lose the stall plus 1 s, in parts of groups, and its PCR may leap once. It could lose 6 s in 6 s, in whole groups. | Looser there, by a change of design. It gained bounds on delay and damage, and three stalls. |
+| `test/recorded` | A library with one relay is owed nothing while that is out of reach. A sender on SRT counts only once it has connected again after its feed stops. The 17 new rules need no plant. | The older modes have no such library. The judge as a whole is much stricter, since it excuses nothing. |
+
+### Other expectations that changed
+
+| Check | Verdict |
+|---|---|
+| `TestAFewStockViewersDoNotWaitOutABurstThatHasGrown` | As strict, under a harder fault: 32% of the CPU, for 62%. The old fault has a test of its own, which allows no harm. |
+| `TestMadeUpPeriodsTakeNoEditionFromOtherPlayers`, "the picture moves within a group", and the recorder's full store and missing sound | Each demanded a refusal, loss or gap that was the bug. They, or a successor, now demand none. |
+| The tests of a source that is restarted quickly | Only a source with a made-up name is now replaced. One with its own name leaves the channel `unavailable`, since a false `ended` is worse than none. |
+| `TestOnlyANarrowLineIsSentModestGroupsInBatches` | As strict: 2 to 4 writes for 3 to 5, as the end is no write of its own. |
+
+### The thirteen checks that had been eased before
+
+| Check | State |
+|---|---|
+| `isLateBehindATwin`; the skip for Shaka in `TestDrillSteersHLSViewersFromARelayThatCrashes`; the excuse in `mid-group` | Restored: all three are deleted. |
+| `TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff` | Restored: marked, and bounded at 18 freezes. |
+| `voidAfter` | Restored: only a stall near each wrong group voids it. |
+| `soundIsLateBeyondACut` and `stockResumesLate` | Restored: every finding must match, within 0.5 s and 1 s. |
+| `TestAStreamOnALossyLineSkipsNothingAtAStallLateInAGroup` | Restored: its mark is off. |
+| Seed 901 of a full core | Restored, as a test that allows no breach and ten skips. It passes today with no known cure, so its mark is `Sometimes`. |
+| The tests of names, and `TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers` | Restored. Under the race detector the first are marked for one crash of Go's runtime. |
+| `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` | **Partly.** It allows no repeat, but now states `encoders: separate`. Under default settings pictures still repeat, and its twin's mark bounds that. |
+| The tiny port of `TestHLSPlayersNeedNoEgress` | **Partly.** All harm is bounded, but it allows 12 stale groups and has 11. That bound was first 6, and was raised to let a change in. |
+| `misdated` and `findLate` | **Partly.** Only a hiccup's length voids a breach. A clockless source's short budget is a known bug, which skips the run, never covers P1 or P3, and has no bound. |
+| The three bounds of full sites | **Partly.** The site of three seats everybody again. Half a site's pause allows 200 breaches and has 179: it was back at 150, and was raised to let a change in. The overfull restart still allows 140, and has 102. |
+
+Every mark in the world's `sweep` is still a `Sometimes`. Recovery from overload now allows 25 breaches for 100, and the crash with no `egress` 250 for 600.
+
+### Two plants that were missed
+
+Both plants were at fault, and no rule changed. That of `hls` went to an MPEG-TS output, which has no playlist. That of `slate-gap` struck an outage at 16 s, before the slate had run for the 6 s that the rule asks. All 62 are caught again.
+
 ## Since c47ae07b
 
 A model that wrote none of the changes read every test, judge, scenario and rig that has changed or gone, and each new mark. Those not listed here are as strict or stricter.
