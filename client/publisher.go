@@ -50,8 +50,7 @@ type Publisher struct {
 	added   broadcast // a track was added
 	serving *uplink   // the one in use, if any
 	partner Partner
-	token   string
-	renewed broadcast     // it has changed
+	tokens  tokens
 	closing chan struct{} // closed by Close
 
 	furthest atomic.Pointer[Count]
@@ -88,7 +87,7 @@ func NewPublisher(cfg PublisherConfig) (*Publisher, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Publisher{cfg: cfg, token: cfg.Token, process: uint64(seed())<<32 | uint64(seed()), tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
+	p := &Publisher{cfg: cfg, tokens: tokens{latest: cfg.Token, taken: cfg.Token}, process: uint64(seed())<<32 | uint64(seed()), tracks: map[string]*Track{}, done: make(chan struct{}), taken: make(chan struct{}), closing: make(chan struct{})}
 	p.running, p.stop = context.WithCancelCause(context.Background())
 	p.keeper = newKeeper(p, relays)
 	go p.keeper.run()

@@ -11,3 +11,5 @@
 **Considered.** Only dialling again needs no new message, but both sources of every channel would drop in the same instant. A move, as at a drain, needs a second relay, and leaves the source there.
 
 **Tests.** `TestASourceOutlivesItsTokenOnceItHasAnother` and `TestAnIngestTakesUpAKeysNewTokenWithoutCuttingOffItsEncoder`. **Cost:** a type of stream, and a look at the file each second for each feed with a key.
+
+**A bug of this fix,** found by an independent test of it. A new token that relays refused was the only one used at the next dial, so a slip in the key file dropped the encoder at a later drain. The publisher now dials with the last that a relay took, until that is refused. `TestANewTokenThatRelaysRefuseDoesNotReplaceAGoodOne` shows it.

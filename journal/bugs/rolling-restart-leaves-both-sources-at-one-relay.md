@@ -9,3 +9,5 @@
 **Fix.** A pair's source sends a spare copy to its first relay, and turns to it once it has kept up. [Going home](../going-home.md) has the options and the costs.
 
 **Tests.** `TestAfterARollingRestartEachSourceGoesHomeUnnoticed` in internal/check/world, and internal/policy/supply/home_test.go.
+
+**A bug of this fix,** found by an independent test of it. If home failed within 7 s of the move, the publisher hung up on the relay that still worked, and viewers changed source. It now turns back to any connection that is up. `TestASourceWhoseHomeFailsJustAfterTheMoveKeepsTheRelayThatWorks` shows it.

@@ -97,6 +97,16 @@ func TestASourceOutlivesItsTokenOnceItHasAnother(t *testing.T) {
 	awaitRevoked(t, source)
 }
 
+func TestANewTokenThatRelaysRefuseDoesNotReplaceAGoodOne(t *testing.T) {
+	o := operate(t, "public: [news]", "a,b,c")
+	good := o.run("token", "--publish", "news")
+	source, viewer := o.publish("news", "main", 0, o.reach(good, "a", "b")), o.follow("news", o.reach("", "c"))
+	viewer.playsOn(1)
+	source.SetToken(good[:len(good)-9])
+	viewer.through(o.Relay("a").Kill)
+	o.check(source.Err())
+}
+
 func TestAnIngestTakesUpAKeysNewTokenWithoutCuttingOffItsEncoder(t *testing.T) {
 	o := operate(t, "revoked-tokens: []", "in,edge")
 	keys := o.dir.Path("keys.yaml")

@@ -80,3 +80,13 @@ func (p *Policy) stayAway(c *Conn, now time.Time) {
 	p.log(slog.LevelInfo, c, "a second copy does not keep up, so the source does not go back to its first relay yet")
 	p.leave(c, now)
 }
+
+// turnBack returns to a connection that still lingers, if the one that took its place has failed.
+func (p *Policy) turnBack(now time.Time) {
+	if p.current != nil && p.current.works() {
+		return
+	}
+	if c := find(p.conns, func(c *Conn) bool { return c.state == up }); c != nil {
+		p.turnTo(c, now)
+	}
+}

@@ -98,3 +98,23 @@ func TestAHomeThatFailsWhileItIsTriedCostsNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestASourceWhoseHomeFailsJustAfterTheMoveKeepsTheRelayThatWorks(t *testing.T) {
+	for name, fail := range map[string]func(*world, *relay){
+		"crash": (*world).crash,
+		"pause": func(_ *world, r *relay) { r.paused = true },
+		"drain": func(w *world, r *relay) { r.conn.Draining(w.now) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, at := away(4), 20*time.Second
+			for w.until(at, false); w.policy.Current().Relay != "a"; at += time.Second {
+				w.until(at, false)
+			}
+			fail(w, w.relays[2])
+			w.until(at+15*time.Second, false)
+			if w.expectAt(t, "b"); !w.relays[1].hungUp.IsZero() {
+				t.Errorf("it hung up on the relay that works, and dialled %v", w.dials)
+			}
+		})
+	}
+}

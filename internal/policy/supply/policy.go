@@ -140,6 +140,7 @@ func (p *Policy) Step(now time.Time) (actions []Action, again time.Time) {
 	p.settleSides(now)
 	p.settleHoming(now)
 	p.settleBypass(now)
+	p.turnBack(now)
 	p.shedCopies(now)
 	serving := false
 	for _, c := range slices.Clone(p.conns) {
