@@ -81,6 +81,10 @@ func (s *Shard) Watch(now time.Time, path, track string, budget time.Duration, s
 		w.splicer.Index = len(s.watches)
 		ch.watches, s.watches, s.due = append(ch.watches, w), append(s.watches, w), append(s.due, now)
 	}
+	w.splicer.SetEarliest(0)
+	if r, ok := sink.(contract.Recaller); ok {
+		w.splicer.SetEarliest(r.Earliest())
+	}
 	if !ch.isPreview() || ch.shared.Bridge {
 		w.filler = slate.New(now, &ch.air, sink, w.kind())
 		sink = w.filler.Real()

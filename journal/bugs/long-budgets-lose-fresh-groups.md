@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | With groups of 6 s, a joiner or mover at an edge that nobody watched lost the open group, and was told `unavailable`. | The question for a track's timescale starts it with 4 s, and a transfer kept that expiry. | When a budget rises, an open group that could outlast the old one is sent again. | `TestAGroupThatOutlastedAShortBudgetIsSentAgainForALongOne` |
-| A mover with 20 s skipped groups of 7 s, if its new edge had begun the track for a shorter budget. | A splicer never goes back, and only HLS had the past fetched for it. | A viewer that names its first group has it fetched too, and waits up to 1 s for that. | `TestAMoverWithALongBudgetGetsEveryFreshGroup` |
+| A mover with 20 s skipped groups of 7 s, if its new edge had begun the track for a shorter budget. | A splicer never goes back, and only HLS had the past fetched for it. | A viewer that names its first group has it fetched too, from that group on, and waits up to 1 s for it. | `TestAMoverWithALongBudgetGetsEveryFreshGroup` |
 | One viewer's long budget made all at a gateway skip, with numbers that rise in steps. | A group from the past had the open group's tag, so the peer gave that one up. | Such a group is not sent. | `TestAGroupFromThePastDoesNotOustAnOpenOne` |
 | After a source's pause of 3 s, a recording lacked a group that viewers got. | A backlog's groups ended out of order, and the edge waited for the earlier only within 4 s. | It waits while that is open and fresh for anybody: 0.7 s, or 0.2 s beside an ordinary budget. | `TestALongBudgetGetsABacklogWhoseGroupsEndOutOfOrder` |
 | An edge with an HLS player stayed on a hung source for 13 s, just after a take between unlocked encoders. | A whole, fresh copy of the next group meant no trouble, though it was passed over as a repeat. It stayed fresh for the longest budget. | Such a copy, or one in another language, excuses no silence. | `TestALongBudgetKeepsNobodyOnASourceThatHangsJustAfterATake` |
@@ -13,6 +13,7 @@
 **Tried.**
 
 - Renewing an open transfer's expiry passed the first case. `TestEveryCopyIsAPrefixOfItsGroup` then found damaged copies in 24 of 200 seeds, some of them called whole: frames that already waited expired, and later ones did not.
+- Fetching a mover's whole budget at once filled a link of four times the bitrate for 5 s, and every mover there resumed late (`TestSequences/move-to-a-narrow-link`). It did so too if that mover's request was the first, so a viewer's track now begins with 4 s until a source has answered.
 - Waiting for a backlog's earlier group only if it had lately grown left 7 of 845 groups out. It has not grown since before the pause.
 
 **Cost.** The open group crosses a link twice when a budget rises on a track with long groups, or one that has just begun. With numbers in steps that share their low byte, a long budget's past can have a hole.

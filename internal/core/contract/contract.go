@@ -161,6 +161,9 @@ type Concluder interface {
 	Over(at time.Time)
 }
 
+// Recaller is a Sink that has no use for groups before some number, however fresh. They would only hold others up on a link.
+type Recaller interface{ Earliest() media.Seq }
+
 // Attributor is a Sink that is told, just before each Open, whose copy that is.
 type Attributor interface{ From(source string) }
 

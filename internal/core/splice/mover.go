@@ -18,6 +18,9 @@ func (s *Splicer) ResumeAt(seq media.Seq) {
 	}
 }
 
+// SetEarliest is for a contract.Recaller.
+func (s *Splicer) SetEarliest(seq media.Seq) { s.earliest = seq }
+
 // ResumeLater is ResumeAt for a slate, whose viewers have had a real source's groups since.
 func (s *Splicer) ResumeLater(seq media.Seq) {
 	if s.resumesAt != nil {

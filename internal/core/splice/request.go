@@ -57,6 +57,7 @@ func (s *Splicer) mediaWant(now time.Time, c *candidate) wire.Want {
 		if want.Carry, want.From = true, s.output.Floor(); c.Want.Carry {
 			want.From, want.Margin = s.needsFrom(now, c), s.margin(c)
 		}
+		want.From = max(want.From, s.earliest)
 	}
 	return want
 }

@@ -47,6 +47,10 @@ func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Du
 			return Hold{}, err
 		}
 		t = newTrack(h, key, trackBudget(budget))
+		// A long budget's first request would bring all of its past before anything fresh, which only a tap has a use for.
+		if t.opening = asker != nil && !t.IsState && !t.view.Cues; t.opening {
+			t.budget, t.reach = media.DefaultBudget, time.Now().Add(-media.DefaultBudget)
+		}
 		demand, err := h.cfg.Edge.Watch(channel, name, t.budget, &converter{next: t})
 		if err != nil {
 			return Hold{}, err
@@ -155,6 +159,9 @@ func (h *Hub) reportDemand(t *Track) {
 		return
 	}
 	holders, budget := t.holders()
+	if t.opening = t.opening && t.Look().Info.Timescale == 0; t.opening {
+		budget = min(budget, media.DefaultBudget)
+	}
 	t.mu.Lock()
 	if holders > 0 && budget != t.budget {
 		t.earlier, t.budget, t.budgetAt = t.judgedBudget(), budget, time.Now()
@@ -162,7 +169,7 @@ func (h *Hub) reportDemand(t *Track) {
 	budget = t.budget
 	t.mu.Unlock()
 	least := t.leastBudget()
-	t.demand.Set(holders, cmp.Or(least, budget), budget)
+	t.demand.Set(holders, min(cmp.Or(least, budget), budget), budget)
 	if d, ok := t.demand.(contract.ShortBudgets); ok {
 		if short := t.budgetsBelow(least); !slices.Equal(short, t.short) {
 			t.short = short

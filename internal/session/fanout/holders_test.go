@@ -31,6 +31,14 @@ func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
 			}
 			hubtest.Sleep(time.Second)
 			r.Mu.Lock()
+			sink, first := r.Sinks["video"], r.Budgets[1]
+			r.Mu.Unlock()
+			if first > usual {
+				r.Errorf("the first request upstream would bring %v of the past", first)
+			}
+			sink.Info(media.Info{Timescale: 1000})
+			hubtest.Sleep(time.Second)
+			r.Mu.Lock()
 			defer r.Mu.Unlock()
 			if r.Budgets != c.want {
 				r.Errorf("with viewers of %v the core was told %v, want %v", c.viewers, r.Budgets, c.want)

@@ -17,25 +17,52 @@ const recallWait = time.Second
 // ReachBack is for a viewer that needs every group from seq on. If its budget is a long one, it
 // waits until the track has as much of that past as can be had.
 func (c Hold) ReachBack(seq media.Seq) {
-	if v := c.Look(); c.Budget <= media.DefaultBudget || c.IsState || v.Events || v.reaches(seq) {
+	if v := c.Look(); c.Budget <= media.DefaultBudget || c.IsState || v.Events || v.Cues || v.reaches(seq) || !c.awaitSource() {
 		return
 	}
 	c.hub.reportDemand(c.Track) // so that it keeps what it gets
-	c.mu.Lock()
-	c.restore(nil)
-	has, kept := c.view.reaches(seq), time.Now().Add(-c.judgedBudget())
-	c.mu.Unlock()
-	if has {
-		return
+	// Another viewer's fetch may be under way, and may bring enough.
+	for tries, own := 0, false; tries < 2 && !own; tries++ {
+		c.mu.Lock()
+		c.restore(nil)
+		has, kept := c.view.reaches(seq), time.Now().Add(-c.judgedBudget())
+		c.mu.Unlock()
+		c.hub.mu.Lock()
+		if since := time.Now().Add(-c.Budget); has || !since.Before(c.reach) && !since.Add(recallWait/10).Before(kept) {
+			c.hub.mu.Unlock()
+			return
+		}
+		if own = isOver(c.recalling); own {
+			c.recalling = c.fetch(c.Budget, seq)
+		}
+		done := c.recalling
+		c.hub.mu.Unlock()
+		if done != nil {
+			<-done
+		}
 	}
-	c.hub.mu.Lock()
-	if kept.After(c.reach) && time.Since(c.recalledAt) > recallWait { // it has let go of what shorter budgets had no use for
-		c.reach = kept
+}
+
+// awaitSource waits for a track that has just begun to hear from one. Until then its request upstream
+// may not have gone, and with a long budget beside it that would bring all the past before anything fresh.
+func (t *Track) awaitSource() bool {
+	giveUp := time.After(recallWait)
+	for v := t.Look(); v.Info.Timescale == 0; v = t.Look() {
+		select {
+		case <-v.Changed:
+		case <-giveUp:
+			return false
+		}
 	}
-	done := c.recall(c.Budget)
-	c.hub.mu.Unlock()
-	if done != nil {
-		<-done
+	return true
+}
+
+func isOver(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return done == nil
 	}
 }
 
@@ -47,30 +74,35 @@ func (v *View) reaches(seq media.Seq) bool {
 	return v.Open.Attempt != 0 && v.Open.Seq <= seq || v.Condition == contract.Unavailable || v.Condition == contract.Ended
 }
 
-// recall returns a channel that is closed when the past has come or been given up, or nil if none has been fetched. It needs Hub.mu.
+// recall is fetch for a tap. It returns nil if there is nothing to fetch, and needs Hub.mu.
 func (t *Track) recall(budget time.Duration) <-chan struct{} {
 	since := time.Now().Add(-budget)
 	if t.IsState || t.Look().Cues || !since.Before(t.reach) {
-		return t.recalling
-	}
-	sink, done := make(recalled, 256), make(chan struct{})
-	demand, err := t.hub.cfg.Edge.Watch(t.Key.Channel, t.Key.Name, budget, sink)
-	if t.reach = since; err != nil {
 		return nil
 	}
-	t.recalling, t.recalledAt = done, time.Now()
+	t.reach = since
+	return t.fetch(budget, 0)
+}
+
+// fetch asks for the past from a group on. It returns a channel that is closed when that has come or been given up, or nil if it can't ask.
+func (t *Track) fetch(budget time.Duration, from media.Seq) <-chan struct{} {
+	sink, done := recalled{make(chan *media.Group, 256), from}, make(chan struct{})
+	demand, err := t.hub.cfg.Edge.Watch(t.Key.Channel, t.Key.Name, budget, sink)
+	if err != nil {
+		return nil
+	}
 	go func() {
 		defer close(done)
 		defer demand.Close()
 		giveUp := time.NewTimer(recallWait)
 		defer giveUp.Stop()
 		var groups []*media.Group
-		for changed := t.Look().Changed; !t.prepend(groups); {
+		for v := t.Look(); !t.prepend(groups) && (from == 0 || !v.reaches(from)); {
 			select {
-			case g := <-sink:
+			case g := <-sink.groups:
 				groups = append(groups, g)
-			case <-changed:
-				changed = t.Look().Changed
+			case <-v.Changed:
+				v = t.Look()
 			case <-giveUp.C:
 				return
 			}
@@ -100,11 +132,16 @@ func (t *Track) restore(earlier []*media.Group) {
 }
 
 // recalled is a contract.Sink that takes whole groups, as long as it has room.
-type recalled chan *media.Group
+type recalled struct {
+	groups chan *media.Group
+	from   media.Seq
+}
+
+func (r recalled) Earliest() media.Seq { return r.from }
 
 func (r recalled) Deliver(g *media.Group) {
 	select {
-	case r <- g:
+	case r.groups <- g:
 	default:
 	}
 }
