@@ -145,7 +145,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [who-gives-way-in-a-pair](who-gives-way-in-a-pair.md) | The newcomer gives way when a pair's times differ |
 | [two-encoders](two-encoders.md) | A change between encoders that share no clock skips, and repeats nothing |
 | [following-a-partners-clock](following-a-partners-clock.md) | Of two encoders that drift apart, the one that nobody watches moves |
-| [going-home](going-home.md) | A pair's publisher goes back to its first relay |
+| [going-home](going-home.md) | Taking a pair's publisher back to its first relay was built, and undone |
 | [trial-of-a-source](trial-of-a-source.md) | A source is checked before it has any effect |
 | [takes](takes.md) | Only operators write takes, and relays save them |
 | [older-builds](older-builds.md) | What was kept for builds before 2bde6d45 |

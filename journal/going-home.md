@@ -1,4 +1,11 @@
-# A pair's publisher goes back to its first relay
+# Taking a pair's publisher back to its first relay
+
+**It was built, and undone.** [going-home.patch](going-home.patch) has it, and the rest of this entry describes it. An independent test of it found two bugs:
+
+- If home failed within 7 s of the move, the publisher hung up on the relay that worked. The patch has the fix, `turnBack`.
+- The trial tests only the line to home. With home's own links at 0.5 to 0.9 of the bitrate, main left a good relay, edges went to the standby, and nothing showed a risk. The standby's crash then cost every viewer a group, with up to 3.6 s from the fault (P2).
+
+The second breaks a promise, and the old bug breaks none. The fact that is missing is whether the mesh can pull the copy from home in time. The old relay must not be left until it has.
 
 ## The problem
 
@@ -13,7 +20,7 @@ then hung, an independent test saw groups 460 to 560 ms late on loopback, agains
 | The runbook says to restart the sources afterwards | Not built. It is a failover for each channel, and does nothing for a crash at night. |
 | The relay says that the partner enters there too, and only then does the source move | Not built. It needs a new notice, so does nothing beside older relays, and it leaves a pair in one site. |
 | Move at once, as at a drain | Not built. On a line with no room for two copies the old one would fall behind while edges still play it. A drain has no choice; this move has. |
-| Send a spare copy home, and turn to it once it has kept up | Chosen. The spare past a link that sheds already has the rules for the line, for a namesake, and for a failure meanwhile. |
+| Send a spare copy home, and turn to it once it has kept up | Built. The spare past a link that sheds already has the rules for the line, for a namesake, and for a failure meanwhile. |
 
 A source with no partner stays where it is, since it has nothing to gain. The first try comes 10 to 20 s after a move, and lasts 10 s. The old copy then
 lingers for 6 s, and ends between groups. Each copy that is sent doubles the wait, up to 30 minutes, and 10 minutes at home forget that.

@@ -151,7 +151,7 @@
 | [Replacing the authority ends every HLS session](bugs/runbook-omits-what-ends-hls-sessions.md), and a rollback refuses tokens with a claim that the older release lacks. | Follow the runbook's steps. | None: both are on purpose |
 | A relay that restarts while every name server is down [stays `starting`](names.md) until one answers. | | None |
 | A channel whose ingest encoder hung up before `finish` was set [keeps `off_air` for an hour](bugs/retired-channel-stays-off-air.md), unless the line-up named it exactly. | Set `finish` first. | None: that hang-up counts as a failure |
-| A pair's source [stays away from its first relay](going-home.md) while any relay is dead, or if its line has no room for two copies. Both sources can then be at one relay. | Restart it when `shared_path` shows. | None |
+| A source [never goes back to its first relay](bugs/rolling-restart-leaves-both-sources-at-one-relay.md), so a rolling restart leaves both of a pair at one. | Restart it when `shared_path` shows. | `TestAfterARollingRestartEachSourceGoesHomeUnnoticed` |
 | A channel that is black at both sources raises only a warning. A relay whose mesh certificate has expired stays `ready`. | Heed `HitlessSourceBlank` and `HitlessCertificateExpiring`. | None |
 | A source that will be refused for its format is [in the routes](line-up.md) until its catalog has been read. | | None |
 | An HLS player of a channel with no picture [counts twice](bugs/hls-player-that-changes-language-counts-twice.md) for about 10 s when it changes language. | | None |

@@ -6,8 +6,6 @@
 
 **Cause.** A publisher moved at a drain or a failure, and nothing took it back.
 
-**Fix.** A pair's source sends a spare copy to its first relay, and turns to it once it has kept up. [Going home](../going-home.md) has the options and the costs.
+**Still open.** [Going home](../going-home.md) cured it, but could move a source behind links that can't carry it, and was undone. The runbook says to restart such a source.
 
-**Tests.** `TestAfterARollingRestartEachSourceGoesHomeUnnoticed` in internal/check/world, and internal/policy/supply/home_test.go.
-
-**A bug of this fix,** found by an independent test of it. If home failed within 7 s of the move, the publisher hung up on the relay that still worked, and viewers changed source. It now turns back to any connection that is up. `TestASourceWhoseHomeFailsJustAfterTheMoveKeepsTheRelayThatWorks` shows it.
+**Test.** `TestAfterARollingRestartEachSourceGoesHomeUnnoticed`, in internal/check/world, is marked as expected to fail.

@@ -41,18 +41,18 @@ func (c *Conn) Shedding(now time.Time, all bool) {
 
 func (p *Policy) wantsBypass(now time.Time) bool {
 	return now.Sub(p.bypass.told) < shedMemory && !now.Before(p.bypass.resumes) && p.closed.IsZero() &&
-		p.current != nil && p.current.works() && !slices.ContainsFunc(p.conns, func(c *Conn) bool { return c.spare })
+		p.current != nil && p.current.works() && !slices.ContainsFunc(p.conns, func(c *Conn) bool { return c.bypasses })
 }
 
 // settleBypass ends the spare copy when its time is up, and turns to it if the current relay has failed.
 func (p *Policy) settleBypass(now time.Time) {
-	switch c := find(p.conns, func(c *Conn) bool { return c.spare }); {
+	switch c := find(p.conns, func(c *Conn) bool { return c.bypasses }); {
 	case c == nil:
 	case p.current == nil || !p.current.works():
 		if c.works() {
 			p.turnTo(c, now)
 		}
-	case !c.homeward && now.Sub(p.bypass.told) > p.bypass.lasts:
+	case now.Sub(p.bypass.told) > p.bypass.lasts:
 		p.bypass.ended = now
 		p.remove(c, now)
 	}
@@ -60,7 +60,7 @@ func (p *Policy) settleBypass(now time.Time) {
 
 // keepOneCopy gives up c, for which the line has no room beside lead. The first relay leads while it serves anybody well.
 func (p *Policy) keepOneCopy(lead, c *Conn, now time.Time) {
-	if lead.spare {
+	if lead.bypasses {
 		p.turnTo(lead, now)
 	}
 	p.log(slog.LevelWarn, c, "a link from the first relay sheds groups, and the line has no room for two copies; leaving this one")

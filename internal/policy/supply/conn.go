@@ -45,8 +45,7 @@ type Conn struct {
 	// served has the sides of a partition that the publisher reached when it was dialled. If there
 	// are any, the channel is announced only once the relay has named a side that no other connection has.
 	served   []string
-	spare    bool // it is a second copy beside a relay that works: past a link that sheds, or
-	homeward bool // to try the way home
+	bypasses bool // it is a spare past a link that sheds
 
 	state     state
 	since     time.Time
@@ -86,7 +85,7 @@ type Answer struct {
 func (c *Conn) works() bool { return c.state == up || c.state == cutOff }
 
 // Yields reports whether the connection is only a further copy, which must not replace a source of the same name.
-func (c *Conn) Yields() bool { return len(c.served) > 0 || c.spare }
+func (c *Conn) Yields() bool { return len(c.served) > 0 || c.bypasses }
 
 // Up says that the connection is open, and has subscribed to notices.
 func (c *Conn) Up(now time.Time, rtt time.Duration) {

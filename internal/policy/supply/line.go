@@ -203,7 +203,7 @@ func (t *Transfer) misses(now, deadline time.Time, primary bool, following []Gro
 func (p *Policy) lead() *Conn {
 	lead := p.current
 	for _, c := range p.conns {
-		if lead != nil && lead.works() && c != p.current && (c.servesSide() && leads(c, lead) || c.spare && !c.homeward && c.works() && p.bypass.all) {
+		if lead != nil && lead.works() && c != p.current && (c.servesSide() && leads(c, lead) || c.bypasses && c.works() && p.bypass.all) {
 			lead = c
 		}
 	}
@@ -211,7 +211,7 @@ func (p *Policy) lead() *Conn {
 }
 
 // servesSide reports whether the connection brings the channel to a side of a partition.
-func (c *Conn) servesSide() bool { return c.state == cutOff && !c.resting && !c.spare }
+func (c *Conn) servesSide() bool { return c.state == cutOff && !c.resting && !c.bypasses }
 
 // isPrimary reports whether the mesh depends on this connection for g.
 func (c *Conn) isPrimary(g Group) bool {
@@ -279,9 +279,7 @@ func (p *Policy) shedCopies(now time.Time) {
 		case c == lead || lead.unsent() > 0 || now.Sub(c.starved) < narrowAfter:
 		case c.gauge.acked-c.ownAcked >= lead.gauge.acked-c.leadAcked:
 			c.starved = time.Time{}
-		case c.homeward:
-			p.stayAway(c, now)
-		case c.spare, lead.spare && c == p.current:
+		case c.bypasses, lead.bypasses && c == p.current:
 			p.keepOneCopy(lead, c, now)
 		case c == p.current:
 			p.leaveSide(lead, prefers(lead, c), now)

@@ -4,8 +4,8 @@
 // A Policy is a pure state machine. Events and the time go in, and actions come out of Step.
 //
 // To the mesh each connection is a source of its own, so leaving one for another is a failover and never a
-// clean finish. A second copy goes to the next relay during a move, to each side of a partition, past a
-// link that sheds, and on the way home. Each group is primary on one connection and spare on the others; see line.go.
+// clean finish. A second copy goes to the next relay during a move, to each side of a partition, and past a
+// link that sheds. Each group is primary on one connection and spare on the others; see line.go.
 package supply
 
 import (
@@ -113,12 +113,11 @@ type Policy struct {
 	barred    []string          // relays that have no say in that
 	needless  map[string]string // the side of a partition that each relay was on when it was found to add nothing
 	bypass    bypass
-	homing    homing
 }
 
-// New returns a Policy that tries relays in order, and goes back to one that isHome.
-func New(now time.Time, relays []string, isHome func(relay string) bool, seed uint32) *Policy {
-	return &Policy{roster: move.NewRoster(relays, seed), zero: now, needless: map[string]string{}, homing: newHoming(isHome, seed)}
+// New returns a Policy that tries relays in order.
+func New(now time.Time, relays []string, seed uint32) *Policy {
+	return &Policy{roster: move.NewRoster(relays, seed), zero: now, needless: map[string]string{}}
 }
 
 // Current returns the connection in use, or nil.
@@ -138,9 +137,7 @@ func (p *Policy) Step(now time.Time) (actions []Action, again time.Time) {
 		}
 	}
 	p.settleSides(now)
-	p.settleHoming(now)
 	p.settleBypass(now)
-	p.turnBack(now)
 	p.shedCopies(now)
 	serving := false
 	for _, c := range slices.Clone(p.conns) {
@@ -164,8 +161,6 @@ func (p *Policy) Step(now time.Time) (actions []Action, again time.Time) {
 	}
 	if c := p.current; !p.Flushed() && (c == nil || c.state != up || c.seeks || p.wantsBypass(now)) {
 		again = earlier(again, p.dial(now))
-	} else if p.wantsHome(now) {
-		p.dialHome(now)
 	}
 	return p.takeActions(), again
 }
@@ -177,7 +172,7 @@ func (p *Policy) limit(c *Conn, now time.Time) time.Time {
 		return c.dialled.Add(DialTimeout + announceWait)
 	case c.state == silent:
 		return c.since.Add(silenceLimit)
-	case c == p.current, c.state == cutOff, c.spare && c.works():
+	case c == p.current, c.state == cutOff, c.bypasses && c.works():
 		return time.Time{}
 	case c.resting && c.works() && p.current != nil && p.current.state == cutOff:
 		return time.Time{}
@@ -212,8 +207,7 @@ func (p *Policy) turnTo(c *Conn, now time.Time) {
 			last.handover = time.Time{}
 		}
 	}
-	p.current, c.resting, c.spare, c.homeward, c.handover = c, false, false, false, time.Time{}
-	p.homing.arrive(c.Relay, now)
+	p.current, c.resting, c.bypasses, c.handover = c, false, false, time.Time{}
 	p.bypass.told = time.Time{} // that was the last relay's word
 }
 
@@ -257,7 +251,7 @@ func (p *Policy) enter(c *Conn, next state, side string, now time.Time) {
 	case up:
 		p.cameUp(c, wasCutOff, now)
 	case cutOff:
-		if !c.spare {
+		if !c.bypasses {
 			p.stopDials(func(other *Conn) bool { return !other.Yields() }, now) // they would send a copy to this side too
 		}
 		p.log(slog.LevelWarn, c, "the relay is cut off from part of the mesh; looking for one on another side")
@@ -272,7 +266,7 @@ func (p *Policy) enter(c *Conn, next state, side string, now time.Time) {
 func (p *Policy) cameUp(c *Conn, wasCutOff bool, now time.Time) {
 	switch current := p.current; {
 	case current == nil || current == c:
-	case (c.resting || c.spare) && current.works():
+	case (c.resting || c.bypasses) && current.works():
 		return
 	case current.state == up && !wasCutOff:
 		p.leave(c, now) // it lost the race, or has been left already
@@ -336,7 +330,7 @@ func (p *Policy) replacedItself(c *Conn) bool {
 	p.past = without(p.past, c)
 	working := later(c.announced, c.gauge.received.Add(-passedOn)) // it still had the name then
 	other := find(slices.Concat(p.conns, p.past), func(other *Conn) bool {
-		return (!other.Yields() || other.homeward) && !other.announced.IsZero() && (other.confirmed.IsZero() || other.confirmed.After(working))
+		return !other.Yields() && !other.announced.IsZero() && (other.confirmed.IsZero() || other.confirmed.After(working))
 	})
 	p.past = without(p.past, other) // it can do so only once
 	return other != nil
@@ -383,24 +377,17 @@ func (p *Policy) dial(now time.Time) (again time.Time) {
 		}
 		return p.zero.Add(time.Duration(retry) * time.Millisecond)
 	}
-	p.open(now, relay, sides, bypasses)
-	if p.nextDial = now.Add(dialStagger); len(sides) > 0 {
-		p.nextDial = now.Add(sideStagger)
-	}
-	return p.nextDial
-}
-
-// open dials a relay. Sides are those of a partition that are served already.
-func (p *Policy) open(now time.Time, relay string, sides []string, spare bool) *Conn {
-	c := &Conn{p: p, Relay: relay, dialled: now, moved: p.connected, served: sides, spare: spare}
-	c.Leaving = p.leaving(spare)
+	c := &Conn{p: p, Relay: relay, dialled: now, moved: p.connected, served: sides, bypasses: bypasses}
+	c.Leaving = p.leaving(bypasses)
 	c.troubled, c.delivered = p.troubled, p.delivered(now, len(sides) > 0 || now.Sub(p.cutAt) < Budget)
-	if spare {
+	if bypasses {
 		c.troubled = now
 	}
-	p.conns = append(p.conns, c)
+	if p.conns, p.nextDial = append(p.conns, c), now.Add(dialStagger); len(sides) > 0 {
+		p.nextDial = now.Add(sideStagger)
+	}
 	p.act(Action{Kind: Dial, Conn: c})
-	return c
+	return p.nextDial
 }
 
 func find(conns []*Conn, match func(*Conn) bool) *Conn {

@@ -140,7 +140,7 @@ func (p *Policy) settleSides(now time.Time) {
 	}
 	for _, c := range slices.Clone(p.conns) {
 		beside := func(other *Conn) bool { return other != c && other.works() && other.side == c.side }
-		if c != p.current && c.state == cutOff && !c.spare && slices.ContainsFunc(p.conns, beside) {
+		if c != p.current && c.state == cutOff && !c.bypasses && slices.ContainsFunc(p.conns, beside) {
 			p.leaveNeedless(c, c.side, now)
 		}
 	}

@@ -28,7 +28,6 @@ type world struct {
 	dials      []string
 	complaints []error
 	allBehind  bool // a link that sheds has all the viewers behind it
-	paired     bool // the source has a partner, so a is its home
 }
 
 type relay struct {
@@ -53,9 +52,7 @@ type answer struct {
 
 func newWorld(copies float64) *world {
 	start := time.Unix(1000, 0)
-	w := &world{start: start, now: start, free: start, copies: copies}
-	w.policy = supply.New(start, []string{"a", "b"}, func(relay string) bool { return !w.paired || relay == "a" }, 1)
-	return w
+	return &world{policy: supply.New(start, []string{"a", "b"}, 1), start: start, now: start, free: start, copies: copies}
 }
 
 func (w *world) group(seq int) supply.Group {
