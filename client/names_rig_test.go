@@ -61,10 +61,10 @@ func onTransports(t *testing.T, all bool, test func(*zone)) {
 func inZone(t *testing.T, scheme string, test func(*zone)) {
 	t.Helper()
 	if testing.Short() {
-		t.Skip("whole relays take minutes under the race detector, so scripts/test runs these apart")
+		t.Skip("whole relays take minutes under the race detector, so those are for scripts/test race_names")
 	}
 	if meshtest.Racing() { // a fault of Go's, with timers in a bubble
-		knownbug.Sometimes(t, `(?s)fatal error.*runtime\.\(\*timer\)\.maybeRunChan|SIGSEGV.*runtime\.\(\*timer\)\.maybeRunChan`)
+		knownbug.Sometimes(t, `SIGSEGV.*\n.*\n\ngoroutine 0 .*synctest bubble|\(\*timer\)\.maybeRunChan`)
 	}
 	synctest.Test(t, func(t *testing.T) {
 		running, stop := context.WithCancel(context.Background())
