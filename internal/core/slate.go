@@ -110,6 +110,9 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 			facts.PictureComing, facts.Picture = facts.PictureComing || inTime, facts.Picture || inTime && !other.showsSlate()
 		}
 	}
+	if w.slates != nil {
+		facts.SlateHeard = w.slates.splicer.LastFrame()
+	}
 	wanted, due := w.filler.Step(facts)
 	s.reportHandover(now, w)
 	if next, _ := w.filler.Next(); w.slates != nil {

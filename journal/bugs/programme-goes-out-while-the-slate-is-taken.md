@@ -14,6 +14,9 @@ A slate follows a scene cut on the same connection, with one group that is longe
 
 **Cost.** When a taken slate dies, a player with 1 s of margin can freeze or skip a group. Captions stop during a take. A newcomer waits up to 2.7 s while the slate is taken and has failed.
 
-**Left.** A relay that restarts just after a take's end doesn't know when that was, so a long budget there can get what was kept off.
+**Then.** A second test found the programme on the air when a source started under a taken slate. The slate took seconds to follow the new numbers, and only frames on the channel's count had shown that it worked. Now any of its frames does. So a taken slate that can never follow, as beside a stock source, leaves the channel `unavailable`.
+
+**Left.** A source that is late for good is called live after 20 s, and its times step back. The slate's frames then stop for some seconds, so it counts as failed, and a few groups of the programme go out. Counting every frame did not cure that, and why they stop was not traced (`TestATakeOutlastsItsSourcesBecomingLateForGood`, marked).
+A relay that restarts just after a take's end doesn't know when that was, so a long budget there can get what was kept off.
 
 **Tests.** Those in `internal/core/slate`, and `slate_take_test.go` in `test/feeds`.

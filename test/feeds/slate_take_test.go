@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 )
@@ -291,5 +292,20 @@ func (sc *screen) wantNoHole() {
 				sc.st.t.Errorf("%s: %+v follows %+v", track, g, got[i])
 			}
 		}
+	}
+}
+
+// The source's times step back once it is called live, and the slate is silent for some seconds while it follows them.
+func TestATakeOutlastsItsSourcesBecomingLateForGood(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "had the programme")
+	for _, by := range []time.Duration{3 * s, 7 * s} {
+		whileTaken(t, func(st *station, sc *screen, _ func()) {
+			st.viewer.watcher.Close()
+			st.backup.kill()
+			st.main.skew = by
+			st.play(60 * s)
+			sc.wantNoProgramme()
+		})
 	}
 }

@@ -83,13 +83,6 @@ func (in slateInput) Open(seq media.Seq, born time.Time) {
 	in.isOpen, in.keeps, in.seq, in.born = true, true, seq, born
 }
 
-func (in slateInput) Append(frame media.Frame) {
-	if in.kind == Programme && in.onCount(in.seq, in.born) {
-		in.channel.heard, in.channel.failed = in.now, time.Time{}
-	}
-	in.input.Append(frame)
-}
-
 func (in slateInput) Signal(c contract.Condition, _ string) {
 	if in.condition = c; c == contract.Renumbered {
 		in.hideGroup(in.input, in.shownSeq)

@@ -45,6 +45,8 @@ type Facts struct {
 	Finished bool
 	Budget   time.Duration // the longest among the viewers
 	Lacks    bool          // a slate is in reach, and has nothing for this track
+	// SlateHeard is when a slate's latest frame came. One that is changing its numbers or times still works, though its splicer passes nothing on.
+	SlateHeard time.Time
 	// Sourceless: no real source is connected, and none can be beyond a cut or unheard of yet.
 	Sourceless bool
 	InFullView bool // no other relay can know of more sources
@@ -144,6 +146,9 @@ func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
 	}
 	if !f.current && f.supplier == &f.real && !facts.InTime && f.kind == Programme {
 		f.real.heard = f.last.born.Add(f.period()) // it has had only the past, from a source that has since stopped
+	}
+	if c := f.channel; f.kind == Programme && facts.SlateHeard.After(c.heard) {
+		c.heard, c.failed = facts.SlateHeard, time.Time{}
 	}
 	taken := f.channel.taken && f.kind == Programme
 	if !taken || facts.Finished || facts.Lacks {

@@ -85,7 +85,7 @@ func (e *edge) step(readsSlate bool) {
 		hears := func(k *track) bool { return e.now-k.real.heard < 300*ms }
 		picture := k != e.tracks[0] && hears(e.tracks[0])
 		wanted, _ := k.Step(Facts{
-			Offered: true, Lacks: k.lacking, Live: true, Frames: hears(k), InTime: hears(k),
+			Offered: true, Lacks: k.lacking, SlateHeard: epoch.Add(k.slate.heard), Live: true, Frames: hears(k), InTime: hears(k),
 			PictureComing: picture, Picture: picture && !e.tracks[0].OnAir(),
 		})
 		if wanted && k.slate.sink == nil {
@@ -300,3 +300,22 @@ func TestGroupsSayForAsLongAsAnyBudgetThatTheyFollowATake(t *testing.T) {
 		t.Errorf("they said %v before, %v after, and %v long after", before, after, follows())
 	}
 }
+
+func TestATakenSlateThatIsSlowToFollowNewNumbersStillKeepsTheProgrammeOff(t *testing.T) {
+	e := newEdge(t, 0, 0)
+	e.take(true)
+	e.play(6 * s)
+	for _, k := range e.tracks {
+		k.slate.sink = unusable{}
+	}
+	if e.play(5 * s); e.tracks[0].story() != "main slate" {
+		t.Errorf("viewers had %q", e.tracks[0].story())
+	}
+}
+
+// unusable stands for a splicer that hears frames, and passes none on.
+type unusable struct{ contract.Sink }
+
+func (unusable) Open(media.Seq, time.Time) {}
+func (unusable) Append(media.Frame)        {}
+func (unusable) Deliver(*media.Group)      {}

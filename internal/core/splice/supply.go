@@ -19,6 +19,9 @@ func (s *Splicer) Hears(now time.Time) (frames, inTime bool) {
 	return frames, inTime
 }
 
+// LastFrame returns when any route last brought one, or the zero time.
+func (s *Splicer) LastFrame() time.Time { return s.framed }
+
 // HasLiveRoute reports whether any source supplies the track.
 func (s *Splicer) HasLiveRoute() bool { return slices.ContainsFunc(s.candidates, (*candidate).Live) }
 
