@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,19 +38,88 @@ func (d dice) anyFeed(t *testing.T, prepare, story func(*station)) {
 	})
 }
 
-func TestAChangeOfTheSoundsFormatLosesNothing(t *testing.T) {
+func TestAChangeOfTheSoundsFormatLateInAGroupLosesNothing(t *testing.T) {
 	eachSeed(t, func(t *testing.T, d dice) {
 		d.anyFeed(t, nil, func(st *station) {
 			for i := range 5 {
-				st.play(oneOf(d, 0, 6*s, 40*s) + 500*ms + d.upTo(2*s))
+				st.play(30 * s)
+				st.playInto(850*ms + d.upTo(1100*ms))
 				withBreak := d.IntN(2) == 0
 				t.Logf("at %v the format changes; at a keyframe: %v", st.now(), withBreak)
 				if withBreak {
 					st.encoder.forceKeyframe()
-					st.play(st.encoder.soundLag)
 				}
+				st.play(st.encoder.soundLag)
 				st.encoder.setChannels([]uint8{6, 2}[i%2])
 			}
+		})
+	})
+}
+
+// playInto plays until so long after a group's keyframe.
+func (st *station) playInto(phase time.Duration) {
+	st.play((st.encoder.groupBegan() + phase + 4*s - st.now()) % (2 * s))
+}
+
+func TestAChangeOfTheSoundsFormatEarlyInAGroupLosesNothing(t *testing.T) {
+	showsIn(t, func() (lost bool) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.playInto(300 * ms)
+			at := st.now()
+			st.encoder.setChannels(6)
+			st.viewer.excuseTrack("audio", at-300*ms, at+1700*ms)
+			st.play(10 * s)
+			st.viewer.mu.Lock()
+			defer st.viewer.mu.Unlock()
+			lost = !slices.ContainsFunc(st.viewer.got["audio"], func(g group) bool { return g.from < at+s && at+s < g.to })
+		})
+		return lost
+	})
+}
+
+// changeFormats changes the sound's format a few times, at any distance. Each may cost the group that it falls in.
+func (d dice) changeFormats(st *station) {
+	for i := range 2 + d.IntN(3) {
+		st.play(oneOf(d, 0, 6*s) + 500*ms + d.upTo(2*s))
+		st.t.Logf("at %v the format changes", st.now())
+		st.encoder.setChannels([]uint8{6, 2}[i%2])
+		st.viewer.excuseTrack("audio", st.now()-2100*ms, st.now()+2100*ms)
+	}
+}
+
+func TestAReceiverThatStartsAfterChangesOfTheSoundsFormatIsHeard(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, pal, usualStart, func(st *station) {
+			lone := d.IntN(2) == 0
+			if lone {
+				st.backup.kill()
+			}
+			d.changeFormats(st)
+			st.play(d.upTo(4 * s))
+			st.main.kill()
+			st.main.skew = d.upTo(450 * ms)
+			st.main.start()
+			if lone {
+				st.viewer.excuse(st.now()-2500*ms, st.now()+4*s)
+			} else {
+				st.play(6*s + d.upTo(2*s))
+				st.backup.kill()
+				st.viewer.excuseTrack("audio", st.now()-2100*ms, st.now()+2*s) // the two cut it elsewhere
+			}
+			st.play(16 * s)
+		})
+	})
+}
+
+func TestTheSlateIsHeardAfterChangesOfTheSoundsFormat(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		withSlate(t, pal, func(st *station, sc *screen, _ func()) {
+			st.backup.kill()
+			d.changeFormats(st)
+			st.play(d.upTo(4 * s))
+			st.main.kill()
+			st.play(8 * s)
+			sc.want("main slate")
 		})
 	})
 }
