@@ -405,6 +405,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A pair that starts together gives `audio` two languages](bugs/pair-that-starts-together-splits-the-names.md)
 - [A parameter set that ends early darkens the channel](bugs/cut-off-parameter-set-darkens-the-channel.md)
 - [A part outlasts `PART-TARGET` when a picture is held (open)](bugs/part-outlasts-its-target.md)
+- [A partner's slate keeps the programme out of a recording](bugs/partners-slate-keeps-the-programme-out-of-a-recording.md)
 - [A passing rise in the round trip brings a false `too long`](bugs/long-round-trip-brings-a-false-too-long.md)
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
@@ -433,6 +434,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A recorder with a fast clock removes listed groups](bugs/recorder-with-a-fast-clock-removes-listed-groups.md)
 - [A recorder writes under an absent volume](bugs/recorder-writes-under-an-absent-volume.md)
 - [A recording lists a break twice after a stall](bugs/recording-lists-a-break-twice.md)
+- [A recording's playlist goes back while no relay can be reached](bugs/recordings-playlist-goes-back-without-a-relay.md)
 - [A recording's sound turns into another language](bugs/recorded-sound-turns-into-another-language.md)
 - [A relay that restarts into an overload lists a gap for a segment that it had listed (open)](bugs/restarted-relay-lists-a-gap-for-a-segment.md)
 - [A region with HLS players collapses (open)](bugs/a-region-with-hls-players-collapses.md)
@@ -464,6 +466,8 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [An SRT caller hangs up at a small MTU, or tries only one address](bugs/srt-caller-hangs-up-or-never-connects.md)
 - [An SRT output gives a protected channel to anybody](bugs/srt-output-is-open-to-anybody.md)
 - [An advert break cost a lower rendition two groups](bugs/advert-break-costs-a-lower-rendition-two-groups.md)
+- [An audience that vanishes darkens those who stay](bugs/a-vanished-audience-darkens-those-who-stay.md)
+- [An upgrade lists the slate in a recorded programme](bugs/upgrade-lists-the-slate-in-a-recorded-programme.md)
 - [Captions come twice after both sources restart](bugs/captions-come-twice-after-both-sources-restart.md)
 - [Drift and lateness put holes and wrong dates in a recording](bugs/drift-puts-holes-in-a-recording.md)
 - [Each change between stereo and 5.1 lost a group of sound](bugs/change-of-sound-format-loses-a-group.md)
@@ -510,6 +514,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [The slate kept viewers from the programme, or from its sound](bugs/slate-keeps-viewers-from-the-programme.md)
 - [The status hides a take between programmes](bugs/status-hides-a-take-between-programmes.md)
 - [Two breaks within a second cost a group of sound](bugs/two-close-breaks-cost-a-group-of-sound.md)
+- [Two changes of the sound's format silenced the next source](bugs/two-changes-of-sound-format-silence-the-next-source.md)
 - [Two recorders of separate encoders repeat pictures](bugs/two-recorders-repeat-pictures.md)
 - [Two saved scenarios fail on some seeds (open)](bugs/two-saved-scenarios-fail-on-some-seeds.md)
 - [Under manual failback, a short stall splits the mesh](bugs/short-stall-splits-the-mesh-under-manual-failback.md)

@@ -30,7 +30,8 @@
 | Just after keyframes move, a library can hand groups over [up to 0.5 s early](broadcast-check.md#what-it-found), which a player's margin then pays for. | | None: it was seen on real processes |
 | The [cutter's hold](moved-keyframes.md) freezes viewers of early frames for up to 1.7 s, at a feed's first restart of the interval and its first two scene cuts. | | None |
 | A break often [moves viewers to a standby that has just started](bugs/standby-that-starts-at-a-break-costs-viewers-pictures.md), with no fault and no loss. | | None: seen in 7 of 30 stories |
-| For up to 40 s after [a change of the sound's format](bugs/change-of-sound-format-loses-a-group.md), a failover to a receiver that has started since can skip a group of sound. | | None |
+| [A change of the sound's format](bugs/change-of-sound-format-loses-a-group.md), as between stereo and 5.1, loses its group if it comes in the first 0.75 s of a group of 2 s, soon after another, or with groups of over 3.25 s. | | `TestAChangeOfTheSoundsFormatEarlyInAGroupLosesNothing` |
+| For up to 25 s [after such a change](bugs/two-changes-of-sound-format-silence-the-next-source.md), a failover or take to the slate, or to a receiver that has started since, can skip a group of sound. The pair can raise `misaligned`, a take of the slate can begin a group later, and a budget under 4 s can find the new source's sound stale. | | None: it was not measured again after its cause was bounded |
 | MP4 with a fragment a GOP loses its first group, for a viewer that was waiting. | Give MP4 a fragment a picture. | `TestAWaitingViewerGetsTheFirstGroupOfFragmentsOfAGOP` |
 | Seen once each, and not traced: a gap of 0.7 s over an MP4 source's keyframe made groups of sound that were numbered unlike the partner's, and after restarts in a feed with breaks one rendition was dated 1.4 s too old, and lost groups. | | Not reproduced |
 | An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |
@@ -49,6 +50,7 @@
 | A programme starts at a cut-off relay, and crashes with it. If its numbers began lower, or under two groups higher, a stock viewer that names a start group gets [the earlier programme's `ended`](bugs/earlier-finish-ends-a-programme-that-crashed.md). | Number groups by the clock. | None: its request is that of the earlier one's viewer |
 | After an outage, a web player's picture and sound can [stay at two relays](bugs/players-tracks-stay-at-two-relays.md), which both count it. | | "the player is back at one relay" in `test/interop/page-outage.test.ts` |
 | A taken stock source that returns with other group numbers than its partner's [is not played](bugs/taken-source-waits-minutes-to-return.md). | Stop the partner. | `TestATakenSourceThatReturnsWithAnotherCountIsPlayed` |
+| Under a take of the slate, a source that turns 3 to 7 s late for good [puts the programme on the air](bugs/programme-goes-out-while-the-slate-is-taken.md) some 30 s later, for up to 22 s, after a gap of 8 s. | Stop that source. | `TestATakeOutlastsItsSourcesBecomingLateForGood`, now and then |
 | A relay that restarts just after [a take of the slate](bugs/programme-goes-out-while-the-slate-is-taken.md) has ended can give a long budget groups that the take kept off the air. | | `TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast` |
 | A monitor's word that a source is blank is lost when that source moves to another ingress, and viewers go back to it. | Report it again there. | `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` |
 | With `blank` over about 7 s, a black source that restarts [gets its viewers back](bugs/black-source-gets-its-viewers-back-at-a-restart.md) for a time. | Take the standby first. | `TestABlackSourceThatRestartsGetsNoViewersBackThoughItIsSlowlyJudged` |
@@ -112,11 +114,13 @@
 |---|---|---|
 | With group numbers that rise in steps and share a low byte, a long budget's past [can have a hole](bugs/long-budgets-lose-fresh-groups.md). | Number groups one by one | None: `TestAGroupFromThePastDoesNotOustAnOpenOne` demands that choice |
 | A mover who comes just after a track's first delivery [gets nothing from before it](bugs/mover-loses-a-group-that-the-standby-has.md), which costs short groups. | | None |
+| A viewer's long budget [fetches no past captions](bugs/long-budgets-lose-fresh-groups.md) at an edge that nobody watched. | | None |
 | A first stock standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
 | If a lone publisher dies just after a picture's group, and within 10 s of a hiccup, that group can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md). | Use a silent slate. | `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture` |
 | A slate that restarts during an outage has only `video` and `audio`, so other renditions and languages go dark. One that is back at once can be spared. | Run a second slate | `TestASlateThatRestartsInAnOutageKeepsEveryRendition` |
 | A source that returns from the slate [can be on the air a group later](bugs/slate-changes-in-mid-group.md) than P2 and P4 allow. When a taken slate dies, players can freeze or skip a group. | | None: `bench/sim -slate` shows the first, on about one seed in 300 |
+| A taken slate that can't follow its channel, as with a stock source, leaves it `unavailable`. With a taken slate dead, a joiner at an edge that nobody watched waits 2.7 s. With groups of 4 s, a joiner under a take once got a slate's group from before `ended`. When only the sound stalls, the slate may cover just a group or two of it. | End the take. | None |
 | Seen with a slate before its changes came between groups, and not tried since: one that started in an outage took 6 s to go on the air, a budget of 2.5 s got none while the source was stalled, and an encoder's restart under a take left a hole of 1.5 s. | | Not reproduced |
 | Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
 | While its partner is missing, a source's groups are [dropped once they are 1.5 s late](bugs/survivor-loses-groups-within-the-budget.md), unless they have periods and the channel has been watched since both ran. | Raise the budget | `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` |
@@ -142,7 +146,7 @@
 | Any client can claim to be a mover, and take the room that is kept for a dead neighbour's viewers. | Limit tokens' `seats`. | None |
 | Sessions that never subscribe [can hold the quarter of memory](bugs/refused-stock-viewers-take-the-movers-memory.md) that is kept for movers. | | None |
 | A QUIC connection whose hello waits can [queue 256 packets that nothing counts](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md). The kernel's buffers are not counted either. | | None: found by reading |
-| A crowd that holds back its acknowledgements from its first packet, at a relay that had under 200 clients, can close [the valve](valve.md) until one honest write is followed. | | None: found by reading |
+| A crowd that is nearly all of an audience, came before the rest and then delays every acknowledgement can close [the valve](valve.md) until an honest write is followed. An audience that [vanishes](bugs/a-vanished-audience-darkens-those-who-stay.md) rations handshakes for up to 2 s. Beside a few clients that answer late, it once made the relay serve a quarter of its viewers. | | None: found by reading, or seen in one run of six |
 | Over about 5,000 forged first packets a second per core [keep newcomers on QUIC out](quic-gate.md#what-stays-open). | Let clients fall back to TCP. | `TestForgedAddressesCannotKeepOthersOut` |
 | A flood of authorized HLS clients can get [a cache's new connection closed](bugs/a-flood-closes-a-caches-connection.md). | | `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame` |
 | SRT stream ids and plain RTMP carry a token or stream key in the clear. | Use RTMPS, or a stream key with an SRT passphrase. | None: those protocols do so |
@@ -161,8 +165,9 @@
 
 | What happens | What to do | Test |
 |---|---|---|
-| After a pause of a site that is short of packets, HLS players [take about 25 s to return](valve.md#why-it-is-not-yet-10-s), and libraries about 12, where the target is 10. Without `egress` and with under 500 viewers a relay, it takes 26 to 36 s. Libraries that wait at three relays get the first group from each. | Set `egress`, and put a cache in front of HLS. | `TestPlayersAreBackWithinTenSecondsOfSuchASitesPause` |
+| After a pause of a site that is short of packets, HLS players [take about 25 s to return](valve.md#why-it-is-not-yet-10-s), and libraries about 12, where the target is 10. Without `egress` and with under 500 viewers a relay, it takes 26 to 36 s, and so it can with only HLS players. Libraries that wait at three relays get the first group from each. | Set `egress`, and put a cache in front of HLS. | `TestPlayersAreBackWithinTenSecondsOfSuchASitesPause` |
 | When one edge of such a site restarts, its neighbours [take more movers than their ports carry](valve.md#why-it-is-not-yet-10-s), and the site recovers in about 37 s. | Lower `capacity` or `egress` to what the machine carries. | None: seen on real processes |
+| After [the packaged cache restarts](bugs/a-caches-restart-darkens-its-site.md) under 2,000 players with a token each, they took from 7 s to over 30 s to play again. Direct viewers were unharmed. | | None: seen on real processes, where three runs of six missed 30 s |
 | During [a jam](valve.md), a source on TCP at an address that is new to the relay has one SYN in eight answered, and a new stock source queues with the players. | Publish over QUIC, or at relays with no crowd. | None |
 | A machine whose incoming packets once wait for a second [can stay so](slow-hosts.md), with hardly a viewer. The valve should end that, but was not tried there. | | Not reproduced |
 | A stock viewer on TCP that loses packets just as a group's budget runs out can be [disconnected](bugs/slow-host-gives-stock-viewers-stale-groups.md). If it has several tracks, and that is its first loss for a group's time, it can instead get the group up to a round trip over its budget (P3). One was once 0.9 s over, on a host that had lost two thirds of its speed. The likely cause of that is fixed. | | `TestALossAtTheEndOfItsBudgetGivesAStockViewerNoStaleGroup` and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, on some seeds |
@@ -173,6 +178,7 @@
 | Without `egress`, HLS players [overfill](bugs/hls-players-overfill-a-port-of-unknown-rate.md) the neighbour of a full edge that dies, or a network of under 5 Mbit/s. Most then freeze or skip (P2, P4), and on the small network a few other viewers' groups go stale on the wire (P3). They don't show that `egress` is too high, and those on HTTP/3 show no rate. | Set `egress` to what the network carries. | `TestHLSPlayersNeedNoEgress` |
 | An HLS player that joins or changes relay during an outage [counts for nothing](bugs/outage-gives-away-the-room-of-hls-players.md) until it fetches, so its room can be given away. | Put a cache in front. | None |
 | With `egress` set, an almost idle edge with over 30 subscriptions can [take 1 Gbit/s for 23 Mbit/s](mixed-lines.md), and refuse newcomers for a minute. | | None: seen in seed 96118 of the recorded check |
+| Without `egress`, 230 viewers of 300 kbit/s who join within 6 s, on lines of 1.5 Mbit/s with 1% loss, are often refused, and skip up to 79 groups in all. 2bde6d45 refused them in one run of four, and later builds in 14 of 20. | Set `egress`. | None: seen on real processes |
 | Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
 | [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, about one viewer in a thousand freezes or skips (P2), a few stock viewers are refused (P4), and the one valid run breached P3. [One cause](bugs/short-stalls-halve-a-relays-pace.md) is fixed, but the drill has not run since. Such hosts also cause [several moves for each displaced viewer](region.md#what-is-left), and needless changes of source. At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |
@@ -272,6 +278,7 @@ Speeds are in multiples of the channel's bitrate.
 | A player of parts that moves within a group, between relays that were already on different sources, can [join their two copies](bugs/parts-of-two-copies.md) (P1). When its relay dies with its source, Shaka can skip the rest of a group. | Use whole segments, or groups of 0.5 s. | `TestAPlayerThatChangesRelayWithinAGroupGetsOneCopy` |
 | One segment URL [has two bodies](bugs/one-segment-url-has-two-sources-bytes.md) if two encoders both have the first source's name, or while an edit of the sources' order spreads. | Give each source its own name. | `TestTwoEncodersWithTheFirstSourcesNameShareNoURL` |
 | Players of parts [freeze for up to 1.5 s](bugs/shaka-takes-a-gap-for-a-first-part.md) as they leave a relay that is cut off. | Use the presets, or a cache. | `TestPlayersOfPartsLoseNothingAtARelayThatIsCutOff` |
+| At a busy edge, a player of parts can freeze briefly with no fault. | Use whole segments. | `TestNoPlayerOfPartsFreezesAtABusyEdge`, on about one seed in 30 |
 | Native players, and Shaka at a relay that still has a neighbour, [stay at a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) (P2, P4). | Put a cache in front. | None |
 | After an outage hls.js can [freeze once more](hls-viewers.md#a-reload-that-just-misses-a-segment), for up to 1 s, or if it is steered for as long as its source trails the other. | | `TestDrillsWithHLSViewers/outage` |
 | With its defaults, Shaka [stops for good](bugs/shaka-stops-at-a-long-outage.md) at an outage of over 900 groups, or 30 minutes of usual ones. | Set its [`failureCallback`](../docs/hls.md#what-a-player-gets). | `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` |
@@ -302,6 +309,10 @@ Speeds are in multiples of the channel's bitrate.
 | If a store dates objects by the start of their upload, a slow upload of another source's copy [replaces a listed segment](bugs/late-copy-replaces-a-recorded-segment.md). | | `TestASlowUploadReplacesNoListedCopy` |
 | A listed gap [is filled](recording.md) if its only copy comes over 12 s late, as from a paused recorder. A browser's silence is replaced after 4 s. | | `TestAListedGapStays` |
 | Two recorders of separate encoders can [mix their copies](bugs/two-recorders-repeat-pictures.md) while both drain a backlog, and so repeat pictures. A run's file has no checksum, so a wrong digit in it can misdate or hide a recording. | | None: found by reading |
+| With `encoders: separate`, stopping one of two recorders [can leave a gap of one group](bugs/two-recorders-repeat-pictures.md), though the other had it. | Lock the encoders. | None: seen in two runs of three |
+| If one recorder saves the slate, and its partner saves the programme over 1 s later, the recording [lists the slate](bugs/late-copy-replaces-a-recorded-segment.md). | | None: a listed copy must stay |
+| ffmpeg's `-ss` into a recording gives nothing, GStreamer stops at a recording's gap, and hls.js stops in a span that has both AAC and MP2. | Choose the span with `start` and `end`. | None: seen with real players |
+| A recorder's downloads share 256 MiB, so about 170 slow readers of 1.5 MB segments bring 503. A cue that is no break, announced just before a recorder restarts, is probably lost. | Put a cache in front, and run two recorders. | None: found by reading |
 | On a local folder, a recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that begins a channel's recording dates it wrongly, until a partner with a right clock joins. | Run NTP. | None: there is no third clock |
 | Of two recorders with different `--keep`, the shorter removes the other's past. `--keep` frees nothing in a versioned bucket. | Give both one value, and have the bucket expire old versions. | `TestARecorderRemovesNothingThatItsPartnerKeeps`, for the first |
 | A recording's target duration rises for a group of over 1.75 periods, or for a much longer period. | | `TestATargetDurationOutlastsAGroupOfTwoPeriods` |
@@ -341,8 +352,8 @@ Speeds are in multiples of the channel's bitrate.
 | The drill's judge lets a third change of source by, owes nothing to a line that is slower than the bitrate, and forgives a stock viewer a whole burst when its relay dies. The simulator's demands no taken source during a slow link, a starved relay or a drain. | | None |
 | The simulator makes takes that the command refuses, of a source over 1 s behind. Viewers then wait over 3 s, so about one seed in 2,500 of `-takes` fails. | | None |
 | `TestViewersStayOnTheStandbyUnderManualFailback` fails one seed of `-operated 300`, in which both sources are out and the return is as documented. | | None |
-| Under the race detector, the client's tests of names can crash Go's runtime, in a timer of virtual time. | | The tests that use `inZone`, now and then |
-| Three bounds are looser than they were: a full site's stock viewers are allowed 140 breaches and not 100, half a site's pause 200 and not 150, and HLS on a tiny port 12 of P3. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). | | None |
+| Under the race detector, the client's tests of names can crash Go's runtime, in a timer of virtual time. So CI does not run them there. | Run `scripts/test race_names`. | The tests that use `inZone`, now and then |
+| [Several eased checks](eased-checks.md#since-2bde6d45) are only partly restored. An overfull site's restart is allowed 140 breaches and not 100, half a site's pause 200 and not 150, and HLS on a tiny port 12 of P3. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). Every mark in the world's `sweep` is a `Sometimes`, so a fix there goes unnoticed. | | None |
 | The simulator's judge [leaves the events' bytes out](bugs/four-seeds-of-the-sweep-with-events.md) of a narrow link's load, so it can demand too many groups of a very thin channel. | | `TestALinkThatIsJustTooSlowCarriesMostGroupsBesideEvents` |
 | [The recorded check](../test/recorded/README.md) is not run by CI, and had six rules changed after failing runs. Its 17 strictest rules have no planted faults to test them. It has no loss on TCP, no Firefox, and at most 740 viewers. | | None |
 | A drill's one forwarder carries under 900 Mbit/s, so `full-ports.yaml` skips groups on one machine. | Use several machines. | None |
