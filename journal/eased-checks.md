@@ -17,6 +17,7 @@ A model that wrote none of the changes read the diff of every older test, judge 
 | Check | Change | Verdict |
 |---|---|---|
 | Two cases of `TestSavedScenarios` | Each is marked `Sometimes`, for one breach. Both fail today. | **No ruling requires it.** The bugs are [old and open](bugs/two-saved-scenarios-fail-on-some-seeds.md), and the marks are narrow. But these cases no longer guard against that one skip. |
+| `TestNoPlayerOfPartsFreezesAtABusyEdge` | It is marked `Sometimes`, for one freeze. | **No ruling requires it: a test that failed was eased, and the system was not fixed.** The mark is no wider than its bug. By its author's count that struck 2 seeds of 72 before, and now strikes 3, this test's among them. |
 | `TestAStockViewersSecondCopyIsConfirmedThough…` | It lost its bound of 1 s on the first lateness, which is now 1.03 s. | It follows the ruling that a stock viewer's group is confirmed. **The cost is P2 on that line**, and the lateness has no bound now. |
 | `TestDoubtAboutAgeIsHeldBackFromEveryBudget` | Its tight viewer has 2.6 s. With the old 2.5 s it gets nothing. | It follows the ruling that a short budget allows for the whole skew. |
 | `TestAWindowSlidesAndNeverChangesWhatItListed` | A window may stand still for 32 s and two groups, for 10 s and two. The old limit fails. | It follows the ruling that a recording takes nothing back and has every group within its budget. |
@@ -27,6 +28,14 @@ A model that wrote none of the changes read the diff of every older test, judge 
 | The simulator's lossy links | They flag their loss from the first report, where a real link must first measure it. | `TestLostPacketsCutNoGroup` lost its mark with that help, so it says nothing of the measure. |
 | `TestAnOutputThatIsHeldUpGoesOnWithItsUsualDelay` | It may lose the stall plus 1 s, in parts of groups, and its PCR may leap once. It could lose 6 s in 6 s, in whole groups. | Looser there, by a change of design. It gained bounds on delay and damage, and three stalls. |
 | `test/recorded` | A library with one relay is owed nothing while that is out of reach. A sender on SRT counts only once it has connected again after its feed stops. The 17 new rules need no plant. | The older modes have no such library. The judge as a whole is much stricter, since it excuses nothing. |
+
+### New tests that were eased after they landed
+
+| Check | Change | Verdict |
+|---|---|---|
+| `TestAChangeOfTheSoundsFormatLateInAGroupLosesNothing` | Changes come 30 s apart and late in a group. They came at any time. | Lighter, since its fix was partly taken back. The other changes are an open bug again. |
+| `TestAfterARollingRestartEachSourceGoesHomeUnnoticed`, and the policy's tests of going home | The first is marked, and has one seed for two. The others are deleted. | Going home was undone. Harm to viewers still fails the first. |
+| `TestItOpensOnlyOnProofWhileClientsKeepDialling` | 20 handshakes in 1.5 s, for 110 in 10 s. | Looser, since silence alone no longer counts as a jam. The old limit was not tried. |
 
 ### Other expectations that changed
 
@@ -47,7 +56,7 @@ A model that wrote none of the changes read the diff of every older test, judge 
 | `soundIsLateBeyondACut` and `stockResumesLate` | Restored: every finding must match, within 0.5 s and 1 s. |
 | `TestAStreamOnALossyLineSkipsNothingAtAStallLateInAGroup` | Restored: its mark is off. |
 | Seed 901 of a full core | Restored, as a test that allows no breach and ten skips. It passes today with no known cure, so its mark is `Sometimes`. |
-| The tests of names, and `TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers` | Restored. Under the race detector the first are marked for one crash of Go's runtime. |
+| The tests of names, and `TestQUICViewersWhoWaitForTheCoresHoldUpNoOthers` | **Partly.** The second is back. The first crash Go's runtime under the race detector, so they run there only as `scripts/test race_names`, and not in CI. |
 | `TestATakenSourceWhoseEncoderRestartsWithItsPartnersHasNoHole` | **Partly.** It allows no repeat, but now states `encoders: separate`. Under default settings pictures still repeat, and its twin's mark bounds that. |
 | The tiny port of `TestHLSPlayersNeedNoEgress` | **Partly.** All harm is bounded, but it allows 12 stale groups and has 11. That bound was first 6, and was raised to let a change in. |
 | `misdated` and `findLate` | **Partly.** Only a hiccup's length voids a breach. A clockless source's short budget is a known bug, which skips the run, never covers P1 or P3, and has no bound. |
