@@ -150,18 +150,21 @@ func (r *Router) lookAt(now time.Time, channel string) {
 // setHealth tells the mesh about a local source, and adds whether it keeps its place. An edge that has lost a taken source
 // can't tell a fault of the path, after which viewers go straight back, from the source's own, after which they stay away.
 func (r *Router) setHealth(now time.Time, channel, source, record string) {
+	r.Routes.SetHealth(now, channel, source, health.WithKeepsPlace(record, r.keepsPlace(channel, source)))
+}
+
+func (r *Router) keepsPlace(channel, source string) bool {
 	v := r.outages.channels[channel]
-	keeps := v != nil && r.Routes.Taken(channel) == source && !slices.ContainsFunc(v.dropouts, func(a *dropout) bool {
+	return v != nil && r.Routes.Taken(channel) == source && !slices.ContainsFunc(v.dropouts, func(a *dropout) bool {
 		return a.source == source && !a.excused && (!a.unseen || a.returned) && a.under == r.Routes.TakeOf(channel).Version
 	})
-	r.Routes.SetHealth(now, channel, source, health.WithKeepsPlace(record, keeps))
 }
 
 // vouch brings that word up to date.
 func (r *Router) vouch(now time.Time, channel string) {
 	for _, p := range r.Routes.Presences(channel) {
 		if p.Local {
-			r.setHealth(now, channel, p.Source, p.Health.Record)
+			r.Routes.AmendHealth(now, channel, p.Source, health.WithKeepsPlace(p.Health.Record, r.keepsPlace(channel, p.Source)))
 		}
 	}
 }

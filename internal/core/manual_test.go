@@ -124,3 +124,16 @@ func TestAFailoverOutlastsARestartInWhichTheFailedSourcesRelayIsFirst(t *testing
 	m.run(10 * time.Second)
 	m.watch("edge", "news", "video").mustSee(40*time.Second, "backup")
 }
+
+// A record's times count from when it was made, and the slate and a new source place themselves by them.
+func TestATakeDoesNotMakeItsSourcesRecordSeemNewer(t *testing.T) {
+	m, _, _, viewer := onAir(t, lineup.Entry{Manual: true})
+	m.run(20 * time.Second)
+	routes := m.at("edge").Routes
+	before := routes.Health(routes.Routes("news")[0])
+	m.take("in1", "main")
+	viewer.mustSee(2*time.Second, "main")
+	if after := routes.Health(routes.Routes("news")[0]); after.Record == before.Record || after.Made.Sub(before.Made).Abs() > 100*time.Millisecond {
+		t.Errorf("the record was made at %v, and once it says that the source keeps its place, at %v", before.Made, after.Made)
+	}
+}

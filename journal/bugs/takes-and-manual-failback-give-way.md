@@ -23,3 +23,5 @@ The first three fixes above went by what the edge could see, and the last held o
 **Cost.** If a taken source dies while its edge is paused or cut off, the failover takes 1 s longer. If an ingress crashes late in a group, the standby is asked only once the source's other path has broken too. An ingress of 2bde6d45 doesn't say that a source keeps its place, so edges wait for it as they did.
 
 [A short stall](short-stall-splits-the-mesh-under-manual-failback.md) has a file of its own.
+
+**A bug of this fix,** found by an independent test of it. Under manual failback, a take restated its source's old health record with the word that it keeps its place, and dated that now. The channel's timeline so went back by the record's age. A slate that was taken later never came on, and a separate encoder that restarted was placed 22 s behind. The amended record now keeps its date. `TestATakeDoesNotMakeItsSourcesRecordSeemNewer` shows it.

@@ -298,17 +298,17 @@ func TestTwoRecordersOfSeparateEncodersRepeatNoPicture(t *testing.T) {
 		const later = 800 * time.Millisecond
 		b, backup := start(t, m, 0), newSource(t, time.Since(main.origin))
 		main.ownClock, backup.ownClock, backup.name = true, true, "backup"
-		play := func(first, second []*rig) {
-			var both sync.WaitGroup
-			both.Go(func() { time.Sleep(later); backup.play(t, 8*s, second...) })
-			main.play(t, 8*s, first...)
-			t.Cleanup(both.Wait)
-		}
-		play([]*rig{a}, []*rig{b})
-		play(nil, []*rig{b})
+		var both sync.WaitGroup
+		both.Go(func() {
+			time.Sleep(later)
+			backup.play(t, 24*s, b)
+			backup.play(t, 8*s)
+		})
+		t.Cleanup(both.Wait)
+		main.play(t, 8*s, a)
+		main.play(t, 8*s)
 		a = start(t, m, 0)
-		play([]*rig{a}, []*rig{b})
-		play([]*rig{a}, nil)
+		main.play(t, 16*s, a)
 		a.expect(settled(began), "mmmm"+"bbbb"+"bbbb"+".mmm")
 	})
 }
