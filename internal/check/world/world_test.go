@@ -9,6 +9,7 @@ import (
 	"log"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -50,14 +51,25 @@ func run(t *testing.T, r world.Run) *judge.Report {
 	return report
 }
 
+// rare matches the marked sweeps that seed 0 can pass. Any other fails once its bug is gone, so that the mark comes off.
+var rare = regexp.MustCompile(strings.Join([]string{
+	"TestALossAtTheEndOfItsBudget", "TestAPauseInASiteOfThree", "TestARelayThatDropsPacketsGivesStockViewers", "TestARelayWhoseHost",
+	"TestASiteThatIsCutOffMoves", "TestNobodyFreezesAtABusySite", "TestTwiceWhatFits", "TestStockViewersOutlastTheEmptyingOfASlowRelay/62",
+	"TestDrills/(faults-slow-links|faults-starved|lines-lossy|successors-real-bitrate)",
+}, "|"))
+
 // sweep checks so many seeds of a run. A known bug, if there is one, is a pattern that its failures match.
 func sweep(t *testing.T, name string, r world.Run, seeds uint64, knownBug string, check func(*testing.T, *judge.Report)) {
 	for n := range seeds {
 		r := r
 		r.Seed = *firstSeed + n
 		t.Run(fmt.Sprint(strings.ReplaceAll(name, "/", "-"), "-", r.Seed), func(t *testing.T) {
-			if t.Parallel(); knownBug != "" {
+			switch t.Parallel(); {
+			case knownBug == "":
+			case r.Seed != 0 || rare.MatchString(t.Name()):
 				knownbug.Sometimes(t, knownBug)
+			default:
+				knownbug.Always(t, knownBug)
 			}
 			check(t, run(t, r))
 		})
