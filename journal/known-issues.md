@@ -50,7 +50,8 @@
 | A programme starts at a cut-off relay, and crashes with it. If its numbers began lower, or under two groups higher, a stock viewer that names a start group gets [the earlier programme's `ended`](bugs/earlier-finish-ends-a-programme-that-crashed.md). | Number groups by the clock. | None: its request is that of the earlier one's viewer |
 | After an outage, a web player's picture and sound can [stay at two relays](bugs/players-tracks-stay-at-two-relays.md), which both count it. | | "the player is back at one relay" in `test/interop/page-outage.test.ts` |
 | A taken stock source that returns with other group numbers than its partner's [is not played](bugs/taken-source-waits-minutes-to-return.md). | Stop the partner. | `TestATakenSourceThatReturnsWithAnotherCountIsPlayed` |
-| Under a take of the slate, a source that turns 3 to 7 s late for good [puts the programme on the air](bugs/programme-goes-out-while-the-slate-is-taken.md) some 30 s later, for up to 22 s, after a gap of 8 s. | Stop that source. | `TestATakeOutlastsItsSourcesBecomingLateForGood`, now and then |
+| Under a take of the slate, a source that turns 3 to 7 s late for good [puts the programme on the air](bugs/programme-goes-out-while-the-slate-is-taken.md) some 30 s later, for about four groups, or leaves viewers with nothing for 10 to 19 s (P2, P4). 2bde6d45 aired the programme, after at most 5 s. | Stop that source. | `TestATakeOutlastsItsSourcesBecomingLateForGood`, now and then |
+| A programme that starts under a taken slate [goes out for two or three groups](bugs/programme-goes-out-while-the-slate-is-taken.md), in 10 of 21 runs on a busy machine. 2bde6d45 let one through. One cause is fixed, and the other is not traced. | Start the source before the take. | None: seen on real processes |
 | A relay that restarts just after [a take of the slate](bugs/programme-goes-out-while-the-slate-is-taken.md) has ended can give a long budget groups that the take kept off the air. | | `TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast` |
 | A monitor's word that a source is blank is lost when that source moves to another ingress, and viewers go back to it. | Report it again there. | `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` |
 | With `blank` over about 7 s, a black source that restarts [gets its viewers back](bugs/black-source-gets-its-viewers-back-at-a-restart.md) for a time. | Take the standby first. | `TestABlackSourceThatRestartsGetsNoViewersBackThoughItIsSlowlyJudged` |
@@ -114,6 +115,7 @@
 |---|---|---|
 | With group numbers that rise in steps and share a low byte, a long budget's past [can have a hole](bugs/long-budgets-lose-fresh-groups.md). | Number groups one by one | None: `TestAGroupFromThePastDoesNotOustAnOpenOne` demands that choice |
 | A mover who comes just after a track's first delivery [gets nothing from before it](bugs/mover-loses-a-group-that-the-standby-has.md), which costs short groups. | | None |
+| Of viewers with long budgets who move to an edge that nobody watched, within moments of each other, those furthest behind can [skip up to three groups that are within their budget](bugs/long-budgets-lose-fresh-groups.md) (P2). | | None: seen on real processes |
 | A viewer's long budget [fetches no past captions](bugs/long-budgets-lose-fresh-groups.md) at an edge that nobody watched. | | None |
 | A first stock standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
@@ -317,6 +319,8 @@ Speeds are in multiples of the channel's bitrate.
 | Of two recorders with different `--keep`, the shorter removes the other's past. `--keep` frees nothing in a versioned bucket. | Give both one value, and have the bucket expire old versions. | `TestARecorderRemovesNothingThatItsPartnerKeeps`, for the first |
 | A recording's target duration rises for a group of over 1.75 periods, or for a much longer period. | | `TestATargetDurationOutlastsAGroupOfTwoPeriods` |
 | With `--keep`, a browser's `start=` playlist drops `EVENT` when its start expires. | | `TestABrowsersEventPlaylistOutlastsKeep` |
+| With `--keep`, once the programme has stopped, a playlist's first number [goes back by 6 or 7](bugs/recordings-playlist-goes-back-without-a-relay.md) if its recorder restarts, or loses its relay again. Nothing is lost. 2bde6d45 did not do that. | | None: seen on real processes |
+| In a run that 2bde6d45 began, a late copy of the programme [can still replace a listed slate](bugs/upgrade-lists-the-slate-in-a-recorded-programme.md) or a shorter group, until the channel's count changes. | | None |
 | If a rendition's codec changes, the index names only its usual one. | | `TestAnIndexNamesEveryCodecOfItsSpan` |
 | After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |
 | hls.js seeks for ever if it is sent to 0 in a `window` that is longer than the recording. | Seek to 0.05 s, or use `start=`. | None: ffmpeg's playlists hang it too |
@@ -353,7 +357,7 @@ Speeds are in multiples of the channel's bitrate.
 | The simulator makes takes that the command refuses, of a source over 1 s behind. Viewers then wait over 3 s, so about one seed in 2,500 of `-takes` fails. | | None |
 | `TestViewersStayOnTheStandbyUnderManualFailback` fails one seed of `-operated 300`, in which both sources are out and the return is as documented. | | None |
 | Under the race detector, the client's tests of names can crash Go's runtime, in a timer of virtual time. So CI does not run them there. | Run `scripts/test race_names`. | The tests that use `inZone`, now and then |
-| [Several eased checks](eased-checks.md#since-2bde6d45) are only partly restored. An overfull site's restart is allowed 140 breaches and not 100, half a site's pause 200 and not 150, and HLS on a tiny port 12 of P3. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). Every mark in the world's `sweep` is a `Sometimes`, so a fix there goes unnoticed. | | None |
+| [Several eased checks](eased-checks.md#since-2bde6d45) are only partly restored. An overfull site's restart is allowed 140 breaches and not 100, half a site's pause 200 and not 150, and HLS on a tiny port 12 of P3. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). Marks in the world's `sweep` whose seed can pass are `Sometimes`, so a fix there goes unnoticed. | | None |
 | The simulator's judge [leaves the events' bytes out](bugs/four-seeds-of-the-sweep-with-events.md) of a narrow link's load, so it can demand too many groups of a very thin channel. | | `TestALinkThatIsJustTooSlowCarriesMostGroupsBesideEvents` |
 | [The recorded check](../test/recorded/README.md) is not run by CI, and had six rules changed after failing runs. Its 17 strictest rules have no planted faults to test them. It has no loss on TCP, no Firefox, and at most 740 viewers. | | None |
 | A drill's one forwarder carries under 900 Mbit/s, so `full-ports.yaml` skips groups on one machine. | Use several machines. | None |
