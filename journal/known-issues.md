@@ -51,7 +51,7 @@
 | After an outage, a web player's picture and sound can [stay at two relays](bugs/players-tracks-stay-at-two-relays.md), which both count it. | | "the player is back at one relay" in `test/interop/page-outage.test.ts` |
 | A taken stock source that returns with other group numbers than its partner's [is not played](bugs/taken-source-waits-minutes-to-return.md). | Stop the partner. | `TestATakenSourceThatReturnsWithAnotherCountIsPlayed` |
 | Under a take of the slate, a source that turns 3 to 7 s late for good [puts the programme on the air](bugs/programme-goes-out-while-the-slate-is-taken.md) some 30 s later, for about four groups, or leaves viewers with nothing for 10 to 19 s (P2, P4). 2bde6d45 aired the programme, after at most 5 s. | Stop that source. | `TestATakeOutlastsItsSourcesBecomingLateForGood`, now and then |
-| A programme that starts under a taken slate [goes out for two or three groups](bugs/programme-goes-out-while-the-slate-is-taken.md), in 10 of 21 runs on a busy machine. 2bde6d45 let one through. One cause is fixed, and the other is not traced. | Start the source before the take. | None: seen on real processes |
+| A programme that starts under a taken slate [goes out for two or three groups](bugs/programme-goes-out-while-the-slate-is-taken.md), in 10 of 23 runs on a busy machine. 2bde6d45 let one through. One cause is fixed, and the other is not traced. | Start the source before the take. | None: seen on real processes |
 | A relay that restarts just after [a take of the slate](bugs/programme-goes-out-while-the-slate-is-taken.md) has ended can give a long budget groups that the take kept off the air. | | `TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast` |
 | A monitor's word that a source is blank is lost when that source moves to another ingress, and viewers go back to it. | Report it again there. | `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` |
 | With `blank` over about 7 s, a black source that restarts [gets its viewers back](bugs/black-source-gets-its-viewers-back-at-a-restart.md) for a time. | Take the standby first. | `TestABlackSourceThatRestartsGetsNoViewersBackThoughItIsSlowlyJudged` |
