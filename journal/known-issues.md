@@ -319,7 +319,7 @@ Speeds are in multiples of the channel's bitrate.
 | Of two recorders with different `--keep`, the shorter removes the other's past. `--keep` frees nothing in a versioned bucket. | Give both one value, and have the bucket expire old versions. | `TestARecorderRemovesNothingThatItsPartnerKeeps`, for the first |
 | A recording's target duration rises for a group of over 1.75 periods, or for a much longer period. | | `TestATargetDurationOutlastsAGroupOfTwoPeriods` |
 | With `--keep`, a browser's `start=` playlist drops `EVENT` when its start expires. | | `TestABrowsersEventPlaylistOutlastsKeep` |
-| With `--keep`, once the programme has stopped, a playlist's first number [goes back by 6 or 7](bugs/recordings-playlist-goes-back-without-a-relay.md) if its recorder restarts, or loses its relay again. Nothing is lost. 2bde6d45 did not do that. | | None: seen on real processes |
+| With `--keep`, once the programme has stopped, a playlist's first number [goes back by 6 or 7](bugs/recordings-playlist-goes-back-without-a-relay.md) if its recorder restarts, or loses its relay again. Nothing is lost. 2bde6d45 did not do that. | | `TestAPlaylistGoesNoFurtherBackAfterARestartOffTheAir` |
 | In a run that 2bde6d45 began, a late copy of the programme [can still replace a listed slate](bugs/upgrade-lists-the-slate-in-a-recorded-programme.md) or a shorter group, until the channel's count changes. | | None |
 | If a rendition's codec changes, the index names only its usual one. | | `TestAnIndexNamesEveryCodecOfItsSpan` |
 | After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |

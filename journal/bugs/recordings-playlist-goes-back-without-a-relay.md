@@ -11,3 +11,5 @@
 **Test.** `TestAPlaylistGoesNoFurtherBackWhileTheChannelCannotBeWatched`, in `internal/clients/record`.
 
 **Cost, and what is left.** A recorder with a fast clock lists 30 s less in an outage, and still removes nothing early. A playlist can still go back if its recorder restarts in an outage, or loses its relay again in one.
+
+**Still open,** as a further independent test found. Once the programme has stopped, the first number goes back by 6 or 7 if the recorder restarts, or loses its relay again. `reckon` starts from the newest group's end, and `borneOut` drops the time since the last sweep. Both keep a wrong clock from removing groups, which was the worse bug. No fix was tried. `TestAPlaylistGoesNoFurtherBackAfterARestartOffTheAir` is marked as expected to fail.
