@@ -13,7 +13,7 @@
 **Tried.**
 
 - Renewing an open transfer's expiry passed the first case. `TestEveryCopyIsAPrefixOfItsGroup` then found damaged copies in 24 of 200 seeds, some of them called whole: frames that already waited expired, and later ones did not.
-- Fetching a mover's whole budget at once filled a link of four times the bitrate for 5 s, and every mover there resumed late (`TestSequences/move-to-a-narrow-link`). It did so too if that mover's request was the first, so a viewer's track now begins with 4 s until a source has answered.
+- Fetching a mover's whole budget at once filled a link of four times the bitrate for 5 s, and every mover there resumed late (`TestSequences/move-to-a-narrow-link`). It did so too if that mover's request was the first, so a mover's track now begins with 4 s until a source has answered. Doing that for a joiner too took the past that its long budget is for, and on a slow line it then froze (`TestALongBudgetOnASlowLineOutlastsAFailover`).
 - Waiting for a backlog's earlier group only if it had lately grown left 7 of 845 groups out. It has not grown since before the pause.
 
 **Cost.** The open group crosses a link twice when a budget rises on a track with long groups, or one that has just begun. With numbers in steps that share their low byte, a long budget's past can have a hole.

@@ -32,10 +32,17 @@ func trackBudget(budget time.Duration) time.Duration { return max(budget, media.
 func (h *Hub) Acquire(asker *Guesser, channel, name string, budget time.Duration) (Hold, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.acquireLocked(asker, channel, name, budget)
+	return h.acquireLocked(asker, channel, name, budget, false)
 }
 
-func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Duration) (Hold, error) {
+// Resume is Acquire for a viewer that names its first group, and so has no use for the rest of the past. See Hold.ReachBack.
+func (h *Hub) Resume(asker *Guesser, channel, name string, budget time.Duration) (Hold, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.acquireLocked(asker, channel, name, budget, true)
+}
+
+func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Duration, resumes bool) (Hold, error) {
 	budget = min(cmp.Or(budget, media.DefaultBudget), media.MaxBudget)
 	key := Key{channel, name}
 	t := h.tracks[key]
@@ -47,8 +54,8 @@ func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Du
 			return Hold{}, err
 		}
 		t = newTrack(h, key, trackBudget(budget))
-		// A long budget's first request would bring all of its past before anything fresh, which only a tap has a use for.
-		if t.opening = asker != nil && !t.IsState && !t.view.Cues; t.opening {
+		// A long budget's first request would bring all of its past before anything fresh, which only a tap or a joiner has a use for.
+		if t.opening = resumes && !t.IsState && !t.view.Cues; t.opening {
 			t.budget, t.reach = media.DefaultBudget, time.Now().Add(-media.DefaultBudget)
 		}
 		demand, err := h.cfg.Edge.Watch(channel, name, t.budget, &converter{next: t})

@@ -27,7 +27,7 @@ func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
 	} {
 		hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 			for _, budget := range c.viewers {
-				r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: budget})
+				r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: budget, Start: lite.At(0)})
 			}
 			hubtest.Sleep(time.Second)
 			r.Mu.Lock()
