@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -240,7 +241,9 @@ func TestKeepBoundsTheStore(t *testing.T) {
 	story(t, time.Minute, func(t *testing.T, m *memory, r *rig, _ *source, began time.Time) {
 		for range 12 {
 			newSource(t, 0).play(t, 2*time.Minute, r)
-			if groups, all := m.count(groupSuffix), m.count(""); groups > 2*(60+30+20)/2+2 || all-groups > 8 {
+			files := m.keys("") // at one moment, since the last groups are still being saved
+			all := len(files)
+			if groups := all - len(slices.DeleteFunc(files, func(key string) bool { return strings.Contains(key, groupSuffix) })); groups > 2*(60+30+20)/2+2 || all-groups > 8 {
 				t.Fatalf("%d groups among %d files", groups, all)
 			}
 		}

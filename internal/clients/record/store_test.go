@@ -80,8 +80,8 @@ func TestAPlaylistThatKeepWillShortenIsNoEvent(t *testing.T) {
 func TestKeepRemovesNothingWhileTheChannelCannotBeWatched(t *testing.T) {
 	story(t, time.Minute, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
 		src.play(t, 20*s, r)
+		r.channel.health.watching(client.ErrRefused) // first, or a sweep counts the wait for the list to settle
 		all := settled(began)
-		r.channel.health.watching(client.ErrRefused)
 		time.Sleep(time.Hour)
 		if r.expect(all, "mmmmmmmmmm"); !errors.Is(r.channel.Health(), client.ErrRefused) || r.metric("failing") != 1 {
 			t.Errorf("its health is %v", r.channel.Health())
