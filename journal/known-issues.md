@@ -168,6 +168,7 @@
 | What happens | What to do | Test |
 |---|---|---|
 | After a pause of a site that is short of packets, HLS players [take about 25 s to return](valve.md#why-it-is-not-yet-10-s), and libraries about 12, where the target is 10. Without `egress` and with under 500 viewers a relay, it takes 26 to 36 s, and so it can with only HLS players. Libraries that wait at three relays get the first group from each. | Set `egress`, and put a cache in front of HLS. | `TestPlayersAreBackWithinTenSecondsOfSuchASitesPause` |
+| A crowd that is being refused [can still make a core admit too many](bugs/a-refused-crowd-overfills-a-core.md), if other work shares it. | Give the relay its own cores. | None: seen once on real processes |
 | When one edge of such a site restarts, its neighbours [take more movers than their ports carry](valve.md#why-it-is-not-yet-10-s), and the site recovers in about 37 s. | Lower `capacity` or `egress` to what the machine carries. | None: seen on real processes |
 | After [the packaged cache restarts](bugs/a-caches-restart-darkens-its-site.md) under 2,000 players with a token each, they took from 7 s to over 30 s to play again. Direct viewers were unharmed. | | None: seen on real processes, where three runs of six missed 30 s |
 | During [a jam](valve.md), a source on TCP at an address that is new to the relay has one SYN in eight answered, and a new stock source queues with the players. | Publish over QUIC, or at relays with no crowd. | None |

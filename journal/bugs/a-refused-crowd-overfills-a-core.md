@@ -13,3 +13,5 @@
 **Cost.** A core fills more slowly in a rush. Of 140 a second who each asked once, it let in 1,135 to 1,520 where it had let in about 1,800, which at times was too many. Its limit afterwards is unchanged.
 
 **Not tried.** Fitting the cost to short readings: by the size of the noise, that would need about 20 s of a rush.
+
+**Not wholly gone.** On the final build, three runs on idle cores passed. One that shared its cores with another rig let in 2,099 viewers in place of 1,317. Nobody skipped. That was not traced.
