@@ -169,3 +169,25 @@ func TestBurstsAreLongAgainWithinAMinuteOfASpellOfLoss(t *testing.T) {
 		t.Errorf("after a minute they are %.0f", p.sender.burst)
 	}
 }
+
+// A viewer that waits for a channel is sent only signs of life, and so is a spare. Going slower would save none of those.
+func TestLostSignsOfLifeDoNotSlowTheFirstGroup(t *testing.T) {
+	first := func(seed uint64, loss, marking float64) time.Duration {
+		p := path{rate: 12 * mbit, rtt: 80 * ms, buffer: 100 * ms}
+		p.send(packet, 200*ms)
+		p.loss, p.marking, p.dice = loss, marking, rand.New(rand.NewPCG(seed, 0))
+		for range 150 {
+			p.send(packet, 200*ms)
+		}
+		p.loss, p.marking = 0, 0
+		return p.send(group, 0)
+	}
+	clean := first(0, 0, 0)
+	for seed := range uint64(100) {
+		for _, share := range []float64{0.01, 0.03, 0.2} {
+			if lossy, marked := first(seed, share, 0), first(seed, 0, share); max(lossy, marked) > clean*11/10 {
+				t.Fatalf("seed %d: the group took %v after a loss of %v, %v after as many marks, and %v after neither", seed, lossy, share, marked, clean)
+			}
+		}
+	}
+}
