@@ -35,13 +35,13 @@ func (f promptFile) Read(p []byte) (int, error) {
 	return int(n), nil
 }
 
-// Transmitted returns how many bytes the machine's network devices have sent, and how many outgoing
-// packets they have dropped. Both are 0 where that is not known.
-func Transmitted() (sent, dropped uint64) {
-	const sentColumn, droppedColumn = 8, 11
+// Transmitted returns how many bytes the machine's network devices have sent, how many outgoing packets they
+// have dropped, and how many packets all but its loopback have sent and got. All are 0 where that is not known.
+func Transmitted() (sent, dropped, packets uint64) {
+	const inColumn, sentColumn, outColumn, droppedColumn = 1, 8, 9, 11
 	file, err := openDevices()
 	if err != nil {
-		return 0, 0
+		return 0, 0, 0
 	}
 	devices.Lock()
 	defer devices.Unlock()
@@ -49,12 +49,16 @@ func Transmitted() (sent, dropped uint64) {
 	promptFile(file).rewind()
 	_, _ = devices.text.ReadFrom(promptFile(file))
 	for line := range bytes.Lines(devices.text.Bytes()) {
-		_, counts, _ := bytes.Cut(line, []byte(":"))
+		name, counts, _ := bytes.Cut(line, []byte(":"))
 		if columns := bytes.Fields(counts); len(columns) > droppedColumn {
-			size, _ := strconv.ParseUint(string(columns[sentColumn]), 10, 64)
-			packets, _ := strconv.ParseUint(string(columns[droppedColumn]), 10, 64)
-			sent, dropped = sent+size, dropped+packets
+			column := func(i int) uint64 {
+				n, _ := strconv.ParseUint(string(columns[i]), 10, 64)
+				return n
+			}
+			if sent, dropped = sent+column(sentColumn), dropped+column(droppedColumn); string(bytes.TrimSpace(name)) != "lo" {
+				packets += column(inColumn) + column(outColumn)
+			}
 		}
 	}
-	return sent, dropped
+	return sent, dropped, packets
 }

@@ -23,7 +23,7 @@ type Machine struct {
 	// These are as in viewer.Options.
 	CPU         func() time.Duration
 	Stolen      func() (ratio, share float64)
-	Transmitted func() (bytes, dropped uint64)
+	Transmitted func() (bytes, dropped, packets uint64)
 	Runnable    func() int
 	Held        func() (bytes, collection uint64)
 	Collect     func()

@@ -62,7 +62,15 @@ func (srv *Server) woke(since time.Time, pause time.Duration) {
 		switch patient := s.isReady() && s.viewer.Parks && s.conn.Kind() == transport.QUIC; {
 		case patient && s.isParked() && pause < transport.ParkedIdle:
 		case patient && pause < transport.ViewerIdle && srv.hub.ToldOfCrowd(): // it waits unless it has found room elsewhere
-			ask(transport.QUICIdle)
+			// A ping to each would delay the links' return, and most will have answered a group or a sign of life by then.
+			time.AfterFunc(backlogRead, func() {
+				before := s.conn.Progress().Answered
+				time.AfterFunc(transport.QUICIdle, func() {
+					if s.conn.Progress().Answered == before {
+						ask(answerWait)
+					}
+				})
+			})
 		case pause >= stockPatience || s.isReady() && s.viewer.LeavesSilence():
 			go dismiss()
 		case pause >= transport.QUICIdle:

@@ -17,7 +17,9 @@ const (
 	Easy Pressure = iota
 	// Sparing has a refusal take as few packets as it can.
 	Sparing
-	// Jammed also leaves most SYNs unanswered, and knocks. While a round trip takes seconds, even a refusal on TCP takes twenty packets.
+	// Backlogged also leaves knocks unanswered.
+	Backlogged
+	// Jammed also leaves most SYNs unanswered. While a round trip takes seconds, even a refusal on TCP takes twenty packets.
 	Jammed
 )
 
@@ -26,10 +28,10 @@ const answeredInJam = 1.0 / 8
 
 // SetPressure applies a Pressure. One goroutine should call it.
 func (l *Listener) SetPressure(p Pressure) {
+	l.udp.quic.IgnoreKnocks(p >= Backlogged)
 	if before := Pressure(l.pressure.Swap(int32(p))); (before == Jammed) == (p == Jammed) {
 		return
 	}
-	l.udp.quic.IgnoreKnocks(p == Jammed)
 	share := 1.0
 	if p == Jammed && len(l.cfg.Balancers) == 0 { // a balancer's SYN may be anybody's
 		share = answeredInJam

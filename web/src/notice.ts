@@ -4,7 +4,7 @@ import * as Moq from "@moq/net";
 export const noticePath = ".hitless";
 export const noticeTrack = "notices";
 
-export const Kind = { clock: 0, group: 1, open: 2, alive: 3, move: 4, signal: 5, stay: 6, near: 7, silent: 8, behind: 16, bridge: 19, changed: 20 } as const;
+export const Kind = { clock: 0, group: 1, open: 2, alive: 3, move: 4, signal: 5, stay: 6, near: 7, silent: 8, behind: 16, bridge: 19, changed: 20, crowd: 21 } as const;
 
 export const Code = {
   unauthorized: 6,

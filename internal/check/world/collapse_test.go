@@ -15,7 +15,7 @@ duration: %ds
 sample: 60s
 over_capacity: true
 mesh:
-  machine: {cores: 1, files: 420, tunnel: {packets: 4400, backlog: 2500ms, shared: true}, links: 25%%, mtu: 60000, egress: 24Mbit}
+  machine: {cores: 1, files: 420, tunnel: {packets: 4400, backlog: 2500ms, shared: true}, links: 25%%, mtu: 60000%s}
   regions: {count: 1, relays: 3, gateways: 2, inside: {rtt: 1ms}}
   public: true
   relays: [a, b]
@@ -29,9 +29,9 @@ faults: [{at: 22s, %s}]
 `
 
 // recovery runs such a site through a fault that ends at some second, and returns how many later 99% play for good, or -1.
-func recovery(t *testing.T, viewers, fault string, ends, watched int) (int, *judge.Report) {
+func recovery(t *testing.T, egress, viewers, fault string, ends, watched int) (int, *judge.Report) {
 	t.Helper()
-	r := run(t, world.Run{Scenario: saved(t, fmt.Sprintf(sharedQueue, ends+watched, viewers, fault)), Seed: *firstSeed})
+	r := run(t, world.Run{Scenario: saved(t, fmt.Sprintf(sharedQueue, ends+watched, egress, viewers, fault)), Seed: *firstSeed})
 	if h := harmOf(r); playingBy(r, 20) < 1500 || h.p1+h.p5 > 0 {
 		t.Fatal(r)
 	}
@@ -43,7 +43,9 @@ func recovery(t *testing.T, viewers, fault string, ends, watched int) (int, *jud
 }
 
 const (
+	withEgress  = ", egress: 24Mbit"
 	sitePauses  = "do: pause, relays: [r0], for: 6s"
+	sourcesDie  = "do: kill, sources: {role: both}, for: 14s"
 	thirdOnHLS  = "hls: 33%, tuned: true"
 	slowToClimb = "99% played again after [0-9]+ s"
 )
@@ -51,16 +53,18 @@ const (
 func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		viewers, fault string
-		ends, within   int
+		egress, viewers, fault string
+		ends, within           int
 	}{
-		"libraries": {"hls: 0%", sitePauses, 28, 16},
-		"untuned":   {"hls: 33%", sitePauses, 28, 30},
-		"outage":    {thirdOnHLS, "do: kill, sources: {role: both}, for: 14s", 36, 20},
+		"libraries":                {withEgress, "hls: 0%", sitePauses, 28, 10},
+		"libraries-without-egress": {"", "hls: 0%", sitePauses, 28, 10},
+		"libraries-restart":        {withEgress, "hls: 0%", "do: kill, relays: [r0], for: 4s", 26, 14},
+		"untuned":                  {withEgress, "hls: 33%", sitePauses, 28, 30},
+		"outage":                   {withEgress, thirdOnHLS, sourcesDie, 36, 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if took, r := recovery(t, c.viewers, c.fault, c.ends, c.within+4); took < 0 || took > c.within {
+			if took, r := recovery(t, c.egress, c.viewers, c.fault, c.ends, c.within+4); took < 0 || took > c.within {
 				t.Errorf("99%% played again after %d s:\n%v", took, r)
 			}
 		})
@@ -70,7 +74,7 @@ func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
 func TestPlayersAreBackWithinTenSecondsOfSuchASitesPause(t *testing.T) {
 	t.Parallel()
 	knownbug.Always(t, slowToClimb)
-	switch took, r := recovery(t, thirdOnHLS, sitePauses, 28, 32); {
+	switch took, r := recovery(t, withEgress, thirdOnHLS, sitePauses, 28, 32); {
 	case took < 0 || took > 30:
 		t.Fatal(r)
 	case took > 10:

@@ -102,9 +102,9 @@ func (m *machines) StartRelay(name string, args []string) (localmesh.Child, erro
 		s = m.addServer()
 	}
 	s.SetPower(true)
-	var transmitted func() (bytes, dropped uint64)
+	var transmitted func() (bytes, dropped, packets uint64)
 	if t := s.Host.Tunnel; t != nil {
-		transmitted = func() (_, _ uint64) { return uint64(t.Sent), t.Drops }
+		transmitted = func() (_, _, _ uint64) { return uint64(t.Sent), t.Drops, uint64(t.Counted) }
 	}
 	return startProcess(m.newThreads(), s.Host, m.logs.of(name+".log"), func(ctx context.Context, p *process) error {
 		began := s.spent

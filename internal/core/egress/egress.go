@@ -15,6 +15,7 @@ type Load struct {
 	Measured bool    // that is what a Sharing has found
 	Mean     float64 // of the viewers' bitrates together
 	Least    float64 // the slowest port that carries them
+	Most     float64 // unless 0, a pace that is no measure of the room
 }
 
 // Port is the narrowest place that all viewers share.

@@ -70,7 +70,7 @@ func (p *Port) Book(bits float64, now time.Time) {
 // the viewers who are in get what a full relay gives.
 func (p *Port) Pace() float64 {
 	if p.rate == 0 {
-		return p.Load.Ceiling
+		return Lowest(p.Load.Ceiling, p.Load.Most)
 	}
 	return Lowest(p.Load.Ceiling, max(p.rate, p.Load.Least))
 }

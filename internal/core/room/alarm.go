@@ -24,7 +24,7 @@ func (r *Room) Expect(movers int, now time.Time) (fit int) {
 		r.expected, r.kept, r.tooMany = r.viewers, int((leastReserve-1)*float64(r.viewers)), false
 	}
 	fit = movers
-	if used := r.sums(asIs); used > telling {
+	if used := max(r.sums(asIs), r.packetsUsed(asIs, now)); used > telling {
 		seats := r.viewers + few + int(float64(r.viewers)*max(1/used-1, 0))
 		fit = min(max(seats-r.expected, 0), movers)
 	}
@@ -39,7 +39,7 @@ func (r *Room) inrush(now time.Time) bool { return now.Sub(r.expectedAt) < 4*cyc
 // beyond the kept seats must come slowly: their first groups and the refusals of the rest would cost the present viewers theirs.
 func (r *Room) Invite(now time.Time) bool {
 	r.kept--
-	return r.kept >= 0 || !r.tooMany && !r.siteFull && !r.overflows(now)
+	return r.kept >= 0 || !r.tooMany && !r.siteFull && now.Sub(r.brake.overflowedAt) >= cycle
 }
 
 // SetSiteFull says whether most neighbours are full, late or silent. More movers are then on their way than will fit.

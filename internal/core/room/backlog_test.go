@@ -93,18 +93,16 @@ func TestAMachineThatDropsPacketsIsRelievedOnceItFallsBehind(t *testing.T) {
 	}
 }
 
-func TestARunOfViewersWhoAreNotHeardCountsAsAnOverflow(t *testing.T) {
-	for heardOneIn, overflows := range map[int]bool{8: false, 1000: true} {
+func TestOnlyALongQueueBeyondTheMachineCountsAsAnOverflow(t *testing.T) {
+	for _, queue := range []room.Queue{room.NoQueue, room.ShortQueue, room.LongQueue} {
 		e := newEdge(250)
 		began := e.now
-		for probe := 1; probe <= 100; probe++ {
-			if e.Acknowledged(probe%heardOneIn == 0); probe%10 == 0 {
-				e.now = e.now.Add(room.GlanceEvery)
-				e.Glance(room.Glance{}, e.now)
-			}
+		for range 10 {
+			e.now = e.now.Add(room.GlanceEvery)
+			e.Glance(room.Glance{Queue: queue}, e.now)
 		}
-		if e.Overflowed(began) != overflows {
-			t.Errorf("with one in %d heard, an overflow should be %v", heardOneIn, overflows)
+		if e.Overflowed(began) != (queue == room.LongQueue) || e.Braking(e.now) != (queue != room.NoQueue) {
+			t.Errorf("with queue %d, an overflow is %v and braking %v", queue, e.Overflowed(began), e.Braking(e.now))
 		}
 	}
 }

@@ -69,9 +69,7 @@ func (r *Room) Read(m Reading, now time.Time) {
 	waitBefore := r.usualWait
 	_, r.usualWait = r.waits.read(now)
 	r.readSlowing(m.Withheld, min(waitBefore, r.usualWait), span, now)
-	if now.Sub(r.brake.overflowedAt) >= cycle {
-		r.carried = r.mean.bits
-	}
+	r.readPackets(now)
 	r.stale, r.pastBits = true, [2]float64{r.mean.bits, r.pastBits[0]}
 	load := r.needs(asIs).bits
 	r.lastingLoad, r.lastLoad = min(r.lastLoad, load), load

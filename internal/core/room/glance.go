@@ -13,7 +13,20 @@ type Glance struct {
 	Forwarded float64 // bits that went to other relays
 	Carried   float64 // bits that left the machine
 	Dropped   bool    // the machine's own transmit queue overflowed
+	Packets   float64 // that left it or reached it
+	Queue     Queue   // beyond it
+	Heard     bool    // answers have come through that queue, so it is no audience that has vanished
 }
+
+// Queue is how long one is, by package valve's measure.
+type Queue uint8
+
+// The lengths.
+const (
+	NoQueue Queue = iota
+	ShortQueue
+	LongQueue
+)
 
 // brake holds the pace below the port's rate for a moment.
 type brake struct {
@@ -21,23 +34,7 @@ type brake struct {
 	runBegan, droppedAt     time.Time
 	run                     int     // of glances that saw drops
 	dropping                float64 // the share of the pace that is given up for drops
-	unanswered              int     // probes in a row
-	stuck                   bool    // that run has been long, since the last glance
 	stretch                 float64 // the further time for which each bit holds the port, as a share of its own
-}
-
-// StuckAfter is how much later than on an empty path an acknowledgement shows a queue that TCP would soon add its repairs to.
-const StuckAfter = 100 * time.Millisecond
-
-// Acknowledged takes whether a probe on TCP was, within StuckAfter. A machine with long queues drops nothing until it is far behind,
-// so a run of viewers who were not heard counts as a drop. See journal/slow-hosts.md.
-func (r *Room) Acknowledged(inTime bool) {
-	const telling = 16
-	b := &r.brake
-	if b.unanswered++; inTime {
-		b.unanswered = 0
-	}
-	b.stuck = b.unanswered >= telling
 }
 
 // Glance takes one.
@@ -48,18 +45,20 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	// Drops with no lull between them are one run. A run of several is an overflow, and one that outlasts longest is not cured by braking.
 	const lull, several, longest = 200 * time.Millisecond, 3, 5 * time.Second
 	b, p := &r.brake, r.port()
-	// An inrush delays the answers at every relay of a site for a moment, and braking would only let its movers in later.
-	g.Dropped, b.stuck = g.Dropped || b.stuck && (r.slowing > 0 || !r.inrush(now)), false
+	r.packets.glance(g, now)
+	// A machine with long queues drops nothing until it is far behind. But an inrush delays the answers at every relay
+	// of a site for a moment, and braking would only let its movers in later.
+	queued := g.Queue != NoQueue && (r.slowing > 0 || !r.inrush(now))
 	span, pace := now.Sub(b.glancedAt).Seconds(), p.Pace()
 	if b.glancedAt, b.stretch = now, 0; pace == 0 || span <= 0 {
 		return
 	}
 	share, carried := 1-b.dropping, g.Carried/span/pace
-	if g.Dropped {
+	if g.Dropped || queued {
 		if b.run++; now.Sub(b.droppedAt) > lull {
 			b.run, b.runBegan = 1, now
 		}
-		if b.droppedAt = now; b.run >= several {
+		if b.droppedAt = now; b.run >= several && (g.Dropped || g.Queue == LongQueue) {
 			b.overflowedAt = now
 		}
 		share = max(less*min(share, carried), least)

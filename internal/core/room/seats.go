@@ -96,10 +96,7 @@ func (r *Room) used(t trial, now time.Time) float64 {
 	if had := max(r.calm.bits, leastReserve*r.filled); t == asIs && had > 0 && r.Stormed(now.Add(-2*recentInterval)) {
 		used = min(used, r.mean.bits/had) // it had room for so many before the storm
 	}
-	if r.overflows(now) {
-		used = max(used, r.mean.bits/(overflowGain*max(r.filled, r.carried, 1)))
-	}
-	return used
+	return max(used, r.packetsUsed(t, now))
 }
 
 // Left is the share of the room that is free: for a mover, who has come from another relay,

@@ -34,6 +34,7 @@ type calm struct {
 
 // note counts an errand towards a storm.
 func (r *Room) note(e errand, now time.Time) {
+	r.packets.ofErrands += 2 * e.packets
 	s, depth := &r.storm, over(stormOnset, stormShare)
 	if s.empty = now.Add(max(s.empty.Sub(now), 0) + over(r.timeFor(e), stormShare)); s.empty.Sub(now) <= depth {
 		return

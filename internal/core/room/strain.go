@@ -69,10 +69,3 @@ func (r *Room) Seats(now time.Time) int {
 
 // overflowGain allows for a dead neighbour whose viewers had few successors.
 const overflowGain = 1.25
-
-// overflows reports whether a busy port has lately kept dropping packets. The sums count bits, and one that is short of
-// packets fills before they say so. Its load may then rise only to overflowGain times what it carried.
-func (r *Room) overflows(now time.Time) bool {
-	const busy = 0.5
-	return now.Sub(r.brake.overflowedAt) < cycle && r.portUsed(neighbourDies) > busy
-}

@@ -72,23 +72,6 @@ func TestARelayRemembersABurstThatWasFarTooSlow(t *testing.T) {
 	}
 }
 
-func TestAPortThatOverflowsTakesOnlyADeadNeighboursShare(t *testing.T) {
-	for drops, want := range map[int]int{1: 70, 10: 50} {
-		e := newEdge(200)
-		e.strainAfter(10*time.Second, 0)
-		for range drops {
-			e.now = e.now.Add(room.GlanceEvery)
-			e.Glance(room.Glance{Dropped: true}, e.now)
-		}
-		if seated := e.seat(70); seated != want {
-			t.Errorf("after %d glances with drops it took %d movers, not %d", drops, seated, want)
-		}
-		if e.strainAfter(4*time.Second, 0); e.seat(70-want) != 70-want {
-			t.Error("it did not take the rest once the drops had ended")
-		}
-	}
-}
-
 func TestAGatewayThatHasTakenOverItsSiblingsFeedsKeepsItsViewers(t *testing.T) {
 	e := newEdge(185)
 	for range 4 {

@@ -39,12 +39,17 @@ const (
 
 	// After doorsTurn of a jam, each further tick leaves servedCut of the sessions, but no fewer than leastServed.
 	doorsTurn, servedCut, leastServed = 3 * time.Second, 0.8, 0.02
-	// They then grow by a step each tick, which itself grows by stepGain while there is no queue.
-	firstStep, stepGain = 0.01, 1.2
+	// They then grow by a step each time that the last is seen to have left no jam. The step doubles, or halves if there was a queue.
+	// A short queue does not stop them, since a library that is left out asks and dials, and costs more than one that plays.
+	firstStep = 0.04
+	// After a pause they wait for the links to bring groups, for longestHold at most.
+	longestHold = 2500 * time.Millisecond
 	// Each core may make leastDials handshakes a second. That grows by dialsGain each tick in which they were too few, and falls by dialsCut for each queue.
 	leastDials, dialsGain, dialsCut = 10, 1.1, 0.7
-	// untriedGain replaces both gains after a pause, until there is a queue.
-	untriedGain = 1.6
+	// A queue that comes with over rush handshakes a second for each core is put down to them.
+	rush = 3 * leastDials
+	// untriedGain replaces dialsGain after a pause, until there is a queue.
+	untriedGain = 1.3
 	// wary is how long after the last queue that held anybody back the valve opens for good.
 	wary = 10 * time.Second
 )
@@ -72,9 +77,17 @@ type Valve struct {
 
 	limiting     bool
 	tight        bool      // it has met a queue since it began to be
+	grave        bool      // and those who call have no picture to lose
 	heldAt       time.Time // when it last held anybody back for one
 	served, step float64
+	steppedAt    time.Time
+	overstepped  bool      // there has been a queue since
+	holdUntil    time.Time // see Holding
+	begun        float64   // handshakes a second, of late
+	delays       delays
+	returning    int
 	short        bool    // a handshake has had no turn since the last tick
+	wasShort     bool    // or in the one before
 	dials, turns float64 // handshakes a second, and those that may begin now
 }
 
@@ -97,12 +110,37 @@ func (e *evidence) note(written time.Time, met bool) {
 	}
 }
 
+// delays finds how long a queue is, from the quickest answer of each tick.
+type delays struct {
+	least   time.Duration // in this tick, or 0
+	longest [2]time.Duration
+	turned  time.Time
+}
+
+func (d *delays) note(delay time.Duration) {
+	if delay = max(delay, 1); d.least == 0 || delay < d.least {
+		d.least = delay
+	}
+}
+
+func (d *delays) tick(queued bool, now time.Time) {
+	const span = 2500 * time.Millisecond // from one burst of groups to the next
+	if now.Sub(d.turned) >= span {
+		d.longest, d.turned = [2]time.Duration{0, d.longest[0]}, now
+	}
+	if queued && d.least > Quick {
+		d.longest[0] = max(d.longest[0], d.least)
+	}
+	d.least = 0
+}
+
 // New returns a Valve that is open.
 func New(cores int) *Valve { return &Valve{cores: float64(cores), served: 1} }
 
 // Answered takes a write that has been acknowledged, at most so much later than its line's round trip.
 func (v *Valve) Answered(written time.Time, delay time.Duration) {
 	v.unheard, v.deserted = 0, 0
+	v.delays.note(delay)
 	if v.late.note(written, true); delay <= Quick {
 		v.slow.note(written, true)
 	}
@@ -118,34 +156,57 @@ func (v *Valve) Unanswered(written time.Time, waited time.Duration) {
 }
 
 // HeardLate says that a client whose write was late is still there.
-func (v *Valve) HeardLate() { v.deserted = 0 }
-
-// Woke says that the process has been paused. All that has piled up meanwhile would otherwise be answered at once.
-func (v *Valve) Woke() {
-	v.close()
-	v.served, v.deserted = leastServed, 0
+func (v *Valve) HeardLate(delay time.Duration) {
+	v.deserted = 0
+	v.delays.note(delay)
 }
 
-func (v *Valve) close() {
+// Queue is the longest that all answers have been delayed together, in the last few seconds. It is 0 if there was no queue.
+func (v *Valve) Queue() time.Duration { return max(v.delays.longest[0], v.delays.longest[1]) }
+
+// Woke says that the process has been paused. All that has piled up meanwhile would otherwise be answered at once.
+func (v *Valve) Woke(now time.Time) {
+	v.close(0)
+	v.grave, v.served, v.step, v.deserted, v.holdUntil = true, 0, firstStep, 0, now.Add(longestHold)
+}
+
+// close begins to limit handshakes, to so many a second.
+func (v *Valve) close(dials float64) {
 	if !v.limiting {
-		v.limiting, v.dials, v.turns = true, leastDials*v.cores, 0
+		v.limiting, v.dials, v.turns = true, max(dials, leastDials*v.cores), 0
 	}
-	v.step = firstStep
 }
 
 // Reading is what else is known at a tick.
 type Reading struct {
 	Crowded   bool // the relay has so many clients that their trouble is not one network's
 	Following bool // some write has yet to be answered
+	Fed       bool // a fresh group has reached the relay since the last tick
+	Begun     int  // handshakes, since then
+	Returning int  // hellos since then of viewers who were watching, if the relay has only just started
 }
 
 // Tick moves the valve.
 func (v *Valve) Tick(r Reading, now time.Time) {
 	before := v.state
-	if v.judge(r, now); v.state == Jammed {
-		v.close()
-		if v.served = min(v.served, Seated); now.Sub(v.since) >= doorsTurn {
-			v.served = max(v.served*servedCut, leastServed)
+	if v.begun += (float64(r.Begun)/TickEvery.Seconds() - v.begun) / 8; r.Fed {
+		v.holdUntil = time.Time{}
+	}
+	v.judge(r, now)
+	if v.delays.tick(v.state != Clear, now); v.state == Queued && v.begun > rush*v.cores {
+		v.close(v.begun)
+		v.heldAt = now
+	}
+	// A whole audience may be waiting for a relay that restarts, and would be in before any queue had shown.
+	if v.returning += r.Returning; r.Returning > 0 && !v.limiting && float64(v.returning) > rush*v.cores {
+		v.close(2 * rush * v.cores)
+		v.tight, v.grave, v.heldAt = true, true, now
+	}
+	if v.state == Jammed {
+		v.close(0)
+		v.grave = true
+		if v.served, v.step = min(v.served, Seated), firstStep; now.Sub(v.since) >= doorsTurn {
+			v.served = min(v.served, max(v.served*servedCut, leastServed))
 		}
 	}
 	if v.deserted >= desertedAfter { // or are cut off, and will all be back at once
@@ -155,37 +216,54 @@ func (v *Valve) Tick(r Reading, now time.Time) {
 		return
 	}
 	least := leastDials * v.cores
-	if v.state > before {
+	if v.state > before && v.begun > v.dials/2 { // else the queue is not theirs
 		v.dials = max(v.dials*dialsCut, least)
 	}
-	if v.tight = v.tight || len(v.slow.missed) >= queuedWrites; v.state == Jammed || v.tight && (v.short || v.served < 1) {
+	if v.tight = v.tight || v.state == Jammed || v.Queue() > 0; v.state == Jammed || v.tight && (v.short || v.served < 1) {
 		v.heldAt = now
 	}
 	rate := least
 	switch v.state {
 	case Clear:
-		v.widen()
+		if v.short && v.served >= Seated {
+			v.dials *= v.dialsGain()
+		}
+		v.widen(r, now)
 		rate = v.dials
 	case Queued:
-		v.served, v.step = min(v.served+firstStep/8, 1), firstStep // every line may be slow to answer
+		v.overstepped = true
+		v.widen(r, now)
 	case Jammed:
 	}
 	v.turns = min(v.turns, 1) + rate*TickEvery.Seconds()
 	if v.served == 1 && !v.short && now.Sub(v.heldAt) >= wary {
-		v.limiting, v.tight = false, false
+		v.limiting, v.tight, v.grave = false, false, false
 	}
-	v.short = false
+	v.wasShort, v.short = v.short, false
 }
 
-func (v *Valve) widen() {
-	steps, dials := stepGain, dialsGain
-	if !v.tight {
-		steps, dials = untriedGain, untriedGain
+func (v *Valve) dialsGain() float64 {
+	if v.tight {
+		return dialsGain
 	}
-	if v.served, v.step = min(v.served+v.step, 1), min(v.step*steps, 1); v.short && v.served >= Seated {
-		v.dials *= dials
-	}
+	return untriedGain
 }
+
+func (v *Valve) widen(r Reading, now time.Time) {
+	// The first writes of a step are ahead of any queue that it makes.
+	proved := !v.late.met.Before(v.steppedAt.Add(TickEvery)) || !r.Crowded || now.Sub(v.followed) > forgotten
+	if v.served == 1 || !proved || v.Holding(now) > 0 {
+		return
+	}
+	if v.step *= 2; v.overstepped {
+		v.step = max(v.step/4, 2*firstStep)
+	}
+	v.served, v.steppedAt, v.overstepped = min(v.served+v.step, 1), now, false
+}
+
+// Holding returns for how much longer the relay should say nothing at all to those who are left out. A pause has brought
+// its links down, and they need a dozen round trips through whatever queue it makes. Until then it has nothing to give.
+func (v *Valve) Holding(now time.Time) time.Duration { return max(v.holdUntil.Sub(now), 0) }
 
 func (v *Valve) judge(r Reading, now time.Time) {
 	if v.unheard++; r.Following {
@@ -218,7 +296,7 @@ func (v *Valve) Witnesses(now time.Time) int {
 		return inDoubt
 	case v.state == Jammed && now.Sub(v.since) < doorsTurn:
 		return inDoubt
-	case v.state != Clear && v.limiting:
+	case v.limiting && (v.state != Clear || v.served < 1 || v.wasShort):
 		return 1
 	}
 	return 0
@@ -253,3 +331,7 @@ func (v *Valve) MayWait() int {
 	}
 	return int(2 * v.dials)
 }
+
+// Backlogged reports whether libraries should be kept away while so many hellos wait. One that waits on QUIC is repeated
+// ever more often, and costs more than its handshake will. But a mover who is kept away skips.
+func (v *Valve) Backlogged(waiting int) bool { return v.grave && waiting > v.MayWait()/8 }

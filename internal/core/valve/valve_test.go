@@ -12,6 +12,7 @@ type relay struct {
 	*valve.Valve
 	now     time.Time
 	crowded bool
+	fed     bool
 	gone    bool // no late write is ever answered
 	owed    []write
 }
@@ -27,6 +28,7 @@ func newRelay() *relay { return &relay{Valve: valve.New(1), now: time.Unix(0, 0)
 
 // run has each tick's writes answered after delays, and returns the handshakes that began.
 func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (handshakes int) {
+	begun := 0
 	for end := r.now.Add(d); r.now.Before(end); {
 		for _, delay := range delays {
 			r.owed = append(r.owed, write{r.now, delay})
@@ -39,7 +41,7 @@ func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (ha
 				r.Answered(w.at, waited)
 			case waited >= valve.Late:
 				if r.Unanswered(w.at, waited); !r.gone {
-					r.HeardLate()
+					r.HeardLate(waited)
 				}
 			default:
 				if kept = append(kept, w); waited >= valve.Quick && waited < valve.Quick+valve.TickEvery {
@@ -48,8 +50,8 @@ func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (ha
 			}
 		}
 		r.owed = kept
-		r.Tick(valve.Reading{Crowded: r.crowded, Following: len(kept) > 0 || dialling}, r.now)
-		for n := 0; dialling && n < 50 && r.TakeTurn(); n++ {
+		r.Tick(valve.Reading{Crowded: r.crowded, Following: len(kept) > 0 || dialling, Fed: r.fed, Begun: begun}, r.now)
+		for begun = 0; dialling && begun < 50 && r.TakeTurn(); begun++ {
 			handshakes++
 		}
 	}
@@ -84,7 +86,8 @@ func TestAJamShutsOutHandshakesThenTheUnseatedAndOnlyThenTheRest(t *testing.T) {
 func TestItClosesOnlyIfNobodyInACrowdIsAnsweredInTime(t *testing.T) {
 	r := newRelay()
 	r.run(10*time.Second, true, append(all(never), 0)...)
-	r.run(10*time.Second, true, all(300*time.Millisecond)...)
+	r.run(2*time.Second, false, 0)
+	r.run(10*time.Second, false, all(300*time.Millisecond)...)
 	r.crowded = false
 	if r.run(10*time.Second, true, all(never)...); r.Limiting() {
 		t.Error("it has closed")
@@ -114,12 +117,46 @@ func TestItOpensOnceEverybodyHasVanished(t *testing.T) {
 	}
 }
 
-func TestAfterAPauseARelayWithRoomIsSoonOpen(t *testing.T) {
+func TestAShortQueueLimitsARushOfHandshakesAndNothingElse(t *testing.T) {
 	r := newRelay()
-	if r.Woke(); r.Served() > 0.05 || r.TakeTurn() || r.Shut() {
-		t.Fatalf("%v are served at once", r.Served())
+	r.run(time.Second, true, all(0)...)
+	r.run(400*time.Millisecond, true, all(300*time.Millisecond)...)
+	if n := r.run(time.Second, true, all(300*time.Millisecond)...); n > 12 || r.Served() != 1 || r.Shut() || r.Queue() != 300*time.Millisecond {
+		t.Errorf("%d handshakes began, %v are served, and the queue is %v", n, r.Served(), r.Queue())
 	}
+	r.run(300*time.Millisecond, true, all(0)...)
+	if n := r.run(time.Second, true, all(0)...); n < 700 {
+		t.Errorf("after it, %d handshakes in a second", n)
+	}
+	if r.run(5*time.Second, true, all(0)...); r.Queue() != 0 {
+		t.Errorf("the queue is still %v", r.Queue())
+	}
+}
+
+func TestAfterAPauseARelayWaitsForGroupsAndIsThenSoonOpen(t *testing.T) {
+	r := newRelay()
+	r.Woke(r.now)
+	if r.run(time.Second, false, all(0)...); r.Served() > 0 || r.Holding(r.now) == 0 || r.Shut() {
+		t.Fatalf("%v are served with nothing to give", r.Served())
+	}
+	r.fed = true
 	if r.run(600*time.Millisecond, false, all(0)...); r.Limiting() {
 		t.Errorf("%v are served", r.Served())
+	}
+	r.fed = false
+	r.Woke(r.now)
+	if r.run(3100*time.Millisecond, false, all(0)...); r.Limiting() {
+		t.Errorf("in an outage %v are served", r.Served())
+	}
+}
+
+func TestEachStepWaitsUntilTheLastHasLeftNoQueue(t *testing.T) {
+	r := newRelay()
+	r.fed = true
+	r.Woke(r.now)
+	r.run(250*time.Millisecond, false, all(0)...)
+	before := r.Served()
+	if r.run(time.Second, false, all(350*time.Millisecond)...); before == 0 || r.Served() > 2*before+0.06 {
+		t.Errorf("it went from %v to %v in a queue", before, r.Served())
 	}
 }

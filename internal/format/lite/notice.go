@@ -73,6 +73,8 @@ const (
 	NoticeBridge
 	// NoticeChanged precedes a state track's NoticeGroup: Seq, and as Age how long ago that state reached its ingress. See ChangedNotice.
 	NoticeChanged
+	// NoticeCrowd says that the audience has grown much since the last NoticeClock: Frames.
+	NoticeCrowd
 )
 
 // NoSource is the Text of a NoticeAlive from a relay that has yet to hear from a source that runs, or has given up.

@@ -9,6 +9,8 @@ const (
 	// SilenceLimit is how long a silent connection is kept: a new one finds a
 	// healed path sooner than the old one's retransmissions would.
 	SilenceLimit Time = 3000
+	// A crowd keeps one for a millisecond for each of its viewers, up to crowdsSilenceLimit.
+	crowdsSilenceLimit Time = 12_500
 
 	// quickDial is as long as a relay lets a viewer's handshake queue.
 	quickDial Time = 2000
@@ -110,6 +112,8 @@ func (c *conn) handle(e Event) {
 		c.heard = p.now
 	case Clock:
 		c.clock(e)
+	case Crowd:
+		c.counted(e.Viewers)
 	case Draining:
 		c.draining = true
 	case Referral:
@@ -128,15 +132,20 @@ func (c *conn) handle(e Event) {
 	}
 }
 
+// counted takes the size of the relay's audience. A viewer is in the largest crowd that it waits with.
+func (c *conn) counted(viewers int) {
+	p := c.p
+	if c.crowd = min(Time(viewers), largestCrowd); p.plans.playedAt == nil || len(c.legs) > 0 && c.crowd > p.gate.crowd {
+		p.gate.crowd = c.crowd
+	}
+}
+
 func (c *conn) clock(e Event) {
 	p := c.p
 	if c.asked == Never {
 		return
 	}
-	if c.crowd = min(Time(e.Viewers), largestCrowd); p.plans.playedAt == nil {
-		p.gate.crowd = c.crowd
-	}
-	if c.answers == 0 {
+	if c.counted(e.Viewers); c.answers == 0 {
 		if p.handshake == 0 {
 			p.handshake = calmPatience
 		}
@@ -246,7 +255,7 @@ func (c *conn) check() Time {
 		if !c.witnessed() {
 			c.ask()
 		}
-		limit = due + max(SilenceLimit, c.crowd/2)
+		limit = due + min(max(SilenceLimit, c.crowd), crowdsSilenceLimit)
 	}
 	if p.now < limit {
 		return limit

@@ -50,6 +50,8 @@ const (
 	Heard EventKind = "heard"
 	// Clock is the answer to the last question: Conn, Viewers, Loose, Whole.
 	Clock EventKind = "clock"
+	// Crowd says that the relay's audience has grown since then: Conn, Viewers.
+	Crowd EventKind = "crowd"
 	// Draining says that the relay is shutting down: Conn.
 	Draining EventKind = "draining"
 	// Referral is the relay's word on its neighbours: Conn, Name, Near, Shed, Park.

@@ -122,7 +122,11 @@ func (g *gate) restart(relay string) { g.restarted = append(without(g.restarted,
 func (g *gate) failed(relay string, cause Cause, retry, since, now Time) {
 	g.roster.Failed(relay, since, now, cause == Rejected || cause == Limit)
 	if g.absent = without(g.absent, relay); cause != Full {
-		g.absent = append(g.absent, relay)
+		// A crowd knocks at its dead relays about once a second in all, so that it is spread out when they return together.
+		if g.absent = append(g.absent, relay); cause == Gone && g.inCrowd() && !g.newcomer() && len(g.absent) > 1 {
+			half := min(Time(len(g.absent)), 3) * maxBackoff / 2
+			g.roster.Rest(relay, now+half+g.roster.random.below(half))
+		}
 		return
 	}
 	if g.refused, g.turnedAway = now, cmp.Or(retry, refusedCrowd); retry == 0 {

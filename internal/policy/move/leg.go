@@ -53,6 +53,7 @@ type request struct {
 	sent      Time
 	bounded   bool // it names a start group
 	spoken    bool // the relay has said something of the track
+	sourced   bool // by its last sign of life, it has a source
 	streams   bool // it sends frames as they are made
 	promise   Time
 	floor     uint64 // the relay is done with the groups below
@@ -187,6 +188,7 @@ func (l *leg) notice(e Event) {
 		}
 	case Alive:
 		l.excuse(e, promised)
+		l.sourced = !e.Held
 		// A relay that is only holding the request says nothing against one that has given up.
 		outweighed := e.Held && s.anyLeg(func(other *leg) bool { return other.verdict == Unavailable })
 		l.proven = l.proven || s.sparse && l.verdict == "" && !outweighed

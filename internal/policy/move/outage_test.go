@@ -146,3 +146,51 @@ func TestACrowdWithNoPictureSeldomAsksWhetherItsRelaysLive(t *testing.T) {
 	}
 	w.share("dark-crowd")
 }
+
+func TestACrowdWaitsOutAnOutageAtOneRelayOfItsSite(t *testing.T) {
+	for _, viewers := range []int{100, 25_000} {
+		w := parked(t, viewers)
+		w.saysNoSource = true
+		w.until(9000)
+		w.each("abcz", func(r *relay) { r.verdict = move.Unavailable })
+		w.until(60_000)
+		waitsAt := 0
+		for _, c := range w.conns {
+			if c.relay.name != "z" && len(c.requests) > 0 {
+				waitsAt++
+			}
+		}
+		w.each("abcz", func(r *relay) { r.verdict = "" })
+		if took := w.resumed(); (waitsAt == 1) != (viewers > 100) || took > 3000 {
+			t.Errorf("among %d it waited at %d relays of its site, and took %d ms", viewers, waitsAt, took)
+		}
+		if viewers > 100 {
+			w.share("crowd-in-an-outage")
+		}
+	}
+}
+
+// dialsAtADeadSite returns how many a viewer makes in 20 s, if it joined among so many and was later told of so many.
+func dialsAtADeadSite(t *testing.T, joined, told int) (*world, int) {
+	t.Helper()
+	w := newWorld(t, "abc", "abc", inOrder)
+	w.each("abc", func(r *relay) { r.viewers = joined })
+	w.watch()
+	w.until(5000)
+	w.notice(w.conns[0], move.Event{Kind: move.Crowd, Viewers: told})
+	w.until(9000)
+	before := len(w.dials)
+	w.each("abc", func(r *relay) { r.refuses = move.Gone })
+	w.until(29_000)
+	return w, len(w.dials) - before
+}
+
+func TestAViewerWhoCameEarlyLearnsOfItsCrowdAndSeldomDialsADeadSite(t *testing.T) {
+	_, alone := dialsAtADeadSite(t, 10, 10)
+	w, inCrowd := dialsAtADeadSite(t, 10, 25_000)
+	w.each("abc", func(r *relay) { r.refuses = "" })
+	if took := w.resumed(); inCrowd > 35 || alone < 2*inCrowd || took > 3000 {
+		t.Errorf("it dialled %d times alone and %d in a crowd, and took %d ms", alone, inCrowd, took)
+	}
+	w.share("crowd-at-a-dead-site")
+}

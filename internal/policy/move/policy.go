@@ -91,6 +91,9 @@ func (p *Policy) Wake() Time { return p.wake }
 // Awake returns the time before which a delay may be this process's own.
 func (p *Policy) Awake() Time { return p.awake }
 
+// InCrowd reports whether the viewer's dials would queue with many others.
+func (p *Policy) InCrowd() bool { return p.plans.playedAt != nil && p.gate.inCrowd() }
+
 // Sidelined reports whether a request has failed the viewer while others are being tried.
 func (p *Policy) Sidelined(sub, conn int) bool {
 	s := p.subscription(sub)

@@ -359,9 +359,11 @@ func (s *subscription) nearAt() Time {
 	}
 	switch until := p.gate.siteFullUntil(); {
 	case !p.gate.inCrowd() || p.gate.newcomer():
+	case heard > 1:
+		return max(until, s.lastTry+s.jittered(p.gate.crowd/2))
 	case until != longAgo && (p.isNear(p.gate.invited) || p.gate.invited == s.lastRelay):
 		return until
-	case heard > 1, tried >= enough:
+	case tried >= enough:
 		return s.lastTry + s.jittered(p.gate.crowd/2)
 	}
 	return longAgo

@@ -192,10 +192,22 @@ func (s *subscription) successorPatience(l *leg) Time {
 	}
 }
 
+// siteLacks reports whether a crowd's own relay has no source for the track, and is not cut off. Its neighbours have none either,
+// and a viewer who waited at them too would cost more than it does with a picture, and be sent its first group by each.
+func (s *subscription) siteLacks() bool {
+	p := s.p
+	l := s.legAt(p.home)
+	return l != nil && p.gate.inCrowd() && l.conn.relay == s.lastRelay && l.conn.usable() && l.doubt() == Unavailable && !l.sourced &&
+		!s.mayBeCutOff() && (p.spares.conn == nil || p.isNear(p.spares.conn.relay))
+}
+
 // staysUntil returns until when a crowd takes its relay's trouble to be the whole site's, and so asks no neighbour; and until
 // when it asks no other site either. Had the relay alone failed, the successor would raise the alarm.
 func (s *subscription) staysUntil() (near, far Time) {
 	p := s.p
+	if s.siteLacks() {
+		return s.lastTry + s.jittered(max(fullFor, p.gate.crowd)), longAgo
+	}
 	l := s.legAt(p.home)
 	if l == nil || l.conn.draining || l.conn.guarded() && p.now-p.spares.conn.alarmed < resumeWithin {
 		return longAgo, longAgo

@@ -264,6 +264,9 @@ func (s *subscription) told(l *leg, cause Cause) {
 		if len(s.legs) >= s.p.known() && !s.anyLeg(func(l *leg) bool { return l.verdict != Unavailable }) {
 			s.deadline = now
 		}
+		if l.conn != s.p.home && s.p.isNear(l.conn.relay) && s.siteLacks() {
+			l.close()
+		}
 		if s.urgent && len(s.legs) >= max(s.p.known(), 4) && !s.mayBeCutOff() {
 			s.makeRoom() // no relay is left to try, which would do this
 		}

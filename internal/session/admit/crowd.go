@@ -5,6 +5,7 @@ import (
 
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/core/site"
+	"github.com/hitless/hitless/internal/core/valve"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -12,15 +13,45 @@ import (
 // to have a port of a gigabit or more. Where a crowd has a slower one, each viewer counts for as many more.
 // One that has lately jammed the relay is large, whatever its number.
 func (g *Gate) Crowd() uint64 {
-	const assumedPort, jammingCrowd, jamLasts = 1e9, 10_000, 30 * time.Second
+	const assumedPort, jammingCrowd = 1e9, 20_000
 	viewers := float64(g.lately())
 	if viewers >= crowd && g.egress > 0 {
 		viewers *= max(assumedPort/g.egress, 1)
 	}
-	if at := g.jammedAt.Load(); at != nil && time.Since(*at) < jamLasts {
+	if g.Tight() {
 		viewers = max(viewers, jammingCrowd)
 	}
 	return uint64(viewers)
+}
+
+// Tight reports whether the relay has lately had a queue beyond its device.
+func (g *Gate) Tight() bool {
+	const lasts = 30 * time.Second
+	at := g.jammedAt.Load()
+	return at != nil && time.Since(*at) < lasts
+}
+
+// Queue is how long that has been, in the last few seconds.
+func (g *Gate) Queue() time.Duration { return time.Duration(g.queue.Load()) }
+
+// Queued reports whether it stands just now. The links' packets wait in it too.
+func (g *Gate) Queued() bool { return valve.State(g.state.Load()) != valve.Clear }
+
+// CrowdNews returns the Crowd if it has grown so much that the session should be told, or else 0. A viewer
+// who came early, or to a relay that had just started, would otherwise be as hasty as if it were alone.
+func (p *Party) CrowdNews() uint64 {
+	told, now := p.toldCrowd.Load(), p.gate.Crowd()
+	if now < defaultCrowded || 2*now < 3*told && told >= defaultCrowded || !p.toldCrowd.CompareAndSwap(told, now) {
+		return 0
+	}
+	return now
+}
+
+// TellCrowd returns the Crowd, for a notice to the session.
+func (p *Party) TellCrowd() uint64 {
+	now := p.gate.Crowd()
+	p.toldCrowd.Store(now)
+	return now
 }
 
 // ToldOfCrowd reports whether libraries take the audience for one whose relay is worth waiting for.
@@ -38,9 +69,9 @@ func (g *Gate) WasLate() bool {
 	} else {
 		g.peak.Store(0)
 	}
-	lag, deaf := g.sends.Lag(), g.deafness.tick()
+	lag := g.sends.Lag()
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
-		if deaf || g.door.shut.Load() || r.Late(lag) || r.Struggles(now) {
+		if g.door.shut.Load() || g.door.backlogged.Load() || r.Late(lag) || r.Struggles(now) {
 			g.lateAt = now
 		}
 	})

@@ -103,7 +103,7 @@ func (d *deliveries) review(v *valve.Valve, heldUp bool, now time.Time) {
 	d.awaited = slices.DeleteFunc(d.awaited, func(w delivery) bool {
 		heard := w.path.Progress().Answered > w.before.Answered
 		if heard {
-			v.HeardLate()
+			v.HeardLate(now.Sub(w.written) - min(w.before.MinRTT, d.shortest+longestLine))
 		}
 		return heard || now.Sub(w.written) > longestAwaited
 	})

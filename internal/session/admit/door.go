@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/hitless/hitless/internal/core/valve"
 	"github.com/hitless/hitless/internal/transport"
@@ -12,8 +13,8 @@ import (
 
 // door holds clients' hellos while the valve limits handshakes. Sources and peers say so in theirs, and never wait here.
 type door struct {
-	limiting, shut atomic.Bool
-	onPressure     atomic.Pointer[func(transport.Pressure)]
+	limiting, shut, backlogged atomic.Bool
+	onPressure                 atomic.Pointer[func(transport.Pressure)]
 
 	mu      sync.Mutex
 	waiting list.List // of channels, each told whether its turn has come
@@ -31,10 +32,13 @@ func (d *door) follow(v *valve.Valve) {
 	for d.waiting.Len() > v.MayWait() {
 		d.answer(d.waiting.Front(), false)
 	}
+	d.backlogged.Store(v.Backlogged(d.waiting.Len()))
 	switch tell := d.onPressure.Load(); {
 	case tell == nil:
 	case v.State() == valve.Jammed || d.waiting.Len() >= v.MayWait():
 		(*tell)(transport.Jammed)
+	case d.backlogged.Load():
+		(*tell)(transport.Backlogged)
 	case v.Limiting():
 		(*tell)(transport.Sparing)
 	default:
@@ -63,7 +67,7 @@ func (g *Gate) TurnsAway(p transport.Purpose) bool {
 	case transport.Spare:
 		return g.door.limiting.Load()
 	case transport.Join, transport.Move:
-		return g.door.shut.Load() && g.door.wanted()
+		return g.door.shut.Load() && g.door.wanted() || g.door.backlogged.Load()
 	}
 	return false
 }
@@ -71,6 +75,10 @@ func (g *Gate) TurnsAway(p transport.Purpose) bool {
 // AwaitTurn waits until the valve lets a client's handshake begin, and reports false if ctx ends first.
 func (g *Gate) AwaitTurn(ctx context.Context, p transport.Purpose) bool {
 	d := &g.door
+	const young = 5 * time.Second
+	if p == transport.Move && time.Since(g.started) < young {
+		g.returning.Add(1)
+	}
 	if g.asked.Add(1); !d.limiting.Load() {
 		return true
 	}

@@ -17,7 +17,7 @@ func (g *Gate) HandshakePause(newcomer bool) time.Duration {
 
 // BookHandshake books one on the port, and returns how long it must wait for that and for the cores.
 func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
-	g.deafness.begun.Add(1)
+	g.begun.Add(1)
 	rank := room.Mover
 	switch p { //nolint:exhaustive // the rest are movers, or may be sources
 	case transport.Join:
@@ -34,9 +34,9 @@ func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
 func (g *Gate) Retry(mover bool) (wait time.Duration) {
 	full := g.Busy(mover)
 	g.Meter.Locked(func(r *room.Room, now time.Time) { wait = r.Retry(mover, full, now) })
-	if g.door.shut.Load() {
-		const drains = 3 * time.Second
-		wait = max(wait, drains+rand.N(drains))
+	if g.door.shut.Load() || g.door.backlogged.Load() {
+		const least, spread = 2100 * time.Millisecond, 1400 * time.Millisecond
+		wait = least + rand.N(spread)
 	}
 	return g.forSite(wait, mover)
 }

@@ -9,29 +9,28 @@ import (
 
 // glance gives the Room its glances while the relay has a crowd or still brakes for one, until ctx ends.
 func (g *Gate) glance(ctx context.Context, cfg Config) {
-	var forwarded, carried, dropped uint64
+	var forwarded, carried, dropped, packets uint64
 	for wait := room.ReadEvery; ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):
 		}
-		forwardedBefore, carriedBefore, droppedBefore := forwarded, carried, dropped
+		forwardedBefore, carriedBefore, droppedBefore, packetsBefore := forwarded, carried, dropped, packets
 		if forwarded = cfg.Forwarded(); cfg.Transmitted != nil {
-			carried, dropped = cfg.Transmitted()
+			carried, dropped, packets = cfg.Transmitted()
 		}
 		var seen room.Glance
 		if wait == room.GlanceEvery {
 			seen = room.Glance{Forwarded: bitsBetween(forwardedBefore, forwarded), Carried: bitsBetween(carriedBefore, carried), Dropped: dropped > droppedBefore}
+			seen.Packets, seen.Queue, seen.Heard = float64(packets-min(packets, packetsBefore)), room.Queue(g.state.Load()), g.Queue() > 0
 		}
 		var braking bool
 		g.Meter.ForSend(func(r *room.Room, now time.Time) {
 			r.Glance(seen, now)
 			braking = r.Braking(now)
 		})
-		crowded := g.sends.Subscriptions() >= crowd
-		g.Meter.crowded.Store(crowded)
-		if wait = room.ReadEvery; braking || crowded {
+		if wait = room.ReadEvery; braking || g.sends.Subscriptions() >= crowd {
 			wait = room.GlanceEvery
 		}
 	}

@@ -14,6 +14,8 @@ const ranks = 128
 type hush struct {
 	served atomic.Int32  // ranks
 	lots   atomic.Uint32 // that have been drawn
+	// Until muteUntil, or a little after, they get nothing at all. See valve.Valve.Holding.
+	muteUntil atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	parked [ranks][]func()
@@ -70,4 +72,13 @@ func (p *Party) WhenServed(wake func()) {
 	if !hushed {
 		wake()
 	}
+}
+
+// Muted returns for how much longer the session is to be told nothing, unless it is served first.
+func (p *Party) Muted() time.Duration {
+	const spread = 1500 * time.Millisecond
+	if until := p.gate.hush.muteUntil.Load(); until != nil && p.Hushed() {
+		return max(time.Until(*until)+spread*time.Duration(p.lot)/(ranks/2), 0)
+	}
+	return 0
 }

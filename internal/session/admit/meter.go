@@ -53,7 +53,6 @@ type Meter struct {
 	awaited     atomic.Int64              // likewise; see room.Reading
 	newPlayer   atomic.Pointer[time.Time] // when one was last admitted
 	signSpacing atomic.Int64
-	crowded     atomic.Bool  // as of the last glance
 	signs       atomic.Int64 // that are not booked yet
 
 	others sync.Mutex // see Locked

@@ -87,6 +87,9 @@ func (s *Seat) PriceBudget(budget time.Duration, holds bool) {
 
 // Reprice follows the track's bitrate, and reports whether Gate.Dismiss is due.
 func (t *Prices) Reprice(v *fanout.View) (overfull bool) {
+	if g := v.Latest(); g != nil && time.Since(g.Born) < v.Period+media.DefaultBudget/2 {
+		t.gate.fed.Store(true)
+	}
 	t.gate.Meter.ForSend(func(r *room.Room, now time.Time) {
 		t.noteAge(v)
 		t.notePeak(v, now)

@@ -59,16 +59,7 @@ func (m *Meter) watch(session transport.Path, probe egress.Probe, size int) {
 			if probe.Late || probe.Timely {
 				r.Answered(probe, now)
 			}
-			if onTCP && !late {
-				r.Acknowledged(true)
-			}
 		})
-		if onTCP && late && m.crowded.Load() {
-			m.answers.AfterFunc(room.StuckAfter, func() {
-				answered := session.Progress().Answered != before.Answered
-				m.Locked(func(r *room.Room, _ time.Time) { r.Acknowledged(answered) })
-			})
-		}
 		m.losses.AfterFunc(2*before.MinRTT+lossWait, func() {
 			after := session.Progress()
 			if after.Answered == before.Answered { // the viewer has gone

@@ -43,13 +43,17 @@ func (r *regulator) tick(now time.Time) time.Duration {
 	r.last, r.askers = now, max(r.askers*max(1-took.Minutes(), 0), r.askers*max(1-took.Seconds(), 0)+asked)
 	crowded := float64(r.lately())+r.askers >= crowd
 	if crowded && took > longPause {
-		v.Woke()
+		v.Woke(now)
+		r.fed.Store(false)
+		r.hush.muteUntil.Store(new(now.Add(v.Holding(now))))
 	}
 	d.review(v, took > valve.TickEvery+valve.Quick, now)
-	v.Tick(valve.Reading{Crowded: crowded, Following: len(d.followed) > 0 || asked > 0}, now)
+	v.Tick(valve.Reading{Crowded: crowded, Following: len(d.followed) > 0 || asked > 0, Fed: r.fed.Swap(false), Begun: int(r.begun.Swap(0)), Returning: int(r.returning.Swap(0))}, now)
 	r.door.follow(v)
 	r.hush.follow(v.Served())
-	if d.ping(v.Witnesses(now), now); v.State() == valve.Jammed {
+	r.state.Store(uint32(v.State()))
+	d.ping(v.Witnesses(now), now)
+	if r.queue.Store(int64(v.Queue())); v.State() == valve.Jammed || v.Queue() > 0 {
 		r.jammedAt.Store(&now)
 	}
 	if crowded || v.Limiting() {

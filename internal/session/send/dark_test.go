@@ -46,3 +46,28 @@ func TestALibraryInACrowdIsToldLessWithNoPictureThanWithOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAViewerWhoCameEarlyIsToldOfTheCrowdOnce(t *testing.T) {
+	hubtest.Run(t, viewer.Options{Egress: 1e12}, func(r *hubtest.Rig) {
+		sink := r.SinkWith("video", hubtest.Period)
+		play := func(seq media.Seq) { sink.Deliver(hubtest.OpenSmall(sink, seq, time.Now(), 20_000, hubtest.Frames)) }
+		play(0)
+		early := r.Connect(0, false)
+		early.WatchWithNotices(lite.Terms{})
+		play(1)
+		for range 600 {
+			r.Connect(0, false).WatchWithNotices(lite.Terms{})
+		}
+		play(2)
+		play(3)
+		var told []uint64
+		for _, n := range early.Notices() {
+			if n.Kind == lite.NoticeCrowd {
+				told = append(told, n.Frames)
+			}
+		}
+		if len(told) != 1 || told[0] < 500 {
+			t.Errorf("it was told of %v", told)
+		}
+	})
+}

@@ -15,7 +15,7 @@ func TestARelayWhoseMachineDropsPacketsIsSlowToBlameTheViewersLine(t *testing.T)
 		var dropped uint64
 		hubtest.Run(t, viewer.Options{
 			Egress: hubtest.EgressFor(4000 * hubtest.Bitrate), Forwarded: func() uint64 { return 0 },
-			Transmitted: func() (_, _ uint64) { dropped += drops; return 0, dropped },
+			Transmitted: func() (_, _, _ uint64) { dropped += drops; return 0, dropped, 0 },
 		}, func(r *hubtest.Rig) {
 			sink := r.Sink("video")
 			hubtest.Play(sink, 0, 0)
@@ -42,7 +42,7 @@ func TestTheBrakeComesOffWhenMostOfACrowdHasLeft(t *testing.T) {
 	var drops, dropped atomic.Uint64
 	hubtest.Run(t, viewer.Options{
 		Egress: hubtest.EgressFor(1000 * hubtest.Bitrate), Forwarded: func() uint64 { return 0 },
-		Transmitted: func() (_, _ uint64) { return 0, dropped.Add(drops.Load()) },
+		Transmitted: func() (_, _, _ uint64) { return 0, dropped.Add(drops.Load()), 0 },
 	}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
 		hubtest.Play(sink, 0, 0)

@@ -74,7 +74,8 @@ func (v *Peer) knowsDark(channel string) bool {
 	w := &v.waits
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.dark == channel && time.Since(w.darkAt) <= sameWait
+	const lately = 10 * time.Second // a library asks again at once, and once more when it has told its application
+	return w.dark == channel && time.Since(w.darkAt) <= lately
 }
 
 // endWait follows a track's first group.

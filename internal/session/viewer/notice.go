@@ -26,7 +26,7 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	out := notice.NewOutbox(v.Session, group)
 	out.Put(0, func(b []byte) []byte {
-		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: v.hub.Crowd(), Text: lite.TakesTiming, Track: lite.TakesCover, Path: lite.TakesHolds}
+		clock := lite.Notice{Kind: lite.NoticeClock, Now: time.Since(v.hub.started), Frames: v.peer.TellCrowd(), Text: lite.TakesTiming, Track: lite.TakesCover, Path: lite.TakesHolds}
 		clock.Seq, _ = m.Start.Seq()
 		if v.Spare {
 			clock.Code = lite.CodeSpare
@@ -56,8 +56,14 @@ func (v *Viewer) serveNotices(s transport.Stream, m lite.Subscribe) {
 	}
 	v.follow(s, func(terms lite.Terms) {
 		answer := func() { v.answer(terms) }
-		if slices.ContainsFunc(v.subscriptions(), func(sub *send.Subscription) bool { return sub.AnswerWithSign(answer) }) {
-			return
+		for {
+			if slices.ContainsFunc(v.subscriptions(), func(sub *send.Subscription) bool { return sub.AnswerWithSign(answer) }) {
+				return
+			}
+			if v.peer.Muted() == 0 {
+				break
+			}
+			time.Sleep(100 * time.Millisecond) // a subscription may be just behind
 		}
 		v.hub.Meter.Sign()
 		v.hub.Writing(v.Session)
@@ -78,7 +84,7 @@ func (v *Viewer) answer(terms lite.Terms) {
 		v.peer.StandBy(uint32(relay))
 	}
 	seq, _ := terms.Start.Seq()
-	answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: v.hub.Crowd()}
+	answer := lite.Notice{Kind: lite.NoticeClock, Seq: seq, Frames: v.peer.TellCrowd()}
 	v.Publisher.Advise(&answer, lite.Standing(terms.Priority))
 	v.notices.Tell(&answer)
 	v.refer()

@@ -84,7 +84,7 @@ func (h *Hub) Popular() []site.Track {
 // Expect prepares for the viewers of a neighbour that has fallen silent: it warns those
 // that keep a spare here, and starts fetching their tracks.
 func (h *Hub) Expect(neighbour site.Member) {
-	if h.successors.lose(neighbour); h.sender.JustWoke() { // its own links have timed out
+	if h.successors.lose(neighbour); h.sender.JustWoke() || h.Queued() { // it is this relay that has heard nothing
 		return
 	}
 	if h.WarnSpares(neighbour.Name); h.Busy(true) {

@@ -10,7 +10,7 @@ import { broughtSuccessor, keepAlive, toldToPark } from "./spare.ts";
 import { answerGrace, calmPatience, framePause, lineGap, silenceGrace } from "./times.ts";
 
 const [dialTimeout, quickDial] = [10_000, 2000];
-const silenceLimit = 3000;
+const [silenceLimit, crowdsSilenceLimit] = [3000, 12_500];
 const maxSlack = 450;
 const outage = 1000;
 const suspectGrace = 50;
@@ -90,6 +90,7 @@ export class Conn {
     if (event.kind === "down" && p.gate.newcomer) for (const { relay } of event.near ?? []) passOver(p, relay, p.gate.askAt(this.relay));
     if (event.kind === "heard") this.#heard = p.now;
     if (event.kind === "clock") this.#clock(event);
+    if (event.kind === "crowd") this.#counted(event.viewers ?? 0);
     if (event.kind === "draining") this.draining = true;
     if (event.kind === "referral") referred(p, this, event);
     if (event.kind === "alarm" && p.home && this === p.spares.conn && guarded(p, p.home)) {
@@ -151,7 +152,7 @@ export class Conn {
       const at = due + share(this.crowd, 1, firstSpacing);
       if (now < at) return at;
       if (!witnessed(this.#p, this)) this.ask();
-      limit = due + Math.max(silenceLimit, share(this.crowd, 1, 2));
+      limit = due + Math.min(Math.max(silenceLimit, this.crowd), crowdsSilenceLimit);
     }
     if (now < limit) return limit;
     if (this.#p.plans.playedAt && this.#p.gate.inCrowd && this.legs.length > 0) this.silent = this.expired = true;
@@ -159,11 +160,17 @@ export class Conn {
     return never;
   }
 
+  /** Takes the size of the relay's audience. A viewer is in the largest crowd that it waits with. */
+  #counted(viewers: number): void {
+    const { gate, plans } = this.#p;
+    this.crowd = Math.min(viewers, largestCrowd);
+    if (!plans.playedAt || (this.legs.length > 0 && this.crowd > gate.crowd)) gate.crowd = this.crowd;
+  }
+
   #clock({ viewers = 0, loose, whole = false }: Event): void {
     const p = this.#p;
     if (this.asked === never) return;
-    this.crowd = Math.min(viewers, largestCrowd);
-    if (!p.plans.playedAt) p.gate.crowd = this.crowd;
+    this.#counted(viewers);
     if (this.answers === 0) p.handshake = Math.min(p.handshake || calmPatience, Math.max(p.now - this.dialled, 1));
     this.roundTrip = Math.min(this.roundTrip, p.now - this.asked);
     [this.asked, this.#answered] = [never, p.now];

@@ -33,7 +33,7 @@ export type NoticeKind = "alive" | "opened" | "vouched" | "cut-off" | "stay";
 export interface Event {
   kind:
     | ("tick" | "connect" | "watch" | "unwatch" | "dropped" | "quit")
-    | ("up" | "down" | "heard" | "clock" | "draining" | "referral" | "alarm")
+    | ("up" | "down" | "heard" | "clock" | "crowd" | "draining" | "referral" | "alarm")
     | (NoticeKind | "behind" | "changed" | "bytes" | "reset" | "group" | "closing" | "over");
   sub?: number;
   conn?: number;

@@ -91,6 +91,9 @@ export class Gate {
     this.absent.delete(relay);
     if (cause !== "full") {
       this.absent.add(relay);
+      // A crowd knocks at its dead relays about once a second in all, so that it is spread out when they return together.
+      const half = share(Math.min(this.absent.size, 3) * maxBackoff, 1, 2);
+      if (cause === "gone" && this.inCrowd && !this.newcomer && this.absent.size > 1) this.#roster.rest(relay, now + half + this.#random.below(half));
       return;
     }
     [this.#refused, this.#turnedAway] = [now, retry || refusedCrowd];

@@ -26,6 +26,8 @@ class Request {
   bounded = false;
   /** The relay has said something of the track. */
   spoken = false;
+  /** By its last sign of life, it has a source. */
+  sourced = false;
   /** It sends frames as they are made. */
   streams = false;
   promise: Time = never;
@@ -217,6 +219,7 @@ export class Leg {
     if (event.kind === "vouched" && conn.crowd >= leastCrowd && request.promise !== never) this.#excused = Math.max(this.#excused, request.promise + silenceGrace / 2);
     if (event.kind !== "alive") return;
     this.#excuse(event, promised);
+    request.sourced = !event.held;
     const outweighed = event.held && sub.legs.some((other) => other.verdict === "unavailable");
     this.proven ||= sub.sparse && !this.verdict && !outweighed;
     if (!this.proven && request.fed === longAgo && seq >= Math.max(sub.next, 1)) request.expects = Math.min(request.expects, now + lineGap);

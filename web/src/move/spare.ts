@@ -3,8 +3,8 @@ import type { Conn } from "./conn.ts";
 import { longAgo, type Neighbour, never, type Time } from "./event.ts";
 import { firstSpacing } from "./gate.ts";
 import { lastChance, lastHeard, needsSpare, playing, timeToLeave } from "./haste.ts";
-import type { Leg } from "./leg.ts";
-import { guarded, known, witnessed } from "./near.ts";
+import { type Leg, mayBeCutOff } from "./leg.ts";
+import { guarded, isNear, known, witnessed } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { doubled, share } from "./roster.ts";
 import type { Subscription } from "./subscription.ts";
@@ -131,9 +131,18 @@ export function successorPatience({ sub, conn, answered, opened, request }: Leg)
   return Math.max(Math.min(opened + share(p.gate.crowd, 1, firstSpacing), lastHeard(sub) + timeToLeave(p)), opened + urgentPatience);
 }
 
+/** Whether a crowd's own relay has no source for the track, and is not cut off. Its neighbours have none either. */
+export function siteLacks(sub: Subscription): boolean {
+  const { p } = sub;
+  const leg = p.home && sub.legAt(p.home);
+  if (!leg || !p.gate.inCrowd || leg.conn.relay !== sub.lastRelay || !leg.conn.usable) return false;
+  return leg.doubt === "unavailable" && !leg.request.sourced && !mayBeCutOff(sub) && (!p.spares.conn || isNear(p, p.spares.conn.relay));
+}
+
 /** Until when a crowd takes its relay's trouble to be the whole site's, and asks no neighbour; and until when it asks no other site either. */
 export function staysUntil(sub: Subscription): [Time, Time] {
   const { p } = sub;
+  if (siteLacks(sub)) return [sub.search.lastTry + sub.jittered(Math.max(fullFor, p.gate.crowd)), longAgo];
   const leg = p.home && sub.legAt(p.home);
   if (!leg || leg.conn.draining || (guarded(p, leg.conn) && p.now - (p.spares.conn?.alarmed ?? longAgo) < resumeWithin)) return [longAgo, longAgo];
   const full = leg.conn.siteFull + sub.jittered(Math.max(fullFor, leg.conn.crowd));

@@ -4,10 +4,11 @@ import { leastCrowd } from "./gate.ts";
 import { Crossing } from "./haste.ts";
 import { type Leg, mayBeCutOff } from "./leg.ts";
 import { shareLine } from "./line.ts";
-import { known } from "./near.ts";
+import { isNear, known } from "./near.ts";
 import type { Policy } from "./policy.ts";
 import { quorum, share, without } from "./roster.ts";
 import { attempt, keep, makeRoom, Search, seek, settlesAt, slowDown, sweeping } from "./search.ts";
+import { siteLacks } from "./spare.ts";
 import { resumeWithin, retryInterval, unavailableAfter } from "./times.ts";
 
 const overtime = 1200;
@@ -188,6 +189,7 @@ export class Subscription {
     } else {
       if (this.deadline === never && !this.healthy) this.deadline = p.now + secondOpinion;
       if (this.legs.length >= known(p) && this.legs.every(({ verdict }) => verdict === "unavailable")) this.deadline = p.now;
+      if (leg.conn !== p.home && isNear(p, leg.conn.relay) && siteLacks(this)) leg.close();
       if (search.urgent && this.legs.length >= Math.max(known(p), 4) && !mayBeCutOff(this)) makeRoom(this);
     }
   }

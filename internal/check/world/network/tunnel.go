@@ -17,6 +17,8 @@ type Tunnel struct {
 	Drops uint64
 	// Sent counts the bytes that did.
 	Sent float64
+	// Counted is the packets that the host has seen: those that it sent before they queue, and those that it got after.
+	Counted float64
 
 	n    *Network
 	mesh TunnelQueue   // what comes from other relays has a connection of its own, and does not wait behind the viewers'
@@ -72,7 +74,9 @@ func (t *Tunnel) enter(q *TunnelQueue, p *packet, now time.Duration) {
 		q.packets, q.Waiting = append(q.packets, queued{p, work, outgoing}), q.Waiting+work
 	}
 	if !p.inRun {
-		*count += p.weight
+		if *count += p.weight; outgoing && !q.full {
+			t.Counted += p.weight
+		}
 	}
 	if t.next.due == 0 {
 		t.n, t.next.ring, t.free = p.from.n, t.carry, max(t.free, now)
@@ -97,6 +101,9 @@ func (t *Tunnel) carry(now time.Duration) {
 			t.Sent += float64(len(p.data)) * p.weight
 			p.cross(now)
 		} else {
+			if !p.inRun {
+				t.Counted += p.weight
+			}
 			p.arrive(now)
 		}
 	}

@@ -39,6 +39,7 @@ type Conn struct {
 	counted   int64         // in the account
 	unpaid    int           // bytes of the last datagram, if the pace did not allow for it
 	holding   bool
+	patient   bool              // see Terms
 	ending    bool              // see awaitEnd
 	resetKey  *signer           // of the tokens that the client is given
 	resetBy   packet.ResetToken // under which it is resettable

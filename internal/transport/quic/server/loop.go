@@ -63,6 +63,7 @@ func (l *loop) run() {
 // dispatch lets a connection take all of its datagrams before it answers.
 func (l *loop) dispatch(in []socket.Datagram) {
 	heard := make([]*Conn, 0, 128) // on the stack
+	stale := l.server.inBacklog()
 	for i := range in {
 		d := &in[i]
 		h, ok := packet.Parse(d.Bytes, state.IDSize)
@@ -73,8 +74,12 @@ func (l *loop) dispatch(in []socket.Datagram) {
 			if c.mu.Lock(); !c.unsettled {
 				c.unsettled, c.clock, heard = true, l.server.now(), append(heard, c)
 			}
-			c.receive(c.clock, d)
+			if c.receive(c.clock, d); stale {
+				c.answerOnce()
+			}
 			c.mu.Unlock()
+		} else if stale { // a caller who is still there will repeat itself
+			continue
 		} else if d.Bytes = l.server.meetStranger(&h, d); d.Bytes != nil {
 			d.ECN = 0
 			l.port.Send(*d, len(d.Bytes))
