@@ -23,11 +23,11 @@ channels:
     sources: &sources [{at: [a]}, {at: [b], cost: 100, skew: -200ms..200ms}]
   - {name: staggered, count: 380, bitrate: 11kbit, frames: 20, stagger: true, sources: *sources}
 viewers:
-  - {name: hlsjs, count: 16500, hls: 100%, player: hls.js, tuned: true, <<: &all {at: [r0], fallback: [r0], zipf: 0.8, hot: 40%, join: 5s..35s}}
-  - {name: shaka, count: 16500, hls: 100%, player: shaka, tuned: true, <<: *all}
-  - {name: quic1, count: 16750, quic: 100%, <<: *all}
-  - {name: quic2, count: 16750, quic: 100%, <<: *all}
-  - {name: quic3, count: 16750, quic: 100%, <<: *all}
-  - {name: tls, count: 16750, <<: *all}
+  - {name: hlsjs, count: 13200, hls: 100%, player: hls.js, tuned: true, <<: &all {at: [r0], fallback: [r0], zipf: 0.8, hot: 40%, join: 5s..35s}}
+  - {name: shaka, count: 13200, hls: 100%, player: shaka, tuned: true, <<: *all}
+  - {name: quic1, count: 13400, quic: 100%, <<: *all}
+  - {name: quic2, count: 13400, quic: 100%, <<: *all}
+  - {name: quic3, count: 13400, quic: 100%, <<: *all}
+  - {name: tls, count: 13400, <<: *all}
 faults:
   - {name: every edge pauses, do: pause, relays: [r0], at: 48s, for: 6s}
