@@ -39,20 +39,26 @@ func (s *Store) seal(content any, claims jwt.RegisteredClaims) (string, error) {
 
 // Unseal reads what a relay has sealed, if that relay could link to this one.
 func (s *Store) Unseal(text string, content any) error {
-	_, _, err := s.unseal(text, content)
+	_, _, err := s.unseal(text, content, s.trustRelay)
+	return err
+}
+
+// UnsealRemoved is Unseal for what a relay may still do after it has been removed from the mesh file, unless it was revoked.
+func (s *Store) UnsealRemoved(text string, content any) error {
+	_, _, err := s.unseal(text, content, s.knowRelay)
 	return err
 }
 
 // UnsealNamed is Unseal for what a pool's relay has no say in.
 func (s *Store) UnsealNamed(text string, content any) error {
-	_, sealer, err := s.unseal(text, content)
+	_, sealer, err := s.unseal(text, content, s.trustRelay)
 	if named := s.current.Load().relays; err == nil && len(named) > 0 && !slices.Contains(named, sealer) {
 		return fmt.Errorf("relay %q belongs to a pool", sealer)
 	}
 	return err
 }
 
-func (s *Store) unseal(text string, content any) (_ jwt.RegisteredClaims, sealer string, err error) {
+func (s *Store) unseal(text string, content any, trust func(*x509.Certificate) error) (_ jwt.RegisteredClaims, sealer string, err error) {
 	var claims sealed
 	_, err = jwt.ParseWithClaims(text, &claims, func(*jwt.Token) (any, error) {
 		cert, err := x509.ParseCertificate(claims.Certificate)
@@ -60,7 +66,7 @@ func (s *Store) unseal(text string, content any) (_ jwt.RegisteredClaims, sealer
 			return nil, err
 		}
 		sealer = cert.Subject.CommonName
-		return cert.PublicKey, s.trustRelay(cert)
+		return cert.PublicKey, trust(cert)
 	}, jwt.WithValidMethods([]string{"ES256", "ES384", "ES512", "PS256", "EdDSA"}))
 	if err != nil {
 		return jwt.RegisteredClaims{}, "", err
@@ -70,6 +76,19 @@ func (s *Store) unseal(text string, content any) (_ jwt.RegisteredClaims, sealer
 
 // trustRelay returns an error unless a certificate is that of a relay of this mesh.
 func (s *Store) trustRelay(cert *x509.Certificate) error {
+	err := s.knowRelay(cert)
+	if name := cert.Subject.CommonName; err == nil && !s.current.Load().lists(name) {
+		return fmt.Errorf("relay %q is not in this relay's mesh file", name)
+	}
+	return err
+}
+
+func (c *credentials) lists(relay string) bool {
+	return len(c.relays) == 0 || slices.Contains(c.relays, relay) || c.pools.Have(relay)
+}
+
+// knowRelay returns an error unless this mesh gave a certificate to a relay that it has not revoked.
+func (s *Store) knowRelay(cert *x509.Certificate) error {
 	if s.dev {
 		return nil
 	}
@@ -77,11 +96,8 @@ func (s *Store) trustRelay(cert *x509.Certificate) error {
 	if err := verifyRelay(cert, c.roots); err != nil {
 		return err
 	}
-	switch name := cert.Subject.CommonName; {
-	case slices.Contains(c.pools.Revoked, name) || s.revokes(RevokedRelay(name)):
+	if name := cert.Subject.CommonName; slices.Contains(c.pools.Revoked, name) || s.revokes(RevokedRelay(name)) {
 		return fmt.Errorf("relay %q has been revoked", name)
-	case len(c.relays) > 0 && !slices.Contains(c.relays, name) && !c.pools.Have(name):
-		return fmt.Errorf("relay %q is not in this relay's mesh file", name)
 	}
 	return nil
 }

@@ -22,6 +22,8 @@ var errBadSession = errors.New("the session is not from a relay of this mesh")
 type session struct {
 	Channel string `json:"watches"`
 	Signer  string `json:"signer"` // the fingerprint of the token's key
+	// Token bears the session out once its relay has been removed from the mesh, and is no longer taken at its word.
+	Token string `json:"token,omitempty"`
 }
 
 // Session returns what a player of a channel shows to any relay from now on, in place of a token that would expire sooner.
@@ -34,7 +36,7 @@ func (g Grant) Session(channel string) (string, error) {
 	if !until.After(g.Expires) {
 		return "", nil
 	}
-	text, err := g.store.seal(session{channel, g.token.signer},
+	text, err := g.store.seal(session{channel, g.token.signer, g.token.text},
 		jwt.RegisteredClaims{ID: g.token.id, Audience: g.token.claims.Audience, ExpiresAt: jwt.NewNumericDate(until)})
 	if err != nil {
 		return "", err
@@ -47,11 +49,13 @@ func (g Grant) Session(channel string) (string, error) {
 
 func (s *Store) verifySession(c *credentials, text string) (*verified, error) {
 	var content session
-	claims, sealer, err := s.unseal(strings.TrimPrefix(text, sessionPrefix), &content)
+	claims, sealer, err := s.unseal(strings.TrimPrefix(text, sessionPrefix), &content, s.knowRelay)
 	switch {
 	case errors.Is(err, jwt.ErrTokenExpired):
 		return nil, errors.New("the session has expired")
 	case err != nil || content.Channel == "":
+		return nil, errBadSession
+	case !c.lists(sealer) && !c.bearsOut(content, claims):
 		return nil, errBadSession
 	}
 	v := &verified{rights: rights{watch: patterns{pattern.Pattern{}.Under(content.Channel)}}, claims: claims, id: claims.ID, signer: content.Signer, sealer: sealer}
@@ -59,4 +63,11 @@ func (s *Store) verifySession(c *credentials, text string) (*verified, error) {
 		v.key = c.keys[i].material
 	}
 	return v, c.honours(v)
+}
+
+// bearsOut reports whether a session is no more than its token could have had from any relay.
+func (c *credentials) bearsOut(s session, claims jwt.RegisteredClaims) bool {
+	v, err := c.verifyWith(s.Token, jwt.WithoutClaimsValidation())
+	return err == nil && v.session > 0 && v.id == claims.ID && v.signer == s.Signer && v.watch.match(s.Channel) &&
+		v.claims.ExpiresAt != nil && claims.ExpiresAt != nil && !claims.ExpiresAt.After(v.claims.ExpiresAt.Add(v.session))
 }

@@ -108,3 +108,45 @@ func TestOnlyARelayOfTheMeshMakesSessions(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovedRelaysSessionsLastOnlyAsFarAsTheirTokensBearThemOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMesh(t, "a", "b")
+		o := options(m, "b")
+		o.Relays = []string{"b"}
+		a, b := must(Load(options(m, "a"))), must(Load(o))
+		sign := func(session int) string {
+			return must(Sign(m.Path(SigningKeyFile), Claims{Scope: Scope{Watch: []string{"sport"}}, HLSSession: session,
+				RegisteredClaims: jwt.RegisteredClaims{ID: "ticket", ExpiresAt: jwt.NewNumericDate(time.Now().Add(time.Minute))}}))
+		}
+		token := sign(3600)
+		genuine, signer := sessionAt(a, token), must(a.AuthorizeRequest("sport/one", token)).token.signer
+		forge := func(channel, token, id string, lasts time.Duration) string {
+			return sessionPrefix + must(a.seal(session{channel, signer, token}, jwt.RegisteredClaims{ID: id, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lasts))}))
+		}
+		forged := map[string]string{
+			"with no token":                     forge("sport/one", "", "ticket", time.Hour),
+			"of a token that allows none":       forge("sport/one", sign(0), "ticket", 59*time.Second),
+			"of another mesh's token":           forge("sport/one", shortToken(newMesh(t), time.Hour), "ticket", time.Hour),
+			"for another channel":               forge("news", token, "ticket", time.Hour),
+			"under another id":                  forge("sport/one", token, "other", time.Hour),
+			"for longer than its token allows":  forge("sport/one", token, "ticket", 2*time.Hour),
+			"of a source's, which is not in it": sessionAt(a, shortToken(m, time.Hour)),
+		}
+		for what, text := range forged {
+			if _, err := b.AuthorizeRequest("", text); err == nil {
+				t.Errorf("a session %s was taken from a removed relay", what)
+			}
+		}
+
+		time.Sleep(59 * time.Minute)
+		if g, err := b.AuthorizeRequest("", genuine); err != nil || !g.CanWatch("sport/one") {
+			t.Errorf("a player's session ended with the removal of the relay at which it began: %v", err)
+		}
+		o.Pools.Revoked = []string{"a"}
+		check(t, b.Reload(o))
+		if _, err := b.AuthorizeRequest("", genuine); err == nil {
+			t.Error("the session outlasted that relay's revocation")
+		}
+	})
+}

@@ -174,13 +174,16 @@ type verified struct {
 	key    string // the material of the key that signed it
 	signer string // and its fingerprint
 	sealer string // the relay that gave it, if it is a session
+	text   string // for its session to hold; none if it is long, or allows more than watching
 }
 
-func (c *credentials) verify(token string) (*verified, error) {
+func (c *credentials) verify(token string) (*verified, error) { return c.verifyWith(token) }
+
+func (c *credentials) verifyWith(token string, options ...jwt.ParserOption) (*verified, error) {
 	if len(token) > MaxToken {
 		return nil, errTooLong
 	}
-	claims, key, err := c.parse(token)
+	claims, key, err := c.parse(token, options)
 	if err != nil {
 		// The parser's own messages may quote parts of the token.
 		for _, known := range []error{errUnknownKey, jwt.ErrTokenExpired, jwt.ErrTokenNotValidYet, jwt.ErrTokenSignatureInvalid} {
@@ -197,11 +200,14 @@ func (c *credentials) verify(token string) (*verified, error) {
 	if !key.allows(v.rights) {
 		return nil, errBeyondScope
 	}
+	if v.session > 0 && len(v.publish)+len(v.operate) == 0 && len(token) <= MaxToken/4 {
+		v.text = strings.Clone(token)
+	}
 	return v, c.honours(v)
 }
 
 // parse finds the key that signed a token. Where the token or a key has no kid, only trying tells.
-func (c *credentials) parse(token string) (*payload, *tokenKey, error) {
+func (c *credentials) parse(token string, options []jwt.ParserOption) (*payload, *tokenKey, error) {
 	claims := new(payload)
 	t, _, err := jwt.NewParser().ParseUnverified(token, claims)
 	if err != nil {
@@ -213,7 +219,7 @@ func (c *credentials) parse(token string) (*payload, *tokenKey, error) {
 		if k.Algorithm != t.Method.Alg() || k.KeyID != id && k.KeyID != "" && id != "" {
 			continue
 		}
-		_, err = jwt.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return k.verifier().Key, nil })
+		_, err = jwt.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return k.verifier().Key, nil }, options...)
 		if !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
 			return claims, &c.keys[i], err
 		}

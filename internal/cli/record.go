@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/hitless/hitless/client"
@@ -42,7 +43,7 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 	}
 	var (
 		cfg  record.Config
-		door recorderDoor
+		door = recorderDoor{reloadFailed: admin.ReloadFailed()}
 	)
 	readMesh, flags := clientFlags(cmd), cmd.Flags()
 	to := flags.String("to", "", "the `place` for the recordings: a folder, or s3://BUCKET/PREFIX")
@@ -91,7 +92,7 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 			return fmt.Errorf("--to %s: %w", *to, err)
 		}
 		if *adminAddress != "" {
-			if err := serveAdmin(ctx, *adminAddress, recorder.Admin(ingest.Admin(recorder.Metrics(), admin.OwnToken(mesh.Token)))); err != nil {
+			if err := serveAdmin(ctx, *adminAddress, recorder.Admin(ingest.Admin(recorder.Metrics(), admin.OwnToken(mesh.Token), door.reloadFailed))); err != nil {
 				return fmt.Errorf("--admin: %w", err)
 			}
 		}
@@ -109,7 +110,10 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 }
 
 // recorderDoor is where a recorder serves HLS, and to whom.
-type recorderDoor struct{ address, file, name string }
+type recorderDoor struct {
+	address, file, name string
+	reloadFailed        prometheus.Gauge
+}
 
 // check lets a recorder serve without tokens only what anybody on its machine could watch anyway.
 func (d recorderDoor) check(mesh client.Mesh) error {
@@ -136,7 +140,7 @@ func (d recorderDoor) open(ctx context.Context, recording *record.Recorder, mesh
 	if d.file == "" {
 		handler.Store(new(hls.Recorded(recording, auth.Dev("record").AuthorizeRequest, nil, log)))
 	} else {
-		credentials, err := followRelay(ctx, d.file, d.name, mesh, log, func(credentials *auth.Store, s config.Settings) {
+		credentials, err := followRelay(ctx, d.file, d.name, mesh, log, d.reloadFailed, func(credentials *auth.Store, s config.Settings) {
 			handler.Store(new(hls.Recorded(recording, credentials.AuthorizeRequest, s.CookieOrigins, log)))
 		})
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/hitless/hitless/internal/check/meshtest"
 	"github.com/hitless/hitless/internal/clients/record"
 	"github.com/hitless/hitless/internal/clients/record/store"
+	"github.com/hitless/hitless/internal/daemon/admin"
 )
 
 func TestRecordRefusesBadInputAndAnOpenDoor(t *testing.T) {
@@ -52,7 +53,7 @@ func TestARecorderTakesTheRelaysTokens(t *testing.T) {
 	address, claim, err := localmesh.ReserveAddr()
 	d.check(err)
 	defer claim.Close()
-	d.check(recorderDoor{address, "mesh.yaml", "a"}.open(t.Context(), recorder, client.Mesh{}, log))
+	d.check(recorderDoor{address, "mesh.yaml", "a", admin.ReloadFailed()}.open(t.Context(), recorder, client.Mesh{}, log))
 
 	roots, err := auth.LoadRoots("relays/a/ca.crt")
 	d.check(err)

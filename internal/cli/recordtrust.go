@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/daemon/config"
@@ -15,7 +17,7 @@ import (
 )
 
 // followRelay returns credentials that let in whom a relay of the mesh file would, until ctx ends. It calls loaded at once, and after each reload.
-func followRelay(ctx context.Context, file, name string, mesh client.Mesh, log *slog.Logger, loaded func(*auth.Store, config.Settings)) (*auth.Store, error) {
+func followRelay(ctx context.Context, file, name string, mesh client.Mesh, log *slog.Logger, failed prometheus.Gauge, loaded func(*auth.Store, config.Settings)) (*auth.Store, error) {
 	resolve := func() (s config.Settings, m *config.Mesh, err error) {
 		if m, err = config.Load(file); err == nil {
 			s, err = m.Settings(name)
@@ -35,9 +37,12 @@ func followRelay(ctx context.Context, file, name string, mesh client.Mesh, log *
 	signal.Notify(hangup, syscall.SIGHUP)
 	loaded(keeper.Auth, s)
 	go keeper.Follow(ctx, hangup, trust.Events{Reloaded: func(s config.Settings, _ *config.Mesh, err error, _ bool) {
-		if err == nil {
-			loaded(keeper.Auth, s)
+		if err != nil {
+			failed.Set(1)
+			return
 		}
+		failed.Set(0)
+		loaded(keeper.Auth, s)
 	}})
 	keeper.Ask(ctx, mesh.Relays, mesh.TLS)
 	return keeper.Auth, nil

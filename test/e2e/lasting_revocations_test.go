@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -191,4 +194,56 @@ func TestARecorderFollowsItsFilesAsARelayDoes(t *testing.T) {
 		o.check(os.WriteFile(o.dir.Path(name), data, 0o600))
 	}
 	o.awaitAccess(address, "", http.StatusNoContent)
+}
+
+func TestASlipInTheMeshFileHoldsUpNoRevocation(t *testing.T) {
+	o := operate(t, "revoked-tokens: []", "a,b b,x")
+	stolen := o.run("token", "--watch", "news")
+	o.awaitAccess(o.Relay("a").Addr, stolen, http.StatusNoContent)
+	o.awaitText("b", "/metrics", `hitless_link_up{peer="x"} 1`)
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	o.rewrite(strings.NewReplacer("revoked-tokens: []", "revoked-tokens: ["+stolen+"], revoked-relays: [x]", "[a,b]", "[a,d]").Replace(string(file)))
+	o.awaitText("a", "/metrics", "hitless_reload_failed 1")
+	o.awaitAccess(o.Relay("a").Addr, stolen, http.StatusUnauthorized)
+	o.awaitText("b", "/metrics", `hitless_link_up{peer="x"} 0`)
+
+	o.rewrite(string(file) + "...\n")
+	o.awaitAccess(o.Relay("a").Addr, stolen, http.StatusNoContent)
+}
+
+func TestARecorderLearnsRevocationsBesideAPublicCertificateAndOnceItsRelayIsRemoved(t *testing.T) {
+	web := auth.Mesh(t.TempDir())
+	if err := errors.Join(web.Init(), web.IssueRelay("www", nil)); err != nil {
+		t.Fatal(err)
+	}
+	public := "public-cert: " + filepath.Join(web.RelayDir("www"), auth.CertFile) + ", public-key: " + filepath.Join(web.RelayDir("www"), auth.KeyFile)
+	o := operate(t, public, "a,b b,x")
+	first, second, address, admin := o.run("token", "--watch", "news"), o.run("token", "--watch", "news"), freeAddress(t), freeAddress(t)
+	file, err := os.ReadFile(o.file)
+	o.check(err)
+	own := o.dir.Path("recorder.yaml")
+	o.check(os.WriteFile(own, []byte(strings.Replace(string(file), public, "", 1)), 0o600))
+	o.Hitless("recorder", "record", "--relay", "tls://"+o.Relay("a").Addr, "--ca", o.dir.Path(auth.CAFile), "--token", o.run("token", "--watch", "news"),
+		"--to", t.TempDir(), "--listen", address, "--admin", admin, "--config", own, "--name", "x", "news")
+	o.awaitAccess(address, first, http.StatusNoContent)
+
+	o.Relay("x").Kill()
+	removed := regexp.MustCompile(`(?m)^.*(x: |b,x).*\n`).ReplaceAllString(string(file), "") + "...\n"
+	o.rewrite(strings.Replace(removed, public, public+", revoked-tokens: ["+first+"]", 1))
+	o.awaitAccess(address, first, http.StatusUnauthorized)
+
+	o.check(os.WriteFile(own, []byte(strings.Replace(removed, public, "revoked-tokens: ["+second+"]", 1)), 0o600))
+	o.awaitAccess(address, second, http.StatusUnauthorized)
+	meshtest.Eventually(t, func() error {
+		answer, err := http.Get("http://" + admin + "/metrics")
+		if err != nil {
+			return err
+		}
+		defer answer.Body.Close()
+		if metrics, _ := io.ReadAll(answer.Body); !strings.Contains(string(metrics), "hitless_reload_failed 1") {
+			return errors.New("the recorder does not say that it can no longer follow its file")
+		}
+		return nil
+	})
 }

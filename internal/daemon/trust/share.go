@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/core/revocation"
 )
 
@@ -34,7 +36,7 @@ func (k *Keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	var asked request
 	sealed := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-	if k.Revocations == nil || k.Auth.Unseal(sealed, &asked) != nil || asked.Asks != Path {
+	if k.Revocations == nil || k.Auth.UnsealRemoved(sealed, &asked) != nil || asked.Asks != Path {
 		http.Error(w, "this needs the credentials of a relay", http.StatusUnauthorized)
 		return
 	}
@@ -51,7 +53,9 @@ func (k *Keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // Ask keeps asking some relays, given by their URLs for viewers, until ctx ends. It returns once each has answered or failed to.
 func (k *Keeper) Ask(ctx context.Context, relays []string, conf *tls.Config) {
-	client := &http.Client{Timeout: askWithin, Transport: &http.Transport{TLSClientConfig: conf.Clone()}}
+	conf = cmp.Or(conf, new(tls.Config)).Clone()
+	conf.NextProtos = append([]string{"http/1.1"}, auth.AuthorityALPN(conf.RootCAs)...)
+	client := &http.Client{Timeout: askWithin, Transport: &http.Transport{TLSClientConfig: conf}}
 	var first sync.WaitGroup
 	for _, relay := range relays {
 		u, err := url.Parse(relay)

@@ -115,6 +115,8 @@ func (k *Keeper) reload(asked bool) {
 		if err != nil && !s.Dev {
 			k.revokeToo(s.RevokedTokens, mesh)
 		}
+	} else if k.mesh != nil && k.Revocations != nil {
+		k.salvage()
 	}
 	k.validFrom = time.Time{}
 	if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Cert.NotBefore.After(began) {
@@ -151,6 +153,13 @@ func (k *Keeper) keepUp() {
 	}
 }
 
+// salvage takes what a mesh file with mistakes revokes for every relay. It lifts nothing.
+func (k *Keeper) salvage() {
+	tokens, relays := config.Salvage(k.mesh.Path)
+	k.read(k.settings, "mesh", k.mesh.Path, revokedIDs(tokens, relays), false)
+	k.listsAll = k.listsAll && len(tokens)+len(relays) == 0 // the file in force may lack some of them
+}
+
 // revokeToo adds to this process's own revocations, which is safe even from half a file.
 func (k *Keeper) revokeToo(tokens []string, from *config.Mesh) {
 	if from == nil {
@@ -171,32 +180,41 @@ func (k *Keeper) readRevocations(s config.Settings, mesh *config.Mesh, vouched b
 	if mesh == nil {
 		return
 	}
-	_, named := s.Sites[s.Name]
 	read := func(name, path string, ids []revocation.ID, whole bool) (kept int) {
-		f := revocation.File{Name: name, IDs: ids, Whole: whole}
-		if info, err := os.Stat(path); err == nil {
-			f.Modified = slices.MinFunc([]time.Time{info.ModTime(), time.Now()}, time.Time.Compare) // or no later file could be newer
-		}
-		news, kept := k.Revocations.read(f, k.cfg.InMesh && named)
-		if len(news) > 0 && k.on.News != nil {
-			k.on.News(news)
-		}
+		kept = k.read(s, name, path, ids, whole)
 		if kept > 0 {
 			k.cfg.Log.Warn("keeping revocations that a file lacks, since it is older than the last or may be cut short; to lift them, touch it and send SIGHUP", "file", path, "revocations", kept)
 		}
 		return kept
 	}
-	tokens, relays := mesh.RevokedEverywhere()
-	ids := auth.RevokedTokens(tokens)
-	for _, name := range relays {
-		ids = append(ids, auth.RevokedRelay(name))
-	}
 	// A file that has passed CheckWhole lacks nothing by accident that the one in force has.
-	k.listsAll = read("mesh", mesh.Path, ids, mesh.Whole() || vouched || k.listsAll) == 0
+	k.listsAll = read("mesh", mesh.Path, revokedIDs(mesh.RevokedEverywhere()), mesh.Whole() || vouched || k.listsAll) == 0
 	keys := filepath.Join(s.Credentials, auth.TokenKeysFile)
 	if retired, err := auth.RetiredKeys(keys); err == nil { // else loading the credentials reports it
 		read("keys", keys, retired, true)
 	}
+}
+
+// read tells the book and the mesh what a file lists, and returns how many stay in force though it has dropped them.
+func (k *Keeper) read(s config.Settings, name, path string, ids []revocation.ID, whole bool) (kept int) {
+	f := revocation.File{Name: name, IDs: ids, Whole: whole}
+	if info, err := os.Stat(path); err == nil {
+		f.Modified = slices.MinFunc([]time.Time{info.ModTime(), time.Now()}, time.Time.Compare) // or no later file could be newer
+	}
+	_, named := s.Sites[s.Name]
+	news, kept := k.Revocations.read(f, k.cfg.InMesh && named)
+	if len(news) > 0 && k.on.News != nil {
+		k.on.News(news)
+	}
+	return kept
+}
+
+func revokedIDs(tokens, relays []string) []revocation.ID {
+	ids := auth.RevokedTokens(tokens)
+	for _, name := range relays {
+		ids = append(ids, auth.RevokedRelay(name))
+	}
+	return ids
 }
 
 func (k *Keeper) watch(s config.Settings, mesh *config.Mesh) {
