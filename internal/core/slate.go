@@ -122,7 +122,7 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 	if i := w.splicer.Index; !due.IsZero() && due.Before(s.due[i]) {
 		s.due[i] = due
 	}
-	if w.wantsSlate = wanted; wanted != (w.slates != nil) {
+	if w.wantsSlate = wanted; wanted != (w.slates != nil) || wanted && w.slates.splicer.IsLeftBehind(now) {
 		s.refills = append(s.refills, w)
 	}
 }
@@ -134,19 +134,28 @@ func (s *Shard) refill(now time.Time) {
 		case !w.wantsSlate || w.filler == nil:
 			w.dropSlates()
 		case w.slates == nil:
-			from, known := w.filler.Next()
-			var err error
-			if w.slates, err = s.Watch(now, w.channel.slatePath(), w.track, w.slatesBudget(), w.filler.Slate()); err != nil {
-				w.filler.DropSlate()
-				continue // the relay is at a limit, and the next step asks again
-			}
-			if w.slates.fills = w; known {
+			if from, known := w.filler.Next(); s.watchSlates(now, w) && known {
 				w.slates.ResumeAt(from)
 			}
+		case w.slates.splicer.IsLeftBehind(now): // it would take the new slates for late, or astray
+			old := w.slates
+			s.watchSlates(now, w)
+			old.drop() // second, so that the feeds stay open
 		}
 	}
 	clear(s.refills)
 	s.refills = s.refills[:0]
+}
+
+// watchSlates gives a filler a new splicer of the slates. That fails while the relay is at a limit, and the next step asks again.
+func (s *Shard) watchSlates(now time.Time, w *Watch) bool {
+	var err error
+	if w.slates, err = s.Watch(now, w.channel.slatePath(), w.track, w.slatesBudget(), w.filler.Slate()); err != nil {
+		w.filler.DropSlate()
+		return false
+	}
+	w.slates.fills = w
+	return true
 }
 
 // slatesBudget has the slate's ingress keep as much of the past as viewers may ask another edge for.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/client"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/core/status"
 )
@@ -295,17 +294,91 @@ func (sc *screen) wantNoHole() {
 	}
 }
 
-// The source's times step back once it is called live, and the slate is silent for some seconds while it follows them.
+// wantNoWait fails the test if a track went for over 3 s with no group.
+func (sc *screen) wantNoWait() {
+	sc.st.t.Helper()
+	sc.mu.Lock()
+	defer sc.mu.Unlock()
+	for _, track := range tracks {
+		got := slices.DeleteFunc(slices.Clone(sc.got[track]), func(g showing) bool { return g.last == 0 })
+		for i, g := range got[1:] {
+			if g.at-got[i].at > 3*s {
+				sc.st.t.Errorf("%s: %+v follows %+v", track, g, got[i])
+			}
+		}
+	}
+}
+
+// The source's times step back once it is called live, and the slate follows them.
 func TestATakeOutlastsItsSourcesBecomingLateForGood(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "had the programme")
-	for _, by := range []time.Duration{3 * s, 7 * s} {
-		whileTaken(t, func(st *station, sc *screen, _ func()) {
-			st.viewer.watcher.Close()
-			st.backup.kill()
-			st.main.skew = by
-			st.play(60 * s)
-			sc.wantNoProgramme()
+	for _, by := range []time.Duration{900 * ms, 1500 * ms, 2200 * ms, 3 * s, 4500 * ms, 7 * s, 15 * s} {
+		for _, slates := range []int{1, 2} {
+			t.Run(fmt.Sprint(by, " ", slates), func(t *testing.T) {
+				t.Parallel()
+				whileTaken(t, func(st *station, sc *screen, _ func()) {
+					if st.viewer.watcher.Close(); slates == 2 {
+						defer st.startSlate(st.sites[0])()
+					}
+					st.backup.kill()
+					st.main.skew = by
+					st.play(60 * s)
+					sc.wantNoProgramme()
+					st.takeSlate(false)
+					st.play(8 * s)
+					sc.wantNoWait()
+					if got := sc.got["video"]; got[len(got)-1].source != "main" {
+						t.Errorf("after the take viewers had %+v", got[len(got)-1])
+					}
+				})
+			})
+		}
+	}
+}
+
+// beforeTheProgramme runs a story in which a source starts, on a count of its own, under a slate that is taken.
+func beforeTheProgramme(t *testing.T, story func(st *station, sc *screen, stopSlate func())) {
+	for phase := time.Duration(0); phase < 6*s; phase += 550 * ms {
+		t.Run(phase.String(), func(t *testing.T) {
+			t.Parallel()
+			fromTheStart(t, pal, usualStart, func(st *station) {
+				st.viewer.watcher.Close()
+				st.viewer.excuse(0, time.Hour)
+				st.main.kill()
+				st.backup.kill()
+				stop := st.startSlate(st.sites[1])
+				defer stop()
+				st.play(6 * s)
+				sc := st.newScreen(st.sites[2])
+				defer sc.close()
+				st.takeSlate(true)
+				st.play(6*s + phase)
+				st.encoder.start(usualStart)
+				st.main.start()
+				story(st, sc, stop)
+			})
 		})
 	}
+}
+
+func TestAProgrammeThatStartsUnderATakenSlateStaysOffTheAir(t *testing.T) {
+	t.Parallel()
+	beforeTheProgramme(t, func(st *station, sc *screen, _ func()) {
+		st.play(15 * s)
+		sc.wantNoProgramme()
+		st.takeSlate(false)
+		st.play(8 * s)
+		sc.want("slate renumbered slate main")
+		sc.wantNoWait()
+	})
+}
+
+func TestAProgrammeThatATakenSlateHasYetToFollowGoesOnTheAirWhenThatFails(t *testing.T) {
+	t.Parallel()
+	beforeTheProgramme(t, func(st *station, sc *screen, stop func()) {
+		st.play(s)
+		stop()
+		st.play(3 * s)
+		sc.want("slate renumbered main")
+	})
 }

@@ -194,9 +194,10 @@ func (o *output) write(now time.Time) (err error) {
 	if !heard {
 		return nil
 	}
-	was := o.grid
-	if o.grid = was.following(timeline, now); len(o.tracks) > 0 && !was.leadsTo(o.grid, now) {
-		return errRecount
+	next := o.grid.following(timeline, now)
+	goesOn := len(o.tracks) == 0 || o.grid.leadsTo(next, now)
+	if goesOn {
+		o.grid = next
 	}
 	if o.heard.IsZero() {
 		o.heard = now
@@ -208,10 +209,16 @@ func (o *output) write(now time.Time) (err error) {
 		o.listed, err = true, o.list()
 	}
 	run := fmp4.Run{ID: o.id, Origin: o.grid.origin, Period: o.grid.period, Shift: ownShift}
+	open := false
 	for _, t := range o.tracks {
 		if err == nil {
-			err = t.writeUntil(o.grid, o.grid.timestamp(now), run)
+			err = t.writeUntil(o.grid, o.grid.timestamp(now), run, goesOn)
 		}
+		open = open || t.written < len(t.samples)
+	}
+	if err == nil && !goesOn && !open {
+		o.grid = next
+		return errRecount
 	}
 	return err
 }

@@ -132,8 +132,8 @@ func (t *track) hush(g grid) {
 	}
 }
 
-// writeUntil writes the samples that are due by a timestamp, if a relay wants them.
-func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run) (err error) {
+// writeUntil writes the samples that are due by a timestamp, if a relay wants them. Unless the grid goes on, it only finishes the open group.
+func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run, goesOn bool) (err error) {
 	if !t.out.Wanted() {
 		t.asked, t.seq, t.span, t.samples, t.written = now, 0, span{}, nil, 0
 		return nil
@@ -142,7 +142,7 @@ func (t *track) writeUntil(g grid, now time.Duration, run fmp4.Run) (err error) 
 		if t.written == len(t.samples) {
 			t.seq = max(t.seq, g.seqAt(now-g.reorder-missedWithin))
 			next := g.after(t.span, t.seq)
-			if next.from > now {
+			if next.from > now || !goesOn {
 				return nil
 			}
 			if t.span, t.samples, t.written = next, t.fill(t.samples[:0], next), 0; len(t.samples) == 0 {

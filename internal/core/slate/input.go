@@ -112,6 +112,10 @@ func (in realInput) Open(seq media.Seq, born time.Time) {
 }
 
 func (in realInput) Signal(c contract.Condition, detail string) {
+	if c == contract.Renumbered && in.withholds() && in.supplier != &in.real {
+		in.waiting = nil
+		return // viewers are told when the slate has followed, or the take ends
+	}
 	in.cutOff = in.kind != State && (c == contract.CutOff || c == contract.Unavailable && in.cutOff)
 	if in.condition == contract.Ended {
 		in.heard, in.served = in.now, in.now // a new programme has its turn before the slate

@@ -81,7 +81,6 @@ type Filler struct {
 	cutOff     bool // the real splicer said so before it gave up
 	current    bool // the sink has had a group that was not from the past
 	running    bool // the splicer of the slates is
-	recounts   bool // and must start again, on new numbers
 	wantedAt   time.Time
 	asked      time.Time // the last time at which a taken slate could not have been expected to send
 	served     time.Time // the sink's latest group, or since when it has awaited one
@@ -124,7 +123,7 @@ func (f *Filler) Slate() contract.Sink {
 // DropSlate says that the splicer of the slates has gone.
 func (f *Filler) DropSlate() {
 	f.hideGroup(&f.slate, f.shownSeq)
-	f.slate, f.running, f.recounts = input{Filler: f}, false, false
+	f.slate, f.running = input{Filler: f}, false
 }
 
 // Begin precedes a step of either splicer.
@@ -164,7 +163,7 @@ func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
 	if facts.Offered && needed && f.real.condition != contract.Ended {
 		f.wantedAt = f.now
 	}
-	switch wanted = f.now.Sub(f.wantedAt) < keepFor && !f.recounts; {
+	switch wanted = f.now.Sub(f.wantedAt) < keepFor; {
 	case (len(f.slate.waiting)+len(f.real.waiting) > 0 || f.slate.isOpen && f.shown == nil) && f.kind != State:
 		due = f.now.Add(lookEvery)
 	case !wanted && facts.Offered && f.kind != State && f.now.Before(fetchAt):
@@ -203,15 +202,16 @@ func (f *Filler) ahead(seq media.Seq, born time.Time, m mark) time.Duration {
 	return time.Duration(min(max(float64(int64(seq-m.seq))*float64(f.period())-float64(born.Sub(m.born)), -far), far))
 }
 
-// follows reports whether the sink can be given a group next.
+// follows reports whether the sink can be given a group next, with no change of count.
 func (f *Filler) follows(in *input, seq media.Seq, born time.Time) bool {
+	next := !f.last.known() || seq > f.last.seq && !f.otherCount(in, seq, born)
 	if in == &f.real {
-		return !f.keptOff(seq, born) && (!f.filled || f.kind == State || !f.last.known() || seq > f.last.seq && !f.otherCount(seq, born))
+		return !f.keptOff(seq, born) && (!f.filled || f.kind == State || next)
 	}
 	if f.kind == State { // a real source's state stands until the channel ends
 		return f.supplier != &f.real
 	}
-	return (!f.last.known() || seq > f.last.seq) && f.onCount(seq, born)
+	return next && (f.withholds() || f.onCount(seq, born))
 }
 
 // onCount reports whether one of the slate's groups has the channel's numbers.
@@ -219,10 +219,15 @@ func (f *Filler) onCount(seq media.Seq, born time.Time) bool {
 	return !f.count.known() || f.ahead(seq, born, f.count).Abs() < f.period()+dating.WorkingSlack
 }
 
-// otherCount reports whether a real group can't go on from the slate's. One that is only a group or two behind is waited out.
-func (f *Filler) otherCount(seq media.Seq, born time.Time) bool {
+// otherCount reports whether a group can't go on from the last. One that is only a group or two behind the other input's is waited out.
+// The real sources set the count, but for the time of a take. Then the slate does, so that viewers have it while it follows them.
+func (f *Filler) otherCount(in *input, seq media.Seq, born time.Time) bool {
+	if in == &f.real && f.supplier != &f.slate || in == &f.slate && (!f.withholds() || !f.last.known()) {
+		return false
+	}
 	ahead := f.ahead(seq, born, f.last)
-	return f.supplier == &f.slate && (ahead > dating.FarFromHistory || seq <= f.last.seq && ahead < -max(2*f.period(), dating.WorkingSlack))
+	steppedBack := ahead < -max(2*f.period(), dating.WorkingSlack) || in == f.supplier && ahead < -dating.WorkingSlack
+	return ahead > dating.FarFromHistory || seq <= f.last.seq && steppedBack && (in == &f.real || born.After(f.last.born))
 }
 
 // Budget returns the least for the splicer of the slates. It is an ordinary one, or what long groups need.
@@ -239,13 +244,12 @@ func (f *Filler) spent(in *input, g arrival) bool {
 func (f *Filler) take(in *input, g *media.Group) {
 	switch {
 	case f.kind == State:
-	case in == &f.real:
-		if f.otherCount(g.Seq, g.Born) {
-			f.renumber(g.Seq)
-		}
-		f.count = mark{g.Seq, g.Born, f.now}
-	case f.facts.Sourceless && f.count.known() && f.now.Sub(f.count.at) > countLasts:
+	case in == &f.real && f.withholds():
+	case f.otherCount(in, g.Seq, g.Born), in == &f.slate && f.facts.Sourceless && f.count.known() && f.now.Sub(f.count.at) > countLasts:
 		f.renumber(g.Seq)
+	}
+	if in == &f.real && f.kind != State {
+		f.count = mark{g.Seq, g.Born, f.now}
 	}
 	if !f.filled || !f.old(g) { // a backlog, which only a long budget lets through, doesn't show that its source is back
 		in.heard = f.now
@@ -271,7 +275,14 @@ func (f *Filler) advance() {
 
 func (f *Filler) release(in *input, hasTurn func(arrival) bool) {
 	for ; len(in.waiting) > 0; in.waiting = in.waiting[1:] {
-		switch g := in.waiting[0]; {
+		switch g, rest := in.waiting[0], in.waiting; {
+		case in == &f.real && f.otherCount(in, g.Seq, g.Born) && !f.keptOff(g.Seq, g.Born): // a take held it back
+			if !hasTurn(g) {
+				return
+			}
+			f.renumber(g.Seq)
+			in.waiting = rest
+			f.pass(in, g.Group)
 		case !f.follows(in, g.Seq, g.Born) || f.spent(in, g):
 			f.hideGroup(in, g.Seq)
 		case f.leads(in, g.Seq) || hasTurn(g):
@@ -410,8 +421,6 @@ func (f *Filler) renumber(to media.Seq) {
 func (f *Filler) forget() {
 	f.hide()
 	f.last, f.count, f.supplier, f.filled = mark{}, mark{}, nil, false
-	f.real.heard, f.real.waiting, f.slate.waiting = f.now, nil, nil
-	if f.channel.begun = [len(f.channel.begun)]beginning{}; f.withholds() {
-		f.asked, f.served, f.recounts = f.now, f.now, f.running // its splicer would take seconds to leave the old count
-	}
+	f.real.heard, f.served, f.real.waiting, f.slate.waiting = f.now, f.now, nil, nil
+	f.channel.begun = [len(f.channel.begun)]beginning{}
 }

@@ -51,3 +51,18 @@ func (s *Splicer) HasEvents() bool { return s.edge.Events() }
 
 // HasPictures reports whether the track is video.
 func (s *Splicer) HasPictures() bool { return s.edge.Kind() == dating.Video }
+
+// IsLeftBehind reports whether the only sources that keep their own time can't go on from what the track has had.
+// For slates that means that they have followed their channel to other numbers or times.
+func (s *Splicer) IsLeftBehind(now time.Time) bool {
+	left := false
+	for _, c := range s.candidates {
+		if !c.Progressing(now) || c.Report.Doubt || now.Sub(c.Report.Born) > c.Report.Period+lateAllowance {
+			continue
+		}
+		if left = !c.Aligned() || s.edge.Trails(c.Feed) > workingSlack; !left {
+			return false
+		}
+	}
+	return left && now.Sub(s.created) > workingSlack
+}
