@@ -71,6 +71,33 @@ func TestAMoverWithALongBudgetGetsEveryFreshGroup(t *testing.T) {
 	}
 }
 
+// Each needs more of the past than the last, whose fetch is still under way.
+func TestMoversWithLongBudgetsWhoComeMomentsApartGetEveryFreshGroup(t *testing.T) {
+	t.Parallel()
+	for _, apart := range []time.Duration{0, 100 * time.Microsecond, ms, 2 * ms, 5 * ms, 40 * ms} {
+		t.Run(apart.String(), func(t *testing.T) {
+			t.Parallel()
+			unwatched(t, 2*s, func(st *station) {
+				long := client.SubscribeOptions{Budget: 20 * s}
+				elsewhere := st.newScreenWith(st.sites[0], long)
+				defer elsewhere.close()
+				st.play(25 * s)
+				movers := map[uint64]*screen{}
+				for behind := range uint64(6) {
+					long.Start = elsewhere.latest() - 1 - behind
+					movers[long.Start] = st.newScreenWith(st.sites[2], long)
+					time.Sleep(apart)
+				}
+				st.play(8 * s)
+				for start, sc := range movers {
+					sc.wantFrom(start)
+					sc.close()
+				}
+			})
+		})
+	}
+}
+
 // The new source's first group has pictures that viewers have had, and stays fresh for as long as the longest budget.
 func TestALongBudgetKeepsNobodyOnASourceThatHangsJustAfterATake(t *testing.T) {
 	eachPhase(t, []time.Duration{1200 * ms, 2 * s, 2800 * ms, 3600 * ms, 4400 * ms}, func(t *testing.T, after, phase time.Duration) {

@@ -159,8 +159,10 @@ func (f *Feed) request(now time.Time) {
 	if f.recall.due = false; f.link != nil && want == f.asked && !recalls {
 		return
 	}
-	if f.past = f.past.at(now, f.asked); earlier || recalls {
+	if f.past = f.past.at(now, f.asked); earlier {
 		f.past = reach{}
+	} else if recalls {
+		f.past.from, f.past.since = f.recall.from, now.Add(-want.Keep)
 	}
 	f.asked = want
 	if earlier {

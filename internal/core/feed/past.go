@@ -11,15 +11,24 @@ import (
 // A feed that carries for short budgets has only their past. When a requester comes that wants more, the feed
 // states its From again, and upstream sends the groups that were too old before. An older relay ignores that.
 
-// reach is the birth of the oldest group that a request has brought and kept, if a shorter Keep once limited that.
-type reach struct{ born time.Time }
+// reach is the groups that a request has brought and kept. The zero value is all of them.
+type reach struct {
+	born time.Time // of the oldest, if a shorter Keep once limited that
+	// The latest recall brought older ones, but only from a number on. since is zero if there was none.
+	from  media.Seq
+	since time.Time
+}
 
 // at returns the reach of a request that has stood until now.
 func (r reach) at(now time.Time, w wire.Want) reach {
 	if since := now.Add(-w.Keep); since.After(r.born) {
-		return reach{since}
+		r.born = since
 	}
 	return r
+}
+
+func (r reach) has(seq media.Seq, born time.Time) bool {
+	return !born.Before(r.born) || !r.since.IsZero() && seq >= r.from && !born.Before(r.since)
 }
 
 // recall is a feed's need to state a From again.
@@ -60,16 +69,20 @@ func (r *requester) reachBack(now time.Time, old wire.Want, from media.Seq) {
 	if r.past = had; old.Carry && (r.link == nil || from == maxSeq || r.want.Forgoes) {
 		return
 	}
-	if r.past = (reach{}); r.want.Keep == 0 || !f.upstream.Steady && f.upstream.State != wire.Waiting {
+	since := now.Add(-r.want.Keep)
+	if r.past.from, r.past.since = from, since; !old.Carry {
+		r.past = reach{}
+	}
+	if r.want.Keep == 0 || !f.upstream.Steady && f.upstream.State != wire.Waiting {
 		return
 	}
 	for _, c := range f.Since(max(from, old.From)) {
-		if old.Carry && c.Whole && c.Born.Before(had.born) {
+		if old.Carry && c.Whole && !had.has(c.Seq, c.Born) {
 			r.offer(now, c)
 		}
 	}
 	lacks := len(f.copies) == 0 || from < f.copies[0].Seq
-	if lacks && f.asked.Carry && !f.local() && now.Add(-r.want.Keep).Before(f.past.at(now, f.asked).born) && (!f.recall.due || from < f.recall.from) {
+	if lacks && f.asked.Carry && !f.local() && !f.past.at(now, f.asked).has(from, since) && (!f.recall.due || from < f.recall.from) {
 		f.recall = recall{true, from}
 	}
 }

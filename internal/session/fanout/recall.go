@@ -21,25 +21,52 @@ func (c Hold) ReachBack(seq media.Seq) {
 		return
 	}
 	c.hub.reportDemand(c.Track) // so that it keeps what it gets
-	// Another viewer's fetch may be under way, and may bring enough.
-	for tries, own := 0, false; tries < 2 && !own; tries++ {
-		c.mu.Lock()
-		c.restore(nil)
-		has, kept := c.view.reaches(seq), time.Now().Add(-c.judgedBudget())
-		c.mu.Unlock()
-		c.hub.mu.Lock()
-		if since := time.Now().Add(-c.Budget); has || !since.Before(c.reach) && !since.Add(recallWait/10).Before(kept) {
-			c.hub.mu.Unlock()
+	c.hub.mu.Lock()
+	defer c.hub.mu.Unlock()
+	if !c.lacks(seq, c.Budget) {
+		return
+	}
+	// One fetch runs at a time, and the next is for all who have come meanwhile.
+	r := c.nextRecall
+	if r == nil {
+		r = &recall{from: seq}
+	}
+	c.nextRecall, r.from, r.budget = r, min(r.from, seq), max(r.budget, c.Budget)
+	if c.await(c.recalling); c.nextRecall == r {
+		if !c.lacks(r.from, r.budget) {
+			c.nextRecall = nil
 			return
 		}
-		if own = isOver(c.recalling); own {
-			c.recalling = c.fetch(c.Budget, seq)
-		}
-		done := c.recalling
-		c.hub.mu.Unlock()
-		if done != nil {
-			<-done
-		}
+		c.nextRecall, c.recalling = nil, c.fetch(r.budget, r.from)
+		r.done = c.recalling
+	}
+	if c.lacks(seq, c.Budget) {
+		c.await(r.done)
+	}
+}
+
+// recall is a fetch of the past that some movers wait for.
+type recall struct {
+	from   media.Seq
+	budget time.Duration
+	done   <-chan struct{} // nil until it has begun
+}
+
+// lacks reports whether a fetch may bring the track a group that is within a budget. It needs Hub.mu.
+func (t *Track) lacks(seq media.Seq, budget time.Duration) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.restore(nil)
+	since, kept := time.Now().Add(-budget), time.Now().Add(-t.judgedBudget())
+	return !t.view.reaches(seq) && (since.Before(t.reach) || since.Add(recallWait/10).Before(kept))
+}
+
+// await lets go of Hub.mu until a fetch, if any, is over.
+func (t *Track) await(done <-chan struct{}) {
+	if done != nil {
+		t.hub.mu.Unlock()
+		defer t.hub.mu.Lock()
+		<-done
 	}
 }
 
@@ -55,15 +82,6 @@ func (t *Track) awaitSource() bool {
 		}
 	}
 	return true
-}
-
-func isOver(done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	default:
-		return done == nil
-	}
 }
 
 // reaches reports whether the track began no later than a group, or has no source to ask for it.
