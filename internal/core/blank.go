@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/health"
+	"github.com/hitless/hitless/internal/core/route"
 	"github.com/hitless/hitless/internal/core/status"
 )
 
@@ -50,6 +51,30 @@ func (s sighting) compareBlank(k health.Track, seen []sighting, b *status.Blanks
 	}
 	if refuted {
 		b.Outshone = append(b.Outshone, status.MarkedTrack{Source: s.Source, Track: k.Name, Video: k.Video, Main: s.IsMainSound(k), By: k.Blank.By})
+	}
+}
+
+// legacy is the last record of a source that has now connected here.
+type legacy struct {
+	source string
+	route.Health
+}
+
+// bequeath has the channel's next update bring what was known of a source's blankness, at this ingress or another.
+func (r *Router) bequeath(channel, source string) {
+	var last route.Health
+	for _, w := range r.Routes.Words(channel) {
+		if w.Source == source {
+			last = w.Health
+		}
+	}
+	for _, p := range r.Routes.Presences(channel) {
+		if p.Source == source && p.Health.Record != "" && !p.Health.Made.Before(last.Made) {
+			last = p.Health
+		}
+	}
+	if health.HasBlank(last.Record) || health.HasOutside(last.Record) {
+		r.legacies[channel], r.owed = append(r.legacies[channel], legacy{source, last}), append(r.owed, channel)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/lineup"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
@@ -268,7 +267,6 @@ func TestABlackSourceThatRestartsGetsNoViewersBack(t *testing.T) {
 }
 
 func TestAMonitorsWordGoesWithItsSourceToAnotherIngress(t *testing.T) {
-	knownbug.Always(t, `has seen "main backup main"`)
 	m, main, _, viewer := filmed(t, lineup.Entry{}, 0)
 	if err := m.at("in1").StateBlank(m.now, "news", "main", true, 5*time.Minute); err != nil {
 		t.Fatal(err)
@@ -277,11 +275,29 @@ func TestAMonitorsWordGoesWithItsSourceToAnotherIngress(t *testing.T) {
 	m.film("in2", "main", 0, 0)
 	m.run(3 * time.Second)
 	main.leave(false)
-	viewer.mustSee(time.Minute, "main backup")
+	viewer.mustSee(4*time.Minute, "main backup")
+	viewer.mustSee(time.Minute+15*time.Second, "main backup main")
+}
+
+func TestAMonitorsWordOutlastsItsSourcesRestartAndItsIngresssCrash(t *testing.T) {
+	for _, ingress := range []string{"in1", "in2"} {
+		m, main, _, viewer := filmed(t, lineup.Entry{}, 0)
+		if err := m.at("in1").StateBlank(m.now, "news", "main", true, 5*time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		viewer.mustSee(10*time.Second, "main backup")
+		if ingress == "in1" {
+			main.leave(false)
+		} else {
+			m.replaceRelay("in1")
+		}
+		m.run(10 * time.Second)
+		m.film(ingress, "main", 0, 0)
+		viewer.mustSee(time.Minute, "main backup")
+	}
 }
 
 func TestABlackSourceThatRestartsGetsNoViewersBackThoughItIsSlowlyJudged(t *testing.T) {
-	knownbug.Always(t, `has seen "main backup main backup"`)
 	m, main, _, viewer := filmed(t, lineup.Entry{Prefer: "main", Blank: lineup.Blank{Picture: 20 * time.Second}}, 0)
 	main.picture = media.Empty
 	viewer.mustSee(30*time.Second, "main backup")

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/media"
@@ -25,6 +26,12 @@ func BlankOf(l media.Look, by media.Seq) Blank { return Blank{by, l.QP, l.Conten
 func (b Blank) Misstates(later Blank) bool {
 	const wander = 2
 	return b.Still != later.Still || later.QP > b.QP || int(later.QP)+wander < int(b.QP)
+}
+
+// Outside is a monitor's word that a picture is blank, or clearly is not. The zero value is none.
+type Outside struct {
+	Empty  bool          `json:"empty,omitempty"`
+	Stands time.Duration `json:"stands"` // from when the record was made
 }
 
 // Shows answers another source's Blank: the track had shown something for that time, by that group or a later one.
@@ -59,6 +66,9 @@ func (s Shows) Refutes(b Blank) bool {
 
 // HasBlank reports, without decoding it, whether a record has a track that is blank.
 func HasBlank(encoded string) bool { return strings.Contains(encoded, `"blank":`) }
+
+// HasOutside is the same for an outside monitor's word.
+func HasOutside(encoded string) bool { return strings.Contains(encoded, `"outside":`) }
 
 // Counterpart returns the track that surely has the same content as one of another source's. Two sources may give one name to different languages.
 func (r Record) Counterpart(other Record, track Track) (Track, bool) {

@@ -61,8 +61,32 @@ func (t *Table) State(now time.Time, channel, name string, blank bool, stands ti
 		if blank != s.outside.blank || now.After(s.outside.until) {
 			s.outside = outsideWord{blank: blank, from: now.Add(sameWithin)}
 		}
-		s.outside.until = now.Add(sameWithin + stands)
+		s.outside.until, s.told = now.Add(sameWithin+stands), time.Time{}
 		return nil
+	}
+}
+
+func (w outsideWord) at(now time.Time) health.Outside {
+	if !now.Before(w.until) {
+		return health.Outside{}
+	}
+	return health.Outside{Empty: w.blank, Stands: w.until.Sub(now)}
+}
+
+// Inherit gives a source that has just connected the last record of its name, which was made at some time.
+// A monitor's word goes on standing, and a track that was blank need not be so for the line-up's time again.
+func (t *Table) Inherit(channel, name string, last health.Record, made time.Time) {
+	s := t.sources[sourceKey{channel, name}]
+	if s == nil {
+		return
+	}
+	if w := last.Outside; w.Stands > 0 && s.outside.until.IsZero() {
+		s.outside, s.told = outsideWord{blank: w.Empty, until: made.Add(w.Stands)}, time.Time{}
+	}
+	for _, k := range last.Tracks {
+		if k.Blank.By > 0 && !slices.Contains(s.wereBlank, k.Name) {
+			s.wereBlank = append(s.wereBlank, k.Name)
+		}
 	}
 }
 
@@ -94,6 +118,11 @@ func (k *track) judge(now time.Time, t *health.Track, known status.Blanks) {
 	if k.noteLook(); after == lineup.Never {
 		k.looks = looks{}
 		return
+	}
+	if i := slices.Index(k.source.wereBlank, k.name); i >= 0 && k.look.Content.Blank() {
+		after = 0
+	} else if i >= 0 && k.look.Content.Shows() {
+		k.source.wereBlank = slices.Delete(k.source.wereBlank, i, i+1)
 	}
 	look, lasted := k.look, k.look.Lasted(after, k.period())
 	if word := k.source.outside; t.Video && now.Before(word.until) {

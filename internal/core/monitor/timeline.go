@@ -128,6 +128,6 @@ func (s *source) tellLast(now time.Time) {
 	for i := range s.record.Tracks {
 		s.record.Tracks[i].Mark = media.Mark{}
 	}
-	s.record.Stopped = s.stop.timeline
+	s.record.Stopped, s.record.Outside = s.stop.timeline, s.outside.at(now)
 	s.table.cfg.Tell(now, s.channel, s.name, s.record.Encode())
 }
