@@ -115,7 +115,9 @@ func (s *Shard) fill(now time.Time, w *Watch) {
 	}
 	wanted, due := w.filler.Step(facts)
 	s.reportHandover(now, w)
+	w.splicer.SetYields(w.filler.KeepsOff())
 	if next, _ := w.filler.Next(); w.slates != nil {
+		w.slates.splicer.SetYields(!ch.air.Taken()) // or a programme that fills a link would make a taken slate fail
 		w.slates.Set(1, w.filler.Budget(), w.slatesBudget())
 		w.slates.splicer.ResumeLater(next)
 	}
@@ -155,6 +157,7 @@ func (s *Shard) watchSlates(now time.Time, w *Watch) bool {
 		return false
 	}
 	w.slates.fills = w
+	w.slates.splicer.SetYields(!w.channel.air.Taken())
 	return true
 }
 
@@ -176,6 +179,14 @@ func (w *Watch) dropSlates() {
 func (r *Router) slateTaken(channel string) bool {
 	take := r.Routes.TakeOf(channel)
 	return take.Source == media.Slate && take.Holder != ""
+}
+
+// slateReleased returns the stamp of a release that may have ended a take of the channel's slate, or the zero time.
+func (r *Router) slateReleased(channel string) time.Time {
+	if take := r.Routes.TakeOf(channel); take.Source == "" && take.Holder != "" && r.Routes.Has(media.SlatePath(channel)) {
+		return time.UnixMilli(int64(take.Version))
+	}
+	return time.Time{}
 }
 
 // noteTake has a channel listed anew, since that says whether its slate is taken.

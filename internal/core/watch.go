@@ -119,6 +119,7 @@ func (w *Watch) ResumeAt(seq media.Seq) { w.splicer.ResumeAt(seq) }
 func (w *Watch) Close(now time.Time) {
 	w.closed, w.filler, w.footprint = now, nil, footprint.List{}
 	w.splicer.SetSink(nil)
+	w.splicer.SetYields(w.channel.shared.Preview)
 	w.dropSlates()
 	if !w.lingers(now) {
 		w.drop()

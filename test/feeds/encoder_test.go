@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -48,6 +49,7 @@ type encoder struct {
 	keyBy          keyRule
 	crystal        crystal
 	soundStep      soundStep
+	filler         int // bytes in each picture
 }
 
 func (st *station) newEncoder(f format, first time.Duration) *encoder {
@@ -92,6 +94,9 @@ func (e *encoder) send(next *fmp4.Sample) {
 		e.skipped = [2]uint32{0, e.skipped[0]}
 	}
 	sample.Data = append([]byte{0, 0, 0, byte(1 + len(text)), 0x06}, text...)
+	if e.filler > 0 && sample.Track.Codec.IsVideo() {
+		sample.Data = append(append(binary.BigEndian.AppendUint32(sample.Data, uint32(1+e.filler)), 0x0c), make([]byte, e.filler)...)
+	}
 	if e.skips != nil && sample.Track.Codec.IsVideo() {
 		sample.Data = append(sample.Data, e.slice(sample.Key)...)
 	}

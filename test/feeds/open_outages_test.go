@@ -55,32 +55,6 @@ func TestAWaitingViewerGetsTheFirstGroupOfFragmentsOfAGOP(t *testing.T) {
 	})
 }
 
-func TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast(t *testing.T) {
-	showsIn(t, func() (shown bool) {
-		withSlate(t, pal, func(st *station, during *screen, _ func()) {
-			long := client.SubscribeOptions{Budget: 20 * s}
-			st.list(withBridges)
-			st.takeSlate(true)
-			defer st.newScreenWith(st.sites[0], client.SubscribeOptions{Budget: long.Budget, Avoid: "backup"}).close() // so that the ingress keeps its past
-			long.Start = during.latest()
-			st.play(13 * s)
-			st.takeSlate(false)
-			st.play(3 * s)
-			aired := during.sources("video")
-			st.sites[2].kill()
-			st.sites[2].start()
-			st.play(s)
-			newcomer := st.newScreenWith(st.sites[2], long)
-			defer newcomer.close()
-			st.play(6 * s)
-			for seq, source := range newcomer.sources("video") {
-				shown = shown || aired[seq] == client.Slate && aired[seq+1] == client.Slate && source != client.Slate
-			}
-		})
-		return shown
-	})
-}
-
 func TestASlateThatRestartsInAnOutageKeepsEveryRendition(t *testing.T) {
 	showsIn(t, func() (dark bool) {
 		fromTheStart(t, pal, usualStart, func(st *station) {

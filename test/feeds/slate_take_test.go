@@ -13,7 +13,7 @@ import (
 
 // takeSlate takes it, or with false ends that.
 func (st *station) takeSlate(on bool) {
-	take := status.Take{Channel: "tv", Holder: "mcr", Version: uint64(st.now() / ms)}
+	take := status.Take{Channel: "tv", Holder: "mcr", Version: status.Stamp(time.Now(), status.Take{})}
 	if on {
 		take.Source = client.Slate
 	}
@@ -294,16 +294,19 @@ func (sc *screen) wantNoHole() {
 	}
 }
 
-// wantNoWait fails the test if a track went for over 3 s with no group.
+// wantNoWait fails the test if a track went with no group for 1.5 s longer than the next one lasts. A slate may step back by nearly that.
 func (sc *screen) wantNoWait() {
 	sc.st.t.Helper()
 	sc.mu.Lock()
 	defer sc.mu.Unlock()
 	for _, track := range tracks {
-		got := slices.DeleteFunc(slices.Clone(sc.got[track]), func(g showing) bool { return g.last == 0 })
-		for i, g := range got[1:] {
-			if g.at-got[i].at > 3*s {
-				sc.st.t.Errorf("%s: %+v follows %+v", track, g, got[i])
+		var last showing
+		for _, g := range sc.got[track] {
+			if g.last > 0 && last.last > 0 && g.at-last.at > max(2*s, g.last-g.first)+1500*ms {
+				sc.st.t.Errorf("%s: %+v follows %+v", track, g, last)
+			}
+			if g.last > 0 || g.source == client.Ended.String() {
+				last = g
 			}
 		}
 	}
@@ -380,5 +383,58 @@ func TestAProgrammeThatATakenSlateHasYetToFollowGoesOnTheAirWhenThatFails(t *tes
 		stop()
 		st.play(3 * s)
 		sc.want("slate renumbered main")
+	})
+}
+
+func TestAProgrammeThatFillsTheLinksDoesNotMakeATakenSlateFail(t *testing.T) {
+	t.Parallel()
+	for _, bits := range []float64{1.2e6, 1.9e6} {
+		whileTaken(t, func(st *station, sc *screen, _ func()) {
+			st.viewer.watcher.Close()
+			st.backup.kill()
+			st.sites[0].kill()
+			st.main.kill()
+			st.main = st.newReceiver("main", 0, st.sites[1])
+			defer st.main.kill()
+			st.encoder.filler = 10_000 // 2 Mbit/s
+			st.play(10 * s)
+			st.net.Change(func() {
+				line := st.sites[1].host.LineTo[st.sites[2].host]
+				line.Bits, line.Queue = bits, 100*ms
+			})
+			st.play(30 * s)
+			sc.wantNoProgramme()
+			sc.wantNoWait()
+		})
+	}
+}
+
+func TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast(t *testing.T) {
+	t.Parallel()
+	withSlate(t, pal, func(st *station, during *screen, _ func()) {
+		long := client.SubscribeOptions{Budget: 20 * s}
+		st.list(withBridges)
+		st.takeSlate(true)
+		defer st.newScreenWith(st.sites[0], client.SubscribeOptions{Budget: long.Budget, Avoid: "backup"}).close() // so that the ingress keeps its past
+		long.Start = during.latest()
+		st.play(13 * s)
+		st.takeSlate(false)
+		st.play(3 * s)
+		aired := during.sources("video")
+		st.sites[2].kill()
+		st.sites[2].start()
+		st.play(s)
+		newcomer := st.newScreenWith(st.sites[2], long)
+		defer newcomer.close()
+		st.play(6 * s)
+		got := newcomer.sources("video")
+		for seq, source := range got {
+			if aired[seq] == client.Slate && aired[seq+1] == client.Slate && source != client.Slate {
+				t.Errorf("group %d came from %s", seq, source)
+			}
+		}
+		if len(got) < 4 {
+			t.Errorf("the newcomer had only %v", got)
+		}
 	})
 }

@@ -38,6 +38,13 @@ func (c *Channel) SetTaken(now time.Time, taken bool) {
 	c.taken, c.failed = taken, time.Time{}
 }
 
+// KeepOffUntil is for a take that ended at some time before this relay started.
+func (c *Channel) KeepOffUntil(end time.Time) {
+	if end.After(c.keptOff) {
+		c.keptOff = end
+	}
+}
+
 // Inherit has a bridge keep off the air what its channel has.
 func (c *Channel) Inherit(from *Channel) { c.keptOff = from.keptOff }
 

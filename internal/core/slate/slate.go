@@ -26,7 +26,9 @@ const (
 	keepFor = 5 * time.Second
 	// countLasts is how long a channel's numbers outlast its sources, as they do at an ingress.
 	countLasts = 10 * time.Minute
-	lookEvery  = 50 * time.Millisecond
+	// longestStep is how far back a taken slate may step, with viewers waiting for its numbers. Beyond that they are renumbered.
+	longestStep = 1400 * time.Millisecond
+	lookEvery   = 50 * time.Millisecond
 )
 
 // Kind is what a track holds.
@@ -186,6 +188,9 @@ func (f *Filler) OnAir() bool {
 // Failed reports whether the slate is taken, and viewers have the programme because every slate has failed.
 func (f *Filler) Failed() bool { return f.kind == Programme && f.channel.taken && !f.withholds() }
 
+// KeepsOff reports whether a take keeps the programme from viewers, who have had the last of its groups.
+func (f *Filler) KeepsOff() bool { return f.withholds() && f.shown != &f.real }
+
 // HasBegun reports whether the open group is the slate's.
 func (f *Filler) HasBegun() bool { return f.shown == &f.slate }
 
@@ -226,7 +231,7 @@ func (f *Filler) otherCount(in *input, seq media.Seq, born time.Time) bool {
 		return false
 	}
 	ahead := f.ahead(seq, born, f.last)
-	steppedBack := ahead < -max(2*f.period(), dating.WorkingSlack) || in == f.supplier && ahead < -dating.WorkingSlack
+	steppedBack := ahead < -max(2*f.period(), dating.WorkingSlack) || in == f.supplier && ahead < -longestStep
 	return ahead > dating.FarFromHistory || seq <= f.last.seq && steppedBack && (in == &f.real || born.After(f.last.born))
 }
 

@@ -19,8 +19,9 @@ func (s *Splicer) request(now time.Time, c *candidate) {
 		want = s.mediaWant(now, c)
 	}
 	if s.channel.Preview {
-		want = wire.Want{Carry: want.Carry, Keep: want.Keep, Need: want.Need, From: want.From, Spare: want.Carry}
+		want = wire.Want{Carry: want.Carry, Keep: want.Keep, Need: want.Need, From: want.From, Spare: want.Spare}
 	}
+	want.Spare = want.Spare || want.Carry && s.yields
 	if want.Carry && !c.Want.Carry {
 		c.CouldSend, c.heard, c.answered = now, now.Add(s.headStart(c)), false
 	}
