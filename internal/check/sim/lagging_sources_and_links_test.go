@@ -85,7 +85,6 @@ faults:
 
 func TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, `P5 at .*the source changed before any fault`)
 	keepsThePromises(t, `
 mesh:
   links:

@@ -29,7 +29,15 @@ func (s *Splicer) tooLate(c *candidate, within time.Duration) bool {
 func (s *Splicer) relieves(c *candidate) bool {
 	a := s.active
 	return s.output.Started && !a.taken() && c.Planned() && c.Source != a.Source && c.healthy() && c.Report.Steady &&
-		s.tooLate(a, 0) && s.timeLeft(c) > 0 && s.edge.Trails(a.Feed)-s.edge.Trails(c.Feed) > lagStep
+		s.tooLate(a, -a.guessedTransit()) && s.timeLeft(c) > 0 && s.edge.Trails(a.Feed)-s.edge.Trails(c.Feed) > lagStep
+}
+
+// guessedTransit returns c's while that has yet to be measured. Only what is known is reason to cut a group.
+func (c *candidate) guessedTransit() time.Duration {
+	if c.ends.seen {
+		return 0
+	}
+	return c.transit
 }
 
 // relief returns the best route that does, or nil.
