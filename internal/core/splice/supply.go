@@ -12,7 +12,7 @@ import (
 // Hears reports whether any route is bringing frames, and whether one that keeps up with the live edge is.
 func (s *Splicer) Hears(now time.Time) (frames, inTime bool) {
 	for _, c := range s.candidates {
-		if c.Want.Carry && c.answered && !c.longSilent(now) {
+		if c.Want.Carry && c.answered && (!c.longSilent(now) || c.Report.Gap == 0 && c.healthy()) { // a new source's gaps are not known
 			frames, inTime = true, inTime || c.healthy()
 		}
 	}
