@@ -36,7 +36,19 @@ The load ran late in the void run, and 18 viewers there resumed late after their
 In the tests of whole relays, 308 runs that both builds have, 1,699 frozen viewers became 176, and 172 became 7 at a lost site. Those who skipped went from 4,625 to 4,665.
 Half a site's pause has 36 late resumptions that are not refusals, where it had none; all its breaches of P2 rose by 1%. Stock viewers keep their order: in a thin crowd of 420, 30% of them stock, none froze with either build.
 
-An age of 2.8 s, which would double P2's slack of 0.1 s, was tried later in about 100 cases of a full edge, one seed each. Three of them froze four viewers each, of 74 to 90. None did at 2.9 s, so that stays.
+### 2.8 s against 2.9 s
+
+A fault just after a group's start leaves 3 s less the age for whatever else is late. An outside workload, whose sources ran 130 ms behind their nominal times, resumed after 3.004 to 3.017 s. 2.8 s would double that slack.
+
+Both ages ran in virtual time on the same 147 full edges: seven skews and lengths of group, seven faults and phases, and seeds 7400 to 7402. [fixed-age/cases.py](fixed-age/cases.py) writes them for `bench/world`.
+
+| Age | P2's slack | Groups | Breaches | Skipped | Froze | Longest gap |
+|---|---|---|---|---|---|---|
+| 2.8 s | 0.2 s | 113,141 | 0 | 0 | 12 | 3,073 ms |
+| **2.9 s** | 0.1 s | 113,141 | 0 | 0 | 0 | 2,973 ms |
+
+Four viewers froze in every seed of one case: a stall at 95% of a group, beside a standby that lags by 450 ms. The last second copies arrive 3.87 s after the group's start, and admission fills an edge up to a deadline of 3.9 s. An earlier trial of about 100 cases had three such.
+So 2.9 s stays: freezes are the number that matters most, and the outside runs are a breach only if the group before the fault is not counted. 2.8 s would need admission's deadline lowered with it, at about a twentieth of the seats of such an edge by the arithmetic. That was not run.
 
 ## What each rule gains
 

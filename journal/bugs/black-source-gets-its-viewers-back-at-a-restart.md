@@ -6,8 +6,9 @@
 
 **Fix.** A source that has just connected, and displaces one that routing had put first, has the ordinary hold and trial. Those outlast the 4 s in which it is judged. An operator's take is still obeyed at once.
 
-**Left.** With `blank` set to over about 7 s, it still has them back for a time.
+**Then.** With `blank` set to over about 7 s, it still had them back for a time. And an outside monitor's word was lost when the source moved to another ingress, as an independent test of the operator's tools found.
+A source that connects now inherits the last health record of its name, from any ingress. A monitor's word is in that record, with the time that it has left. A track that was blank there is so again after two blank groups, until it has shown something.
 
-**Test.** `TestABlackSourceThatRestartsGetsNoViewersBack` in `internal/core`.
+**Cost.** Each word from a monitor floods a health record, at most one a second for a source. An ingress of 2bde6d45 neither states the word nor inherits it.
 
-**Open.** An outside monitor's word goes with the connection too, so it is lost when the source moves to another ingress. It would have to be in the source's record, for the next ingress to take over. No fix was tried. `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` is marked.
+**Tests.** `TestABlackSourceThatRestartsGetsNoViewersBack`, the same `…ThoughItIsSlowlyJudged`, `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` and `TestAMonitorsWordOutlastsItsSourcesRestartAndItsIngresssCrash` in `internal/core`.

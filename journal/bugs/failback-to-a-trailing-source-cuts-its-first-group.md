@@ -22,7 +22,22 @@
 
 ## At a cold edge
 
-**Open.** In seed 9700000403 of `-budget 2800ms -crowded`, a new track starts on a source that trails by 0.49 s, and its second group is cut for the other's.
-By the code, a new route's delay is taken to be 150 ms until it has been measured. The source then seems to miss the budget, and `relieves` leaves it at once. To wait for the measurement would keep a viewer dark whose source really does miss it, so that was not tried.
+In seed 9700000403 of `-budget 2800ms -crowded`, a new track starts on a source that trails by 0.49 s, and its second group is cut for the other's.
+A new route's delay is taken to be 150 ms until it has been measured. The source then seemed to miss the budget, and `relieves` left it at once.
 
-**Test.** `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` in `internal/check/sim`, marked as expected to fail.
+The same guess cut groups later on, as sweeps with `-budget 2600ms` showed. A source that trailed by 0.37 s was failed back to, since its measured delay met the budget, and lost its second group, since the guess did not.
+
+**Fix.** Both rules go by the measured delay, and by none until there is one.
+
+| Seeds that broke P5 | Before | After |
+|---|---|---|
+| 300 near the first scenario | 213 | 0 |
+| 100 near the second | 100 | 0 |
+| 600 of `-budget 2600ms`, from 741000 | 9 | 1 |
+| 400 of `-budget 2400ms`, from 743000 | 10 | 2 |
+
+No other kind of failure rose. In the three that are left, the trailing source sends batches of 0.5 s or more.
+
+**Cost.** If such a source does miss the budget, by under 150 ms, a cold edge's first viewer loses one more group before the track leaves it.
+
+**Tests.** `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` and `TestAShortBudgetKeepsATrailingSourceThatItHasFailedBackTo` in `internal/check/sim`.

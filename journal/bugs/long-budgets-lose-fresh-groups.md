@@ -21,3 +21,10 @@
 **Sweeps.** `bench/sim -stretched` has groups of up to 4 s, and a budget of up to 30 s for each set of viewers. The judge gives P2 a second more than a group of 3 s or longer.
 
 **The slate's past.** An edge that started in an outage lacked the slate's earlier groups, so HLS listed gaps for segments that it had served. The slate's feed kept only 4 s, and the filler dropped older groups. The feed now has the viewers' budget, and a track is given that past until it has had a fresh group. A source that has brought only its own past, and is not working, is not waited for. Test: `TestAMoverWithALongBudgetGetsTheSlatesPastAtAnEdgeThatNobodyWatched`.
+
+**Movers who come moments apart.** An independent test had five viewers with 20 s reach a cold edge 15 to 40 ms apart, the furthest behind last. Those skipped up to three groups. There were two causes:
+
+- A mover waited for two other viewers' fetches, and then gave up. All who come during one fetch now share the next, which begins at the lowest of their groups.
+- A feed that had recalled its past from some number counted as having all of it, so a lower number was not passed upstream. It now remembers the number. Fixing only the first cause left one run of four failing.
+
+Test: `TestMoversWithLongBudgetsWhoComeMomentsApartGetEveryFreshGroup`.

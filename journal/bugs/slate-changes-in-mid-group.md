@@ -15,3 +15,5 @@ A slate's splicer that starts could show a group and then deliver the one before
 **Tests.** `TestATakeOfTheSlateAndItsEndComeBetweenGroups` and `TestASourceReturnsFromTheSlateBetweenGroups` in `test/feeds`, and the sweeps in `internal/core/slate`.
 
 **Sweeps.** The simulator's judge counts any group of the slate's as lost if a source had it. So 18 of 1,500 seeds of `bench/sim -slate` now report P2 or P4, against none of 300 before. In the four that were traced, a source's first frames came over 0.7 s into a group, and the slate finished that one.
+
+**A returning source of batches.** Its frames seemed to have stopped between two batches, since its gaps were not yet known, so the slate began the same group and kept it. Such a source now counts as sending while its reports keep up. In 700 seeds of `-slate`, with and without `-stretched`, those in which a source was back a group late fell from 14 to 8. Test: `TestASourceOfBatchesThatReturnsDoesNotLoseItsFirstGroupToTheSlate` in `internal/check/sim`.

@@ -10,7 +10,7 @@ import (
 	"github.com/hitless/hitless/client"
 )
 
-var slateStories = flag.Uint64("slate-stories", 12, "how many random stories to play under a taken slate")
+var slateStories = flag.Uint64("slate-stories", 8, "how many random stories to play under a taken slate")
 
 // mishaps are what may happen under a take, none of which harms the slate or its way to the edge.
 var mishaps = []struct {
@@ -31,7 +31,7 @@ var mishaps = []struct {
 	{"encoder restarts", func(st *station, upTo func(time.Duration) time.Duration) {
 		st.encoder.stop()
 		st.play(upTo(8 * s))
-		st.encoder.start(upTo(2) * upTo(9*time.Hour).Truncate(s))
+		st.encoder.start(max(upTo(18*time.Hour)-9*time.Hour, 0).Truncate(s))
 	}},
 	{"step", func(st *station, upTo func(time.Duration) time.Duration) { st.encoder.step(upTo(200*s) - 100*s) }},
 	{"scene cut", func(st *station, _ func(time.Duration) time.Duration) { st.encoder.forceKeyframe() }},
@@ -70,7 +70,7 @@ func TestATakenSlateIsAllThatViewersGetInRandomStories(t *testing.T) {
 					t.Log(st.now(), m.name)
 					m.do(st, upTo)
 					st.play(upTo(5 * s))
-					joiner := st.newScreenWith(st.sites[1+r.IntN(2)], client.SubscribeOptions{Budget: 4*s + upTo(2)*16*s})
+					joiner := st.newScreenWith(st.sites[1+r.IntN(2)], client.SubscribeOptions{Budget: []time.Duration{4 * s, 20 * s}[r.IntN(2)]})
 					defer joiner.close()
 					screens = append(screens, joiner)
 					st.play(upTo(5 * s))

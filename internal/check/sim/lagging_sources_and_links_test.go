@@ -104,3 +104,22 @@ viewers:
   - {at: [r0], join: 2.319s}
   - {at: [r1], join: 12.573s, budget: 2.8s}`)
 }
+
+func TestAShortBudgetKeepsATrailingSourceThatItHasFailedBackTo(t *testing.T) {
+	t.Parallel()
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r2, r0], rtt: 18ms}
+channels:
+  - path: news/one
+    bitrate: 20.48kbit
+    group: 2s
+    frames: 20
+    keyframe: 1
+    sources:
+      - {name: main, at: [r2], skew: 366ms}
+      - {name: spare, at: [r2], cost: 2}
+viewers:
+  - {at: [r0], join: 585ms, budget: 2.6s}`)
+}

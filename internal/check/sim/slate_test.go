@@ -46,3 +46,19 @@ viewers:
 faults:
   - {do: exit, sources: {name: main}, at: 12.692s, for: 5.197s}`)
 }
+
+// Its first group's frames are 0.5 s apart, which no relay knows yet.
+func TestASourceOfBatchesThatReturnsDoesNotLoseItsFirstGroupToTheSlate(t *testing.T) {
+	pass(t, `
+slates: [r0]
+mesh:
+  links:
+    - {between: [r2, r0], rtt: 2ms}
+    - {between: [r3, r2], rtt: 4ms}
+channels:
+  - {path: news/one, bitrate: 20.48kbit, group: 4s, frames: 40, keyframe: 1, sources: [{name: main, at: [r2], batch: 5}]}
+viewers:
+  - {at: [r3], join: 568ms, budget: 16s}
+faults:
+  - {do: kill, sources: {name: main}, at: 30.968s, for: 15.247s}`)
+}
