@@ -26,7 +26,7 @@ import (
 const (
 	// writeEvery is how often samples go out. A low-latency player has three times that in hand.
 	writeEvery = 100 * time.Millisecond
-	// catalogWithin is how long a channel with no timeline is given to show a catalog.
+	// catalogWithin is how long a channel with nothing on the air is given to show a catalog.
 	catalogWithin = time.Second
 	perWatcher    = 200 // channels; a Watcher takes 256 subscriptions
 
@@ -202,7 +202,8 @@ func (o *output) write(now time.Time) (err error) {
 	if o.heard.IsZero() {
 		o.heard = now
 	}
-	if o.catalog == nil && (o.answered || timeline.Reached == 0 && now.Sub(o.heard) > catalogWithin) {
+	alone := timeline.Reached == 0 || !timeline.Live && !timeline.Slate // or else a source or another slate has a catalog to give
+	if o.catalog == nil && (o.answered || alone && now.Sub(o.heard) > catalogWithin) {
 		o.catalog, err = o.File.ownCatalog(o.grid.period)
 	}
 	if o.catalog != nil && !o.listed && err == nil {
