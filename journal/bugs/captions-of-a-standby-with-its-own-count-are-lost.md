@@ -11,3 +11,4 @@
 **Test.** `TestAStandbyThatCountsOtherwiseSuppliesWhatTheLeadLeavesOut` in `internal/core`.
 
 **What no rule can tell.** Until the two have sent one event in common, a standby's caption under a number that the lead has passed looks like a late copy. It waits for that, and is lost if it goes stale first.
+Both sides have marked tests in `internal/core/open_captions_test.go`. The other is a standby that words its captions otherwise and sends them 2 s late: in 13 of 20 seeds a caption came twice, and in some of those the next was lost.

@@ -28,3 +28,6 @@
 - A feed that had recalled its past from some number counted as having all of it, so a lower number was not passed upstream. It now remembers the number. Fixing only the first cause left one run of four failing.
 
 Test: `TestMoversWithLongBudgetsWhoComeMomentsApartGetEveryFreshGroup`.
+
+**Past captions, open in part.** A mover's track began with 4 s whatever it held, and no past is fetched for events, so a mover with a long budget lacked older captions. Only tracks whose names begin with `video` or `audio` now begin so (`TestAMoversFirstRequestForCaptionsBringsAllTheirPast`).
+That helps only if its subscription starts the track. At an edge that has had shorter budgets, or where the question for the timescale came first, they are still left out, as at 2bde6d45 (`TestAMoverWithALongBudgetGetsPastCaptionsAtAnEdgeThatHadShorterOnes`, marked). By the code, fetching them as pictures are would give the track's own splicer the same copies, which it would deliver after the newer ones, under raised numbers.

@@ -22,3 +22,6 @@ After two in five minutes, no source is given up early for ten minutes, and the 
 `TestStallsThatPlayersCanWaitOut` aims such stalls at the ends of groups. It fails without the fix, and 200 seeds pass with it.
 
 **Cost.** In those ten minutes, a source that really dies in silence makes its group up to 800 ms late, where it was 450 ms. That is over the target, and within a player's margin. The run at full size has not been repeated. That cost has [since been narrowed](long-silence-is-taken-for-a-brief-stall.md).
+
+**A host that withholds most of its cores.** A later run at full size had four changes with no fault, at an ingress that had lost 60% of its cores. That does not happen in virtual time. With one ingress or both running for 40%, 25% or 13% of the time, for three minutes, 120 seeds had two changes of source in all. `TestIngressesThatAreShortOfCPUChangeTheSourceTwiceAtMost` keeps some of those.
+The model's waits are at most 250 ms. A real host's may be longer, and it has not been tried again on real machines.

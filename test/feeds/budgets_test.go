@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -121,5 +122,29 @@ func TestALongBudgetKeepsNobodyOnASourceThatHangsJustAfterATake(t *testing.T) {
 				t.Errorf("the source hung at %v, and viewers had %+v", hung, got[len(got)-2:])
 			}
 		})
+	})
+}
+
+func TestAMoverWithALongBudgetGetsPastCaptionsAtAnEdgeThatHadShorterOnes(t *testing.T) {
+	showsIn(t, func() (lacks bool) {
+		unwatched(t, 2*s, func(st *station) {
+			captions, err := st.main.source.Publisher.AddTrack(client.TrackConfig{Name: "captions"})
+			st.must(err)
+			long := client.SubscribeOptions{Budget: 20 * s}
+			defer st.newScreenWith(st.sites[0], long, "captions").close()
+			defer st.newScreen(st.sites[2], "captions").close()
+			st.play(2 * s)
+			for seq := range uint64(8) {
+				st.must(errors.Join(captions.Begin(100+seq), captions.Write(st.now().Microseconds(), fmt.Append(nil, seq)), captions.Finish()))
+				st.play([]time.Duration{s, 1700 * ms, 2400 * ms}[seq%3])
+			}
+			long.Start = 103
+			sc := st.newScreenWith(st.sites[2], long, "captions")
+			defer sc.close()
+			st.play(3 * s)
+			got := sc.sources("captions")
+			lacks = got[107] != "" && got[103] == ""
+		})
+		return lacks
 	})
 }

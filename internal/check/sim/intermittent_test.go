@@ -77,6 +77,19 @@ func TestBriefPausesOfBothIngressesChangeTheSourceSeldom(t *testing.T) {
 	}
 }
 
+// At full size, a host withheld 60% of an ingress's cores.
+func TestIngressesThatAreShortOfCPUChangeTheSourceTwiceAtMost(t *testing.T) {
+	t.Parallel()
+	for seed := range 4 {
+		for _, starved := range []string{"[a], speed: 40%", "[a, b], speed: 40%", "[a, b], speed: 13%"} {
+			text := fmt.Sprint("seed: ", seed, sharedTransit, "\n  - {do: starve, at: 10s, for: 180s, relays: ", starved, "}")
+			if changes := pass(t, text).Record.Switches; changes > 2 {
+				t.Errorf("seed %d, %s: the source changed %d times", seed, starved, changes)
+			}
+		}
+	}
+}
+
 var stallSeeds, firstStallSeed = flag.Uint64("stall-seeds", 6, "how many runs of recurring stalls to make"), flag.Uint64("first-stall-seed", 1, "the first of them")
 
 // The judge bounds the changes of source.

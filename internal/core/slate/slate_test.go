@@ -29,6 +29,7 @@ type edge struct {
 	tracks  [2]*track
 
 	sourceDown, slateDown bool
+	slateAhead            media.Seq // its numbers are, of the source's
 }
 
 type track struct {
@@ -37,10 +38,12 @@ type track struct {
 	real, slate sender
 	lacking     bool // the slate has nothing for it
 
-	isOpen bool
-	cuts   int
-	got    []*media.Group
-	told   contract.Condition
+	isOpen       bool
+	cuts         int
+	got          []*media.Group
+	told         contract.Condition
+	renumberings int
+	next         media.Seq // the least that may come
 }
 
 // sender stands for a splicer, and its source.
@@ -48,6 +51,7 @@ type sender struct {
 	sink  contract.Sink
 	name  string
 	lag   time.Duration
+	ahead media.Seq
 	next  int // frame
 	group *media.Group
 	heard time.Duration
@@ -90,7 +94,7 @@ func (e *edge) step(readsSlate bool) {
 		})
 		if wanted && k.slate.sink == nil {
 			from, _ := k.Next()
-			k.slate = sender{sink: k.Slate(), name: media.Slate, lag: 50 * ms, next: int(from) * groupFrames}
+			k.slate = sender{sink: k.Slate(), name: media.Slate, lag: 50 * ms, ahead: e.slateAhead, next: int(from) * groupFrames}
 		} else if !wanted && k.slate.sink != nil {
 			k.slate = sender{}
 			k.DropSlate()
@@ -112,7 +116,7 @@ func (e *edge) pause(d time.Duration) {
 // send gives what is due. A sender that has been down goes on at its next group.
 func (d *sender) send(now time.Duration, down bool) {
 	for ; time.Duration(d.next+1)*frameEvery+d.lag <= now; d.next++ {
-		seq, i := media.Seq(d.next/groupFrames), d.next%groupFrames
+		seq, i := d.ahead+media.Seq(d.next/groupFrames), d.next%groupFrames
 		if down || i > 0 && (d.group == nil || d.group.Seq != seq || len(d.group.Frames) != i) {
 			continue
 		}
@@ -120,7 +124,7 @@ func (d *sender) send(now time.Duration, down bool) {
 			if d.group != nil {
 				d.sink.Cut()
 			}
-			d.group = &media.Group{Seq: seq, Born: epoch.Add(time.Duration(seq)*period + d.lag), Source: d.name}
+			d.group = &media.Group{Seq: seq, Born: epoch.Add(time.Duration(seq-d.ahead)*period + d.lag), Source: d.name}
 			d.sink.Open(seq, d.group.Born)
 		}
 		d.group.Frames, d.heard = append(d.group.Frames, media.Frame(d.name)), now
@@ -141,17 +145,22 @@ func (k *track) Open(media.Seq, time.Time) {
 func (k *track) Cut() { k.isOpen, k.cuts = false, k.cuts+1 }
 
 func (k *track) Deliver(g *media.Group) {
-	if !k.isOpen || len(k.got) > 0 && g.Seq <= k.got[len(k.got)-1].Seq {
+	if !k.isOpen || g.Seq < k.next {
 		k.t.Errorf("group %d was not open, or is out of order", g.Seq)
 	}
-	k.isOpen, k.got = false, append(k.got, g)
+	k.isOpen, k.got, k.next = false, append(k.got, g), g.Seq+1
 }
 
-func (k *track) Signal(c contract.Condition, _ string) { k.told = c }
-func (*track) Info(media.Info)                         {}
-func (*track) Append(media.Frame)                      {}
-func (*track) Failover()                               {}
-func (*track) Lapsed(bool)                             {}
+func (k *track) Signal(c contract.Condition, _ string) {
+	if k.told = c; c == contract.Renumbered {
+		k.renumberings, k.next = k.renumberings+1, 0
+	}
+}
+
+func (*track) Info(media.Info)    {}
+func (*track) Append(media.Frame) {}
+func (*track) Failover()          {}
+func (*track) Lapsed(bool)        {}
 
 // story returns the sources in turn, with "skip" where a number is missing.
 func (k *track) story() string {
@@ -319,3 +328,20 @@ type unusable struct{ contract.Sink }
 func (unusable) Open(media.Seq, time.Time) {}
 func (unusable) Append(media.Frame)        {}
 func (unusable) Deliver(*media.Group)      {}
+
+// That is how it is beside a stock source, which states no times.
+func TestATakenSlateThatNeverFollowsItsChannelPlaysOnItsOwnCount(t *testing.T) {
+	sweep(t, func(e *edge, _ func(time.Duration) time.Duration) {
+		e.play(2 * keepFor) // for the slate that the start brought to go
+		e.slateAhead = 1e6
+		e.take(true)
+		e.play(10 * s)
+		e.take(false)
+		e.play(8 * s)
+		for i, k := range e.tracks {
+			if k.story() != "main skip slate skip main" || k.renumberings != 2 {
+				e.t.Errorf("track %d had %q, and was renumbered %d times", i, k.story(), k.renumberings)
+			}
+		}
+	})
+}

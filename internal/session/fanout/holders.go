@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
@@ -55,7 +56,8 @@ func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Du
 		}
 		t = newTrack(h, key, trackBudget(budget))
 		// A long budget's first request would bring all of its past before anything fresh, which only a tap or a joiner has a use for.
-		if t.opening = resumes && !t.IsState && !t.view.Cues; t.opening {
+		// Only that of pictures and sound is large, and only that can be fetched afterwards.
+		if t.opening = resumes && !t.IsState && (strings.HasPrefix(name, "video") || strings.HasPrefix(name, "audio")); t.opening {
 			t.budget, t.reach = media.DefaultBudget, time.Now().Add(-media.DefaultBudget)
 		}
 		demand, err := h.cfg.Edge.Watch(channel, name, t.budget, &converter{next: t})

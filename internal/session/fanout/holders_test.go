@@ -50,6 +50,18 @@ func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
 	}
 }
 
+func TestAMoversFirstRequestForCaptionsBringsAllTheirPast(t *testing.T) {
+	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
+		r.Connect(0, false).Watch("captions", lite.Terms{MaxLatency: media.MaxBudget, Start: lite.At(7)})
+		hubtest.Sleep(time.Second)
+		r.Mu.Lock()
+		defer r.Mu.Unlock()
+		if r.Budgets[1] != media.MaxBudget {
+			r.Errorf("it would bring %v", r.Budgets[1])
+		}
+	})
+}
+
 func TestTheCoreIsToldApartOfShortBudgetsAmongLongerOnes(t *testing.T) {
 	hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 		for _, budget := range []time.Duration{2500 * ms, 0, ms, 2500 * ms} {
