@@ -3,7 +3,10 @@ package record
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strconv"
 	"time"
@@ -30,40 +33,69 @@ func (c *channel) keep(ctx context.Context) {
 	}
 }
 
-// reckon notes the latest time that the recording bears out: the end of its newest group, and since then only what this recorder
+// reckon returns the latest time that the recording bears out: the end of its newest group, and since then only what a recorder
 // has seen pass while it could watch the channel. So neither a clock that is ahead nor a refused token empties a recording.
-func (c *channel) reckon(known runs, newest listed) {
-	var date time.Time
-	if k := c.borne.Load(); k != nil {
-		date = c.borneOut(k)
+// It is zero if nothing bears one out. It is saved before it is used, so that no restart and no partner goes by an earlier one.
+func (c *channel) reckon(ctx context.Context, known runs, newest listed) (time.Time, error) {
+	date, err := c.savedReckoning(ctx)
+	if err != nil {
+		return date, err
+	}
+	now := time.Now()
+	if k := c.borne.Load(); k != nil && c.health.blind() == nil {
+		date = later(date, k.date.Add(now.Sub(k.at)))
+	} else if k != nil {
+		date = later(date, k.date)
 	}
 	// A count that one clock alone has dated is believed once it is as long as what is kept.
 	_, end := known.shown(newest.group)
 	first := known.lastCount()[0]
-	if newest.number < first.Number || date.IsZero() || known.latest().Agreed || end.Sub(first.dateOf(first.Number)) >= c.Keep {
-		date = slices.MaxFunc([]time.Time{date, end}, time.Time.Compare)
+	if newest.size > 0 && known.holds(newest.group) &&
+		(newest.number < first.Number || date.IsZero() || known.latest().Agreed || end.Sub(first.dateOf(first.Number)) >= c.Keep) {
+		date = later(date, end)
 	}
-	c.borne.Store(&correction{date, time.Now()})
+	if !date.IsZero() {
+		ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+		defer cancel()
+		_ = c.Store.Put(ctx, c.reckoningKey(), date.UTC().AppendFormat(nil, time.RFC3339Nano)) // a store that is full must still be swept
+		c.borne.Store(&correction{date, now})
+	}
+	return date, nil
 }
 
-func (c *channel) borneOut(k *correction) time.Time {
-	if c.health.blind() != nil {
-		return k.date
+func (c *channel) reckoningKey() string { return path.Join(escape(c.name), reckoningName) }
+
+func (c *channel) savedReckoning(ctx context.Context) (time.Time, error) {
+	text, err := c.Store.Get(ctx, c.reckoningKey())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
+		err = nil
 	}
-	return k.date.Add(time.Since(k.at))
+	date, _ := time.Parse(time.RFC3339Nano, string(text))
+	return date, err
 }
 
-// horizon returns the date before which nothing is kept, by some time. It is zero until the recording has been looked at.
-func (c *channel) horizon(now time.Time) time.Time {
-	k := c.borne.Load()
-	if k == nil {
-		return time.Time{}
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// horizon returns the date before which nothing is kept, by some time. It is long past for a recording that has never been swept.
+func (c *channel) horizon(ctx context.Context, now time.Time) (_ time.Time, err error) {
+	var borne time.Time
+	if k := c.borne.Load(); k != nil {
+		borne = k.date
+	} else if c.Keep == 0 || c.channels[c.name] == nil {
+		return borne, nil
 	}
-	if latest := c.borneOut(k).Add(grace); now.After(latest) { // it stops there, since no playlist may go back
-		now = latest
+	if now.Sub(borne) > grace {
+		var saved time.Time
+		saved, err = cached(ctx, c.Recorder, c.reckoningKey(), fresh, func(ctx context.Context, _ time.Time) (time.Time, int, error) {
+			date, err := c.savedReckoning(ctx)
+			return date, 0, err
+		})
+		now = earliest(now, later(borne, saved).Add(grace))
 	}
-	return now.Add(-c.Keep)
+	return now.Add(-c.Keep), err
 }
+
+func earliest(of ...time.Time) time.Time { return slices.MinFunc(of, time.Time.Compare) }
 
 // sweep goes on past what it can't remove.
 func (c *channel) sweep(ctx context.Context) error {
@@ -79,14 +111,11 @@ func (c *channel) sweep(ctx context.Context) error {
 	if err != nil || len(known) == 0 {
 		return err
 	}
-	if newest.size > 0 && known.holds(newest.group) {
-		c.reckon(known, newest)
-	} else if k := c.borne.Load(); k != nil {
-		c.borne.Store(&correction{c.borneOut(k), time.Now()})
-	} else {
-		return nil
+	borne, err := c.reckon(ctx, known, newest)
+	if borne.IsZero() {
+		return err
 	}
-	cut := c.horizon(slices.MinFunc([]time.Time{c.clock.machine(), c.clock.now(), c.Store.Now()}, time.Time.Compare)).Add(-grace)
+	cut := earliest(c.clock.machine(), c.clock.now(), c.Store.Now(), borne.Add(grace)).Add(-c.Keep - grace)
 	oldest := known.numberAt(cut)
 	gone := oldest - min(oldest, maxDrift)
 	old := func(g *listed) bool {

@@ -17,11 +17,12 @@ import (
 	"github.com/hitless/hitless/internal/format/media"
 )
 
-// The stored format. No object ever changes, and names say all that a playlist needs, so there is no index to tear.
+// The stored format. No object but a reckoning ever changes, and names say all that a playlist needs, so there is no index to tear.
 //
 //	format                                  formatLine
 //	store.id                                random text, by which a recorder knows its store from another
 //	CHANNEL/runs/INDEX[.copy]               a run, in JSON
+//	CHANNEL/reckoning                       the time by which --keep goes, in RFC 3339; see reckon
 //	CHANNEL/PAGE/TRACK/NUMBER_COPY.m4s      a group's frames, end to end; see group
 //	CHANNEL/PAGE/TRACK/SUM.json             the catalog's rendition for some of those
 //	CHANNEL/PAGE/scte35/DATE_SUM            a cue's section; DATE is its splice, in Unix µs
@@ -34,6 +35,8 @@ const (
 	copySuffix = ".copy"
 	runsFolder = "runs"
 	pageSize   = 128
+
+	reckoningName = "reckoning"
 
 	groupSuffix, headerSuffix = ".m4s", ".json"
 	slateMark                 = "_slate"

@@ -94,8 +94,8 @@ func (r *Recorder) Offer(ctx context.Context, channel string, span hls.Span) (of
 		firsts, most, newest = append(firsts, s.groups[0].number), max(most, len(s.groups)), max(newest, s.last())
 	}
 	// Players stall on a leading gap, and the tracks of a recording may begin a group apart.
-	earliest := slices.Min(firsts)
-	offer.First = slices.Max(slices.DeleteFunc(firsts, func(n media.Seq) bool { return n > earliest+1 }))
+	first := slices.Min(firsts)
+	offer.First = slices.Max(slices.DeleteFunc(firsts, func(n media.Seq) bool { return n > first+1 }))
 
 	// Players start with the first sound. That should be one that most of a programme has, or else one that is on the air.
 	minor := func(s *strand) int {

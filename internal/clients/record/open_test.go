@@ -122,17 +122,3 @@ func TestARecorderRemovesNothingThatItsPartnerKeeps(t *testing.T) {
 		}
 	})
 }
-
-// A recorder that starts counts from the newest group's end, and forgets the time that it had seen pass since.
-func TestAPlaylistGoesNoFurtherBackAfterARestartOffTheAir(t *testing.T) {
-	knownbug.Always(t, `was .* segments, and is`)
-	story(t, 2*time.Minute, func(t *testing.T, m *memory, r *rig, src *source, _ time.Time) {
-		src.play(t, 3*time.Minute, r)
-		p := r.player("video", "window=1h")
-		time.Sleep(time.Minute)
-		p.reload(r)
-		again := start(t, m, 2*time.Minute)
-		time.Sleep(period)
-		p.reload(again)
-	})
-}

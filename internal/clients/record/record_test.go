@@ -243,7 +243,7 @@ func TestKeepBoundsTheStore(t *testing.T) {
 			newSource(t, 0).play(t, 2*time.Minute, r)
 			files := m.keys("") // at one moment, since the last groups are still being saved
 			all := len(files)
-			if groups := all - len(slices.DeleteFunc(files, func(key string) bool { return strings.Contains(key, groupSuffix) })); groups > 2*(60+30+20)/2+2 || all-groups > 8 {
+			if groups := all - len(slices.DeleteFunc(files, func(key string) bool { return strings.Contains(key, groupSuffix) })); groups > 2*(60+30+20)/2+2 || all-groups > 9 {
 				t.Fatalf("%d groups among %d files", groups, all)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -36,6 +37,14 @@ func TestAWrongClockRemovesNothingEarly(t *testing.T) {
 			r, src := startAhead(t, m, 30*time.Minute, time.Hour), newSource(t, 0)
 			src.ahead = 2 * time.Hour
 			src.play(t, time.Minute, r)
+		},
+		"it dates one alone and restarts": func(t *testing.T, m *memory, _ *rig) {
+			m.setAhead(time.Hour)
+			r, src := startAhead(t, m, 30*time.Minute, time.Hour), newSource(t, 0)
+			src.ahead = 2 * time.Hour
+			src.play(t, time.Minute, r)
+			r.stop()
+			startAhead(t, m, 30*time.Minute, time.Hour)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -99,6 +108,30 @@ func TestAPlaylistGoesNoFurtherBackWhileTheChannelCannotBeWatched(t *testing.T) 
 			time.Sleep(period)
 		}
 	})
+}
+
+// The programme stops. A player reloads from two recorders in turn, which restart, and lose and regain their relays.
+func TestAPlaylistNeverGoesBackOffTheAir(t *testing.T) {
+	for seed := range uint64(4) {
+		story(t, 10*time.Minute, func(t *testing.T, m *memory, first *rig, src *source, _ time.Time) {
+			random, rigs := rand.New(rand.NewPCG(seed, 2)), []*rig{first, start(t, m, 10*time.Minute)}
+			src.play(t, 11*time.Minute, rigs...)
+			p := first.player("video", "window=1h")
+			for step := range 100 {
+				switch i := random.IntN(2); random.IntN(10) {
+				case 0:
+					rigs[i].stop()
+					rigs[i] = start(t, m, 10*time.Minute)
+				case 1, 2, 3:
+					rigs[i].channel.health.watching(errNoRelay)
+				case 4:
+					rigs[i].channel.health.watching(nil)
+				}
+				p.reload(rigs[step%2])
+				time.Sleep(2 * period)
+			}
+		})
+	}
 }
 
 func TestKeepRemovesByTheStoresDatesWhatHasNoRun(t *testing.T) {

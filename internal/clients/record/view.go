@@ -75,8 +75,9 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *vie
 	if span.Window > 0 { // trim cuts it to its length
 		v.start = v.asOf.Add(-span.Window - 2*outageWait - 2*maxDrift*v.known.latest().Period)
 	}
-	if oldest := v.horizon(now); v.start.Before(oldest) {
-		v.start = oldest
+	oldest, err := v.horizon(ctx, now)
+	if v.start = later(v.start, oldest); err != nil {
+		return nil, err
 	}
 	end := now.Add(maxSlip)
 	if v.to = v.known.latest().numberAt(end); !span.End.IsZero() && span.End.Before(end) {
