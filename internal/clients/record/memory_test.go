@@ -88,6 +88,8 @@ func (m *memory) Get(ctx context.Context, key string) ([]byte, error) {
 	return m.objects[key], nil
 }
 
+func (m *memory) GetListed(ctx context.Context, key string) ([]byte, error) { return m.Get(ctx, key) }
+
 func (m *memory) List(ctx context.Context, folder string) (items []store.Item, _ error) {
 	if err := m.begin(ctx, "list", folder, 0); err != nil {
 		return nil, err

@@ -171,7 +171,7 @@ func (c *channel) noteDamage(key string) bool {
 
 // checked is Get, but what can't be read or has the wrong sum does not exist.
 func (c *channel) checked(ctx context.Context, key, sum string) ([]byte, error) {
-	data, err := c.Store.Get(ctx, key)
+	data, err := c.Store.GetListed(ctx, key)
 	if errors.Is(err, store.ErrDamaged) || err == nil && sumOf(data) != sum {
 		if c.noteDamage(key) {
 			c.cache.forget(path.Dir(path.Dir(key)))

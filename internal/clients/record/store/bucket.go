@@ -156,6 +156,8 @@ func (b *bucket) Get(ctx context.Context, key string) ([]byte, error) {
 	return b.get(ctx, key)
 }
 
+func (b *bucket) GetListed(ctx context.Context, key string) ([]byte, error) { return b.Get(ctx, key) }
+
 func (b *bucket) get(ctx context.Context, key string) ([]byte, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, key), minio.GetObjectOptions{})
 	if err != nil {

@@ -39,21 +39,33 @@ func openFolder(path string) (*folder, error) {
 
 func (f *folder) path(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
 
-// call does some work while the folder is the pinned one: a volume that is unmounted leaves another in its place.
-// It returns when ctx is done, though a file system that hangs keeps the thread.
-func call[T any](ctx context.Context, f *folder, work func() (T, error)) (none T, _ error) {
+// present checks that the folder is the pinned one: a volume that is unmounted leaves another in its place.
+func (f *folder) present() error {
+	return f.check(func(key string) ([]byte, error) { return os.ReadFile(f.path(key)) })
+}
+
+// call does some work while the folder is present.
+func call[T any](ctx context.Context, f *folder, work func() (T, error)) (T, error) {
+	return detach(ctx, f, func() (result T, err error) {
+		if err = f.present(); err == nil {
+			result, err = work()
+			err = cmp.Or(f.present(), err)
+		}
+		return result, err
+	})
+}
+
+// detach returns when ctx is done, though a file system that hangs keeps the thread.
+func detach[T any](ctx context.Context, f *folder, work func() (T, error)) (none T, _ error) {
 	if err := f.calls.Acquire(ctx, 1); err != nil {
 		return none, err
 	}
 	var result T
-	done, read := make(chan error, 1), func(key string) ([]byte, error) { return os.ReadFile(f.path(key)) }
+	done := make(chan error, 1)
 	go func() {
 		defer f.calls.Release(1)
-		err := f.check(read)
-		if err == nil {
-			result, err = work()
-			err = cmp.Or(f.check(read), err)
-		}
+		var err error
+		result, err = work()
 		done <- err
 	}()
 	select {
@@ -166,6 +178,14 @@ func (f *folder) Get(ctx context.Context, key string) ([]byte, error) {
 		}
 		return data, f.syncFolder(filepath.Dir(f.path(key)))
 	})
+}
+
+func (f *folder) GetListed(ctx context.Context, key string) ([]byte, error) {
+	data, err := detach(ctx, f, func() ([]byte, error) { return os.ReadFile(f.path(key)) })
+	if err != nil { // it finds out why
+		return f.Get(ctx, key)
+	}
+	return data, nil
 }
 
 func (f *folder) List(ctx context.Context, key string) ([]Item, error) {

@@ -29,6 +29,8 @@ type Store interface {
 	Create(ctx context.Context, key string, data []byte) error
 	// Get fails with fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, key string) ([]byte, error)
+	// GetListed is a cheaper Get, for an object that List has shown and whose content the caller checks.
+	GetListed(ctx context.Context, key string) ([]byte, error)
 	// List returns the objects and folders in a folder, in no order. A folder that is missing is empty.
 	List(ctx context.Context, folder string) ([]Item, error)
 	// Remove deletes some of a folder's items, with all that is in them. They need not exist. One that it can't delete stops no other.
