@@ -39,7 +39,7 @@ const (
 	reckoningName = "reckoning"
 
 	groupSuffix, headerSuffix = ".m4s", ".json"
-	slateMark                 = "_slate"
+	slateMark, lateMark       = "_slate", "_late"
 	longestName               = 255
 )
 
@@ -118,12 +118,16 @@ type group struct {
 	size                   int64
 	header, sum            string
 	slate                  bool
+	late                   bool // playlists may have listed a gap for it
 }
 
 func (g group) copyName() string {
 	name := fmt.Sprintf("%d_%d_%d_%d_%s_%s", g.start.Microseconds(), g.duration.Microseconds(), g.delay.Microseconds(), g.size, g.header, g.sum)
 	if g.slate {
 		name += slateMark
+	}
+	if g.late {
+		name += lateMark
 	}
 	return name
 }
@@ -134,6 +138,7 @@ func groupName(number media.Seq, copyName string) string {
 
 func parseGroup(name string) (g group, ok bool) {
 	rest, ok := strings.CutSuffix(name, groupSuffix)
+	rest, late := strings.CutSuffix(rest, lateMark)
 	rest, slate := strings.CutSuffix(rest, slateMark)
 	var fields [7]string
 	for i := range len(fields) - 1 {
@@ -146,7 +151,7 @@ func parseGroup(name string) (g group, ok bool) {
 		return v
 	}
 	us := func(i int) time.Duration { return time.Duration(n(i)) * time.Microsecond }
-	g = group{media.Seq(n(0)), us(1), us(2), us(3), n(4), fields[5], fields[6], slate}
+	g = group{media.Seq(n(0)), us(1), us(2), us(3), n(4), fields[5], fields[6], slate, late}
 	return g, ok && isSum(g.header) && isSum(g.sum)
 }
 

@@ -115,7 +115,9 @@ func (r *Recorder) Offer(ctx context.Context, channel string, span hls.Span) (of
 			offer.Tracks = append(offer.Tracks, t)
 		}
 		for _, g := range s.groups {
-			offer.Target = max(offer.Target, g.duration.Round(time.Second), time.Second)
+			if offer.Target = max(offer.Target, g.duration.Round(time.Second), time.Second); g.late {
+				offer.Late = max(offer.Late, g.saved.UnixMilli())
+			}
 		}
 	}
 	// A playlist's target can't change, and a group is longer where keyframes move.

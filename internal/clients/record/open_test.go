@@ -14,35 +14,6 @@ import (
 	"github.com/hitless/hitless/internal/clients/record/store"
 )
 
-// The only copy of a group comes from a recorder that was paused.
-func TestAListedGapStays(t *testing.T) {
-	knownbug.Always(t, `gap:true part:0} became \S+ \S+ \S+ \S+ \S+ gap:false`)
-	story(t, 0, func(t *testing.T, m *memory, a *rig, _ *source, began time.Time) {
-		f, paused := newFeed(t, unixTime(), period), start(t, m, 0)
-		f.send(6*s, a, paused)
-		held := f.next()
-		f.send(20*s, a)
-		p := a.player("video", since(began))
-		p.reload(a)
-		give(held, paused)
-		f.send(4*s, a)
-		p.reload(a)
-	})
-}
-
-func TestATargetDurationOutlastsAGroupOfTwoPeriods(t *testing.T) {
-	knownbug.Always(t, `(?s)TargetDuration:3 .*TARGETDURATION:4`)
-	story(t, 0, func(t *testing.T, _ *memory, r *rig, _ *source, began time.Time) {
-		f := newFeed(t, unixTime(), period)
-		f.send(6*s, r)
-		p := r.player("video", since(began))
-		p.reload(r)
-		f.length = 2 * period
-		f.send(2*period, r)
-		p.reload(r)
-	})
-}
-
 func TestABrowsersEventPlaylistOutlastsKeep(t *testing.T) {
 	knownbug.Always(t, `PlaylistType:0x.*(\n.*){5}\n\s*#EXT-X-START:\S+\s+#EXT-X-MAP`)
 	story(t, time.Minute, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
@@ -52,26 +23,6 @@ func TestABrowsersEventPlaylistOutlastsKeep(t *testing.T) {
 		p.reload(r)
 		src.play(t, 2*time.Minute, r)
 		p.reload(r)
-	})
-}
-
-// The store dates an object by when its upload began, and one recorder's takes 5 s.
-func TestASlowUploadReplacesNoListedCopy(t *testing.T) {
-	knownbug.Always(t, `gap:false part:0} became \S+ \S+ \S+ \S+ \S+ gap:false`)
-	story(t, 0, func(t *testing.T, m *memory, a *rig, src *source, began time.Time) {
-		src.play(t, 6*s, a)
-		time.Sleep(groupWait)
-		p := a.player("video", since(began))
-		p.reload(a)
-		first := m.keys("/video/1023_")[0]
-		time.Sleep(3 * s)
-		g, _ := parseGroup(first[strings.LastIndex(first, "/")+1:])
-		g.sum = "00000000"
-		slow := pageKey(news, g.number, "video", groupName(g.number, g.copyName()))
-		m.setAhead(-6 * s)
-		must(t, m.Put(t.Context(), slow, make([]byte, g.size)))
-		m.setAhead(0)
-		p.reload(a)
 	})
 }
 
@@ -120,5 +71,12 @@ func TestARecorderRemovesNothingThatItsPartnerKeeps(t *testing.T) {
 		if src.play(t, 5*time.Minute, long, short); m.keys(first) == nil {
 			t.Error("the first group has gone after 5m")
 		}
+	})
+}
+
+func TestASlowUploadReplacesNoCopyThatWasListedBeforeARestart(t *testing.T) {
+	knownbug.Always(t, `gap:false part:0} became \S+ \S+ \S+ \S+ \S+ gap:false`)
+	story(t, 0, func(t *testing.T, m *memory, a *rig, src *source, began time.Time) {
+		uploadSlowly(t, m, a, src, began).reload(start(t, m, 0))
 	})
 }

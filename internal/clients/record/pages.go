@@ -31,6 +31,7 @@ type listed struct {
 	track, copy string
 	saved       time.Time // by the store's clock
 	damaged     bool
+	settled     bool // it may be listed before its page is read again
 }
 
 // all yields them by track.
@@ -39,6 +40,21 @@ func (p page) all(yield func(*listed) bool) {
 		for i := range p[track] {
 			if !yield(&p[track][i]) {
 				return
+			}
+		}
+	}
+}
+
+// keepChoices puts first each copy that an earlier reading had settled on, since a store may date a slow upload by its start.
+func (p page) keepChoices(before page) {
+	for track, groups := range p {
+		for first, i := 0, 1; i < len(groups); i++ {
+			if groups[i].number != groups[first].number {
+				first = i
+			} else if j := slices.IndexFunc(before[track], func(g listed) bool { return g.number == groups[i].number }); j >= 0 {
+				if had := before[track][j]; had.settled && had.copy == groups[i].copy {
+					groups[first], groups[i] = groups[i], groups[first]
+				}
 			}
 		}
 	}
@@ -112,11 +128,12 @@ func (c *channel) readPage(ctx context.Context, number media.Seq) (page, error) 
 func (c *channel) readTrack(ctx context.Context, number media.Seq, track string) ([]listed, error) {
 	folder := pageKey(c.name, number, escape(track))
 	items, err := c.list(ctx, folder)
-	groups := make([]listed, 0, len(items))
+	groups, now := make([]listed, 0, len(items)), c.Store.Now()
 	for _, item := range items {
 		if g, ok := parseGroup(item.Name); ok && g.number/pageSize == number/pageSize {
 			_, rest, _ := strings.Cut(item.Name, "_")
-			groups = append(groups, listed{g, track, strings.TrimSuffix(rest, groupSuffix), item.Saved, c.isDamaged(ctx, folder+"/"+item.Name, g, item.Size)})
+			damaged := c.isDamaged(ctx, folder+"/"+item.Name, g, item.Size)
+			groups = append(groups, listed{g, track, strings.TrimSuffix(rest, groupSuffix), item.Saved, damaged, now.Sub(item.Saved) >= groupWait-fresh})
 		}
 	}
 	slices.SortFunc(groups, func(a, b listed) int {

@@ -19,6 +19,9 @@ var errRepeats = fmt.Errorf("%w: it has pictures of the last, which another enco
 // A slate is no rival.
 func (c *channel) yield(ctx context.Context, a *arrival) (taken bool, _ error) {
 	const patience, every, jitter = time.Second, 400 * time.Millisecond, 150 * time.Millisecond
+	if !a.ownClock {
+		return false, nil
+	}
 	best := func(number media.Seq) (*listed, error) {
 		groups, err := c.readTrack(ctx, number, a.track)
 		if i := slices.IndexFunc(groups, func(g listed) bool { return g.number == number && !g.damaged && !g.slate }); i >= 0 {
@@ -31,7 +34,7 @@ func (c *channel) yield(ctx context.Context, a *arrival) (taken bool, _ error) {
 		return false, err
 	}
 	// How long after this copy came the other recorder's is due.
-	due := before.saved.Add(a.duration).Sub(c.Store.Now().Add(-time.Since(a.came)))
+	due := before.saved.Add(a.duration).Sub(c.storeDate(a))
 	for {
 		if rival, err := best(a.number); rival != nil || err != nil {
 			return rival != nil, err

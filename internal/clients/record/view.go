@@ -92,8 +92,12 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *vie
 	case v.to-v.from > mostSegments:
 		return nil, fmt.Errorf("%w: a playlist has at most %d groups", hls.ErrLongSpan, mostSegments)
 	}
-	v.pages, err = readPages(ctx, v, "", func(ctx context.Context, number media.Seq, _ page) (p page, size int, err error) {
-		p, err = v.readPage(ctx, number)
+	v.pages, err = readPages(ctx, v, "", func(ctx context.Context, number media.Seq, before page) (p page, size int, err error) {
+		if p, err = v.readPage(ctx, number); err != nil {
+			p = before
+		} else {
+			p.keepChoices(before)
+		}
 		for _, groups := range p {
 			size += 256 * cap(groups)
 		}
@@ -145,6 +149,7 @@ func (v *view) groups(p page, track string) iter.Seq[*listed] {
 		for i := range p[track] {
 			switch g := &p[track][i]; {
 			case g.damaged || g.number < v.lowest || g.number > v.to || !v.known.holds(g.group):
+			case g.late && (v.span.Offered && g.saved.UnixMilli() > v.span.Late || !v.aged(g)):
 			case best == nil || best.number != g.number:
 				if best != nil && !yield(best) {
 					return

@@ -83,15 +83,19 @@ func (c *channel) write(ctx context.Context) {
 
 // save never writes over a group, since the store's date for it says which copy came first.
 func (c *channel) save(ctx context.Context, a *arrival) error {
-	folder, name, again := pageKey(c.name, a.number, escape(a.track)), groupName(a.number, a.copyName()), false
-	err := c.retry(ctx, a, retryFor, func(ctx context.Context) error {
-		if a.ownClock && !again {
+	folder, again := pageKey(c.name, a.number, escape(a.track)), false
+	err := c.retry(ctx, a, retryFor, func(ctx context.Context) (err error) {
+		if !again {
 			ctx, cancel := context.WithTimeout(ctx, attemptLimit+2*a.duration)
 			defer cancel()
 			if taken, err := c.yield(ctx, a); taken || err != nil {
 				return err
 			}
+			if a.late, err = c.isLate(ctx, a); err != nil {
+				return err
+			}
 		}
+		name := groupName(a.number, a.copyName())
 		if err := c.writes.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -116,6 +120,27 @@ func (c *channel) save(ctx context.Context, a *arrival) error {
 	}
 	return err
 }
+
+// isLate reports whether a group came so long after a later one was saved that a playlist may have a gap for it.
+func (c *channel) isLate(ctx context.Context, a *arrival) (late bool, _ error) {
+	const wait = gapWait - fresh
+	if a.age < wait {
+		return false, nil
+	}
+	for _, at := range []media.Seq{a.number, a.number + pageSize} {
+		p, err := c.readPage(ctx, at)
+		if err != nil || slices.ContainsFunc(p[a.track], func(g listed) bool { return g.number == a.number && !g.late && !g.damaged }) {
+			return false, err
+		}
+		for g := range p.all {
+			late = late || g.number > a.number && c.storeDate(a).Sub(g.saved) >= wait
+		}
+	}
+	return late, nil
+}
+
+// storeDate returns when a group came, by the store's clock.
+func (c *channel) storeDate(a *arrival) time.Time { return c.Store.Now().Add(-time.Since(a.came)) }
 
 func (c *channel) retry(ctx context.Context, a *arrival, limit time.Duration, try func(context.Context) error) error {
 	for pause := 250 * time.Millisecond; ; pause = min(2*pause, groupWait) {

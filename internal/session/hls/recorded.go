@@ -49,11 +49,12 @@ const (
 	Sound
 )
 
-// An Offer is the renditions that a span has, and the Span.First and Span.Target for their playlists. Players start with the first sound.
+// An Offer is the renditions that a span has, and the First, Target and Late of the Span for their playlists. Players start with the first sound.
 type Offer struct {
 	Tracks []Offered
 	First  media.Seq
 	Target time.Duration
+	Late   int64
 }
 
 // Offered is a recorded track in one language, with its bits a second.
@@ -126,7 +127,7 @@ func Recorded(from Recording, authorize Authorize, cookieOrigins []string, log *
 
 const (
 	copyParam, numberParam = "copy", "at"
-	// A gap in a playlist that has ended may still be filled.
+	// A playlist that has ended may yet lose a group that is found to be damaged.
 	endedLifetime, storedLifetime = time.Minute, 24 * time.Hour
 )
 

@@ -96,7 +96,10 @@ func (h *recorded) index(ctx context.Context, channel string, span Span, kept ur
 	}
 	kept.Set("first", strconv.FormatUint(uint64(offer.First), 10))
 	kept.Set(targetParam, strconv.Itoa(int(offer.Target/time.Second)))
-	if span.First = offer.First; span.Browser {
+	if offer.Late > 0 {
+		kept.Set(lateParam, strconv.FormatInt(offer.Late, 10))
+	}
+	if span.First, span.Late, span.Offered = offer.First, offer.Late, true; span.Browser {
 		holes, err := h.from.Holes(ctx, channel, span, cmp.Or(needed, Sound))
 		if err != nil {
 			return err
@@ -143,14 +146,17 @@ func (h *recorded) list(ctx context.Context, n name, query url.Values, span Span
 	// A gap has the header of the group before it, or else of the first.
 	var owner Entry
 	for _, e := range entries {
-		if target = max(target, e.Duration.Round(time.Second)); e.Copy != "" && headers[e.Header] == nil {
+		if span.Target == 0 {
+			target = max(target, e.Duration.Round(time.Second))
+		}
+		if e.Copy != "" && headers[e.Header] == nil {
 			if headers[e.Header], err = newHeader(listing.Headers[e.Header]); err != nil {
 				return false, err
 			}
 			headers[e.Header].id, owner = e.Header, cmp.Or(owner, e)
 		}
 	}
-	if len(headers) == 0 && !span.offered { // an index that offered the track gets its gaps
+	if len(headers) == 0 && !span.Offered { // an index that offered the track gets its gaps
 		return false, fs.ErrNotExist
 	}
 	b := append(playlistHeadAfter(entries[0].Run, target, sequence), startTag(span)...)
@@ -195,7 +201,8 @@ func (h *recorded) list(ctx context.Context, n name, query url.Values, span Span
 		for ; len(ranges) > 0 && ranges[0].Cue.At < end(e); ranges = ranges[1:] {
 			b = appendDateRange(b, ranges[0], s)
 		}
-		if b = appendSegment(b, s, 0, link); len(b) > 32<<10 {
+		// A target duration may never change, so a group that outlasts it is understated. The next has its own date.
+		if b = appendSegment(b, s, max(0, e.Duration-target-499*time.Millisecond), link); len(b) > 32<<10 {
 			write(b)
 			b = b[:0]
 		}

@@ -20,7 +20,8 @@ type Span struct {
 	Target     time.Duration // the least target duration, which an index gives too
 	Like       Like
 	Browser    bool  // it can't pass a gap
-	offered    bool  // it comes from an index
+	Offered    bool  // it comes from an index
+	Late       int64 // groups that came late, and were saved after this Unix ms, stay gaps for that index's player
 	holes      Holes // that its playlists leave out
 }
 
@@ -37,7 +38,7 @@ func Family(r catalog.Rendition) string {
 	return strings.TrimSuffix(family, ",")
 }
 
-const targetParam, familyParam, browserParam = "target", "codec", "browser"
+const targetParam, familyParam, browserParam, lateParam = "target", "codec", "browser", "late"
 
 // leastWindow leaves a player its three segments.
 const leastWindow = 6 * time.Second
@@ -45,7 +46,8 @@ const leastWindow = 6 * time.Second
 // parseSpan also returns the span as a query, without First.
 func parseSpan(query url.Values) (s Span, kept url.Values, err error) {
 	first, _ := strconv.ParseUint(query.Get("first"), 10, 63)
-	s.First, s.offered, kept = media.Seq(first), query.Has("first"), url.Values{}
+	s.First, s.Offered, kept = media.Seq(first), query.Has("first"), url.Values{}
+	s.Late, _ = strconv.ParseInt(query.Get(lateParam), 10, 64)
 	target, _ := strconv.ParseUint(query.Get(targetParam), 10, 6)
 	s.Target, s.Browser = time.Duration(target)*time.Second, query.Has(browserParam)
 	s.Like = Like{Family: query.Get(familyParam), Label: catalog.ParseLabel(query.Get(languageParam))}
