@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -80,33 +82,45 @@ S3 needs AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.`,
 			return usageError{err}
 		}
 		cfg.Log = log
-		cfg.Store, err = store.Open(*to, store.S3{
-			Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), Region: os.Getenv("AWS_REGION"),
-			AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
-		})
-		if err != nil {
-			return usagef("--to: %w", err)
-		}
-		recorder, err := record.Open(ctx, cfg)
-		if err != nil {
-			return fmt.Errorf("--to %s: %w", *to, err)
-		}
-		if *adminAddress != "" {
-			if err := serveAdmin(ctx, *adminAddress, recorder.Admin(ingest.Admin(recorder.Metrics(), admin.OwnToken(mesh.Token), door.reloadFailed))); err != nil {
-				return fmt.Errorf("--admin: %w", err)
-			}
-		}
-		if door.address != "" {
-			if err := door.open(ctx, recorder, mesh, log); err != nil {
-				return fmt.Errorf("--listen: %w", err)
-			}
-		}
 		machine.Frugal()
 		go warnOfExpiry(ctx, mesh.Token, log)
-		log.Info("recording", "channels", len(cfg.Channels), "to", *to)
-		return advise(mesh, recorder.Run(ctx, mesh))
+		for {
+			if err := runRecorder(ctx, cfg, *to, *adminAddress, door, mesh); !errors.Is(err, store.ErrMounted) {
+				return err
+			}
+			log.Warn("a volume was mounted over the store, and hides what was saved beneath it; recording there from now on", "to", *to)
+			time.Sleep(time.Second) // for its ports to close
+		}
 	}
 	return cmd
+}
+
+func runRecorder(ctx context.Context, cfg record.Config, to, adminAddress string, door recorderDoor, mesh client.Mesh) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cfg.Store, err = store.Open(to, store.S3{
+		Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL")), Region: os.Getenv("AWS_REGION"),
+		AccessKey: os.Getenv("AWS_ACCESS_KEY_ID"), SecretKey: os.Getenv("AWS_SECRET_ACCESS_KEY"), SessionToken: os.Getenv("AWS_SESSION_TOKEN"),
+	})
+	if err != nil {
+		return usagef("--to: %w", err)
+	}
+	recorder, err := record.Open(ctx, cfg)
+	if err != nil {
+		return fmt.Errorf("--to %s: %w", to, err)
+	}
+	if adminAddress != "" {
+		if err := serveAdmin(ctx, adminAddress, recorder.Admin(ingest.Admin(recorder.Metrics(), admin.OwnToken(mesh.Token), door.reloadFailed))); err != nil {
+			return fmt.Errorf("--admin: %w", err)
+		}
+	}
+	if door.address != "" {
+		if err := door.open(ctx, recorder, mesh, cfg.Log); err != nil {
+			return fmt.Errorf("--listen: %w", err)
+		}
+	}
+	cfg.Log.Info("recording", "channels", len(cfg.Channels), "to", to)
+	return advise(mesh, recorder.Run(ctx, mesh))
 }
 
 // recorderDoor is where a recorder serves HLS, and to whom.

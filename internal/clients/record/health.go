@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/hitless/hitless/internal/clients/record/store"
 )
 
 // troubleAfter is how long a fault lasts before it counts.
@@ -150,16 +152,20 @@ func (r *Recorder) Admin(other http.Handler) http.Handler {
 
 // mind finds out when the store is away, though no channel is on the air. It also renews the files that make the store a
 // recording, which a rule that removes files by age would otherwise take.
-func (r *Recorder) mind(ctx context.Context) {
+func (r *Recorder) mind(ctx context.Context) error {
 	for renewed := time.Now().Add(-time.Hour); sleep(ctx, troubleAfter/2); {
 		attempt, cancel := context.WithTimeout(ctx, troubleAfter)
-		if _, err := r.Store.Get(attempt, r.pinned); err != nil {
+		_, err := r.Store.Get(attempt, r.pinned)
+		if err != nil {
 			r.away.Store(&err)
 		} else if r.away.Store(nil); time.Since(renewed) > 10*time.Minute {
 			renewed = time.Now()
 			_ = r.Store.Put(attempt, formatKey, []byte(formatLine)) // it is tried again, and a store that can't be written shows in other ways
 			_ = r.Store.Put(attempt, r.pinned, r.id)
 		}
-		cancel()
+		if cancel(); errors.Is(err, store.ErrMounted) {
+			return store.ErrMounted
+		}
 	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
 	"github.com/hitless/hitless/internal/check/localmesh"
 	"github.com/hitless/hitless/internal/check/meshtest"
+	"github.com/hitless/hitless/internal/clients/record/store"
 )
 
 // Two recorders share a folder. One is killed, and then the other's relay. The first comes back, and serves it all.
@@ -142,4 +144,44 @@ func TestARecorderFollowsTheCatalogsLanguages(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The recorder starts on the disk beneath its volume, which has an earlier recording.
+func TestARecorderThatStartsBeforeItsVolumeIsMountedSavesThere(t *testing.T) {
+	if meshtest.Binary(t); os.Getenv("IN_MOUNTS") == "" {
+		if out, err := exec.Command("unshare", "--mount", "mount", "--bind", t.TempDir(), t.TempDir()).CombinedOutput(); err != nil {
+			t.Skipf("no mount namespace: %v: %s", err, out)
+		}
+		if out, err := exec.Command("unshare", "--mount", "env", "IN_MOUNTS=1", os.Args[0], "-test.run", "^"+t.Name()+"$").CombinedOutput(); err != nil {
+			t.Errorf("%v: %s", err, out)
+		}
+		return
+	}
+	volume, place := t.TempDir(), filepath.Join(t.TempDir(), "the place")
+	earlier, err := store.Open(filepath.Join(volume, "kept"), store.S3{})
+	must(t, err)
+	start(t, earlier, 0).stop()
+	t.Cleanup(func() { _ = exec.Command("umount", "--lazy", place).Run() })
+	m := meshtest.Start(t, "a")
+	admin, claim, err := localmesh.ReserveAddr()
+	must(t, err)
+	defer claim.Close()
+	m.Hitless("recorder", "record", "--relay", m.Relay("a").URL(), "--to", filepath.Join(place, "kept"), "--admin", admin, news)
+	encoder := ffmpegtest.Command(t, "-re -f lavfi -i testsrc2=s=160x90:r=25 -c:v libx264 -preset ultrafast -threads 1 -g 25 -sc_threshold 0 -f mpegts -")
+	publisher := m.Command("publish", "--relay", m.Relay("a").URL(), "--group", "1s", news)
+	publisher.Stdin, err = encoder.StdoutPipe()
+	must(t, err)
+	m.Exec("encoder", encoder)
+	m.Exec("publisher", publisher)
+	await := func(folder string) {
+		meshtest.Eventually(t, func() error {
+			if files, _ := filepath.Glob(folder + "/kept/*/*/video/*" + groupSuffix); len(files) < 2 {
+				return fmt.Errorf("%s has %d groups", folder, len(files))
+			}
+			return nil
+		})
+	}
+	await(place)
+	must(t, exec.Command("mount", "--bind", volume, place).Run())
+	await(volume)
 }

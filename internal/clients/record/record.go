@@ -94,7 +94,8 @@ func Open(ctx context.Context, cfg Config) (*Recorder, error) {
 	return r, nil
 }
 
-// Run records until ctx is done. It fails only if the relays refuse every channel from the start.
+// Run records until ctx is done. It fails only if the relays refuse every channel from the start, or with
+// store.ErrMounted, after which the store should be opened anew.
 func (r *Recorder) Run(ctx context.Context, mesh client.Mesh) error {
 	watching, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -120,7 +121,7 @@ func (r *Recorder) run(ctx context.Context, feed func(context.Context, *channel)
 	writes, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastWrites, stop) })
-	tasks.Go(func() error { r.mind(ctx); return nil })
+	tasks.Go(func() error { return r.mind(ctx) })
 	for _, c := range r.channels {
 		tasks.Go(func() error { defer c.backlog.close(); return feed(ctx, c) })
 		tasks.Go(func() error { c.write(writes); return nil })

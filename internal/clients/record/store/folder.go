@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -24,9 +25,10 @@ const unfinished = ".unfinished-"
 type folder struct {
 	pin
 	clock
-	calls *semaphore.Weighted
-	root  string
-	sync  func(*os.File) error
+	calls   *semaphore.Weighted
+	root    string
+	sync    func(*os.File) error
+	volumes int // above it, when it was opened
 
 	mu      sync.Mutex
 	durable map[string]bool // folders whose own names have been synced
@@ -34,14 +36,40 @@ type folder struct {
 
 func openFolder(path string) (*folder, error) {
 	root, err := filepath.Abs(path)
-	return &folder{calls: semaphore.NewWeighted(MostCalls), root: root, sync: (*os.File).Sync, durable: map[string]bool{}}, err
+	return &folder{
+		calls: semaphore.NewWeighted(MostCalls), root: root, sync: (*os.File).Sync, durable: map[string]bool{}, volumes: volumesAbove(root),
+	}, err
 }
 
 func (f *folder) path(key string) string { return filepath.Join(f.root, filepath.FromSlash(key)) }
 
 // present checks that the folder is the pinned one: a volume that is unmounted leaves another in its place.
 func (f *folder) present() error {
-	return f.check(func(key string) ([]byte, error) { return os.ReadFile(f.path(key)) })
+	var unread error
+	err := f.check(func(key string) (data []byte, _ error) {
+		data, unread = os.ReadFile(f.path(key))
+		return data, unread
+	})
+	if err != nil && unread == nil && volumesAbove(f.root) > f.volumes {
+		return errors.Join(err, ErrMounted)
+	}
+	return err
+}
+
+// volumesAbove counts those that are mounted at a folder or above it. It is 0 where the system does not say.
+func volumesAbove(dir string) (n int) {
+	if resolved, err := filepath.EvalSymlinks(dir); err == nil {
+		dir = resolved
+	} else if parent := filepath.Dir(dir); parent != dir {
+		return volumesAbove(parent)
+	}
+	mounts, _ := procfs.GetMounts()
+	for _, m := range mounts {
+		if rest, err := filepath.Rel(strings.ReplaceAll(m.MountPoint, `\040`, " "), dir); err == nil && filepath.IsLocal(rest) {
+			n++
+		}
+	}
+	return n
 }
 
 // call does some work while the folder is present.

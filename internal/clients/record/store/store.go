@@ -17,6 +17,8 @@ const MostCalls = 256
 var (
 	// ErrAbsent says that the place no longer has what was pinned.
 	ErrAbsent = errors.New("the store is absent, or is not the one that was opened; if it was emptied or replaced on purpose, restart the recorder")
+	// ErrMounted comes with ErrAbsent if a volume with another recording has since been mounted over the place.
+	ErrMounted = errors.New("its volume was mounted after the recorder started")
 	// ErrDamaged says that one object or folder can't be read, in a store that works.
 	ErrDamaged = errors.New("it is damaged")
 )
