@@ -148,6 +148,8 @@ func (v *view) offered(s *strand) (t hls.Offered) {
 		if r := v.headers[g.header]; r != before {
 			if before = r; r.family == usual && r.Width*r.Height >= t.Width*t.Height {
 				t.Rendition = r.Rendition
+			} else if r.family != usual {
+				t.Others = union(t.Others, []string{r.Codec})
 			}
 			captions, subtitles = union(captions, r.Captions), union(subtitles, r.Subtitles)
 		}

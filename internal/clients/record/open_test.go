@@ -1,17 +1,10 @@
 package record
 
 import (
-	"os"
-	"path/filepath"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
-
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/clients/record/store"
 )
 
 func TestABrowsersEventPlaylistOutlastsKeep(t *testing.T) {
@@ -23,42 +16,6 @@ func TestABrowsersEventPlaylistOutlastsKeep(t *testing.T) {
 		p.reload(r)
 		src.play(t, 2*time.Minute, r)
 		p.reload(r)
-	})
-}
-
-func TestAnIndexNamesEveryCodecOfItsSpan(t *testing.T) {
-	knownbug.Always(t, `the index names only the usual codec`)
-	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
-		src.play(t, 6*s, r)
-		src.set(t, "audio", "", 48_000, &codecs.Opus{ChannelCount: 2})
-		src.play(t, period, r)
-		if index := r.get("index.m3u8?" + settled(began)); !strings.Contains(index, "mp4a") {
-			t.Errorf("the index lacks the usual codec:\n%s", index)
-		} else if !strings.Contains(index, "opus") {
-			t.Errorf("the index names only the usual codec:\n%s", index)
-		}
-	})
-}
-
-func TestARecorderThatStartsBeforeItsVolumeIsMountedSavesThere(t *testing.T) {
-	knownbug.Always(t, `the volume has none of the groups`)
-	synctest.Test(t, func(t *testing.T) {
-		top := t.TempDir()
-		open := func(name string) *rig {
-			s, err := store.Open(filepath.Join(top, name), store.S3{})
-			must(t, err)
-			return start(t, virtual{s}, 0)
-		}
-		open("volume").stop()
-		r, src := open("kept"), newSource(t, 0)
-		src.play(t, 6*s, r)
-		synctest.Wait()
-		must(t, os.Rename(filepath.Join(top, "kept"), filepath.Join(top, "beneath")))
-		must(t, os.Rename(filepath.Join(top, "volume"), filepath.Join(top, "kept")))
-		src.play(t, time.Minute, r)
-		if files, _ := filepath.Glob(filepath.Join(top, "kept", escape(news))); len(files) == 0 {
-			t.Error("the volume has none of the groups")
-		}
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
 	"github.com/hitless/hitless/client"
 )
 
@@ -85,5 +87,32 @@ func TestASlowUploadReplacesNoListedCopy(t *testing.T) {
 			p.reload(a)
 			time.Sleep(period)
 		}
+	})
+}
+
+func TestAnIndexNamesEveryCodecThatItsPlaylistsHave(t *testing.T) {
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.play(t, 6*s, r)
+		src.set(t, "audio", "", 48_000, &codecs.Opus{ChannelCount: 2})
+		src.play(t, period, r)
+		all := settled(began)
+		time.Sleep(outageWait)
+		for agent, want := range map[string][2]string{"": {`,mp4a.40.2,opus"`, "mmm|m"}, browser: {`,mp4a.40.2"`, "mmm|_"}} {
+			r.agent = agent
+			if index, shape := r.get("index.m3u8?"+all), r.shape(r.list("audio", all)); !strings.Contains(index, want[0]) || shape != want[1] {
+				t.Errorf("%q gets %s from\n%s", agent, shape, index)
+			}
+		}
+	})
+}
+
+// GStreamer fetches a gap, and stops when that is refused.
+func TestGStreamerIsShownNoPastOutage(t *testing.T) {
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.play(t, 4*s, r)
+		src.play(t, 4*s)
+		src.play(t, 4*s, r)
+		r.agent = "GStreamer souphttpsrc 1.22"
+		r.expect(settled(began), "mm|mm")
 	})
 }

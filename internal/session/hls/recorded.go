@@ -61,6 +61,7 @@ type Offer struct {
 type Offered struct {
 	catalog.Rendition
 	Track         string
+	Others        []string // its further codecs
 	Peak, Average int64
 }
 
@@ -164,7 +165,7 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 		vary(w.Header(), "User-Agent")
 		fallthrough
 	case listSuffix:
-		f, err = h.playlist(ctx, client, n, query, p.links, strings.HasPrefix(r.UserAgent(), "Mozilla/"))
+		f, err = h.playlist(ctx, client, n, query, p.links, strings.HasPrefix(r.UserAgent(), "Mozilla/") || p.gstreamer)
 	default:
 		f.file, err = h.media(ctx, n, query)
 	}

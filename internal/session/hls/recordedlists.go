@@ -68,6 +68,9 @@ func (h *recorded) index(ctx context.Context, channel string, span Span, kept ur
 			return err
 		}
 		r := rendition{Rendition: t.Rendition, track: t.Track, peak: t.Peak, average: t.Average}
+		if !span.Browser { // which would refuse the whole span if it lacked one, as Shaka does for any two of sound
+			r.others = t.Others
+		}
 		own := url.Values{familyParam: {Family(t.Rendition)}}
 		if slices.ContainsFunc(offer.Tracks[:i], func(o Offered) bool { return o.Track == t.Track }) {
 			taken := func(name string) bool {
