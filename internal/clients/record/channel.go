@@ -75,10 +75,13 @@ type arrival struct {
 	came     time.Time     // by the monotonic one
 	age      time.Duration // then
 	stated   fmp4.Run
-	head     *header // nil for a cue
-	ownClock bool    // see fmp4.Seam
-	previous string  // the sum of its track's last
-	data     []byte
+	head     *header  // nil for a cue
+	ownClock bool     // see fmp4.Seam
+	previous struct { // its track's last
+		sum  string
+		came time.Time
+	}
+	data []byte
 }
 
 // Tracks takes a catalog, and returns the tracks of it that can be recorded.

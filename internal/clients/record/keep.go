@@ -3,8 +3,6 @@ package record
 import (
 	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -37,7 +35,7 @@ func (c *channel) keep(ctx context.Context) {
 // has seen pass while it could watch the channel. So neither a clock that is ahead nor a refused token empties a recording.
 // It is zero if nothing bears one out. It is saved before it is used, so that no restart and no partner goes by an earlier one.
 func (c *channel) reckon(ctx context.Context, known runs, newest listed) (time.Time, error) {
-	date, err := c.savedReckoning(ctx)
+	date, err := c.getDate(ctx, c.reckoningKey())
 	if err != nil {
 		return date, err
 	}
@@ -55,24 +53,13 @@ func (c *channel) reckon(ctx context.Context, known runs, newest listed) (time.T
 		date = later(date, end)
 	}
 	if !date.IsZero() {
-		ctx, cancel := context.WithTimeout(ctx, attemptLimit)
-		defer cancel()
-		_ = c.Store.Put(ctx, c.reckoningKey(), date.UTC().AppendFormat(nil, time.RFC3339Nano)) // a store that is full must still be swept
+		_ = c.putDate(ctx, c.reckoningKey(), date) // a store that is full must still be swept
 		c.borne.Store(&correction{date, now})
 	}
 	return date, nil
 }
 
 func (c *channel) reckoningKey() string { return path.Join(escape(c.name), reckoningName) }
-
-func (c *channel) savedReckoning(ctx context.Context) (time.Time, error) {
-	text, err := c.Store.Get(ctx, c.reckoningKey())
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
-		err = nil
-	}
-	date, _ := time.Parse(time.RFC3339Nano, string(text))
-	return date, err
-}
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
@@ -87,7 +74,7 @@ func (c *channel) horizon(ctx context.Context, now time.Time) (_ time.Time, err 
 	if now.Sub(borne) > grace {
 		var saved time.Time
 		saved, err = cached(ctx, c.Recorder, c.reckoningKey(), fresh, func(ctx context.Context, _ time.Time) (time.Time, int, error) {
-			date, err := c.savedReckoning(ctx)
+			date, err := c.getDate(ctx, c.reckoningKey())
 			return date, 0, err
 		})
 		now = earliest(now, later(borne, saved).Add(grace))

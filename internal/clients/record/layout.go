@@ -24,6 +24,7 @@ import (
 //	CHANNEL/runs/INDEX[.copy]               a run, in JSON
 //	CHANNEL/reckoning                       the time by which --keep goes, in RFC 3339; see reckon
 //	CHANNEL/PAGE/TRACK/NUMBER_COPY.m4s      a group's frames, end to end; see group
+//	CHANNEL/PAGE/TRACK/NUMBER.bid           when a recorder got a copy that it did not save; see yield
 //	CHANNEL/PAGE/TRACK/SUM.json             the catalog's rendition for some of those
 //	CHANNEL/PAGE/scte35/DATE_SUM            a cue's section; DATE is its splice, in Unix µs
 //
@@ -36,11 +37,11 @@ const (
 	runsFolder = "runs"
 	pageSize   = 128
 
-	reckoningName = "reckoning"
+	reckoningName, bidSuffix = "reckoning", ".bid"
 
-	groupSuffix, headerSuffix = ".m4s", ".json"
-	slateMark, lateMark       = "_slate", "_late"
-	longestName               = 255
+	groupSuffix, headerSuffix    = ".m4s", ".json"
+	slateMark, lateMark, cutMark = "_slate", "_late", "_cut"
+	longestName                  = 255
 )
 
 // adopt marks a store as a recording, or checks that it is one that this build reads.
@@ -119,12 +120,16 @@ type group struct {
 	header, sum            string
 	slate                  bool
 	late                   bool // playlists may have listed a gap for it
+	cut                    bool // see handOver
 }
 
 func (g group) copyName() string {
 	name := fmt.Sprintf("%d_%d_%d_%d_%s_%s", g.start.Microseconds(), g.duration.Microseconds(), g.delay.Microseconds(), g.size, g.header, g.sum)
 	if g.slate {
 		name += slateMark
+	}
+	if g.cut {
+		name += cutMark
 	}
 	if g.late {
 		name += lateMark
@@ -139,6 +144,7 @@ func groupName(number media.Seq, copyName string) string {
 func parseGroup(name string) (g group, ok bool) {
 	rest, ok := strings.CutSuffix(name, groupSuffix)
 	rest, late := strings.CutSuffix(rest, lateMark)
+	rest, cut := strings.CutSuffix(rest, cutMark)
 	rest, slate := strings.CutSuffix(rest, slateMark)
 	var fields [7]string
 	for i := range len(fields) - 1 {
@@ -151,7 +157,7 @@ func parseGroup(name string) (g group, ok bool) {
 		return v
 	}
 	us := func(i int) time.Duration { return time.Duration(n(i)) * time.Microsecond }
-	g = group{media.Seq(n(0)), us(1), us(2), us(3), n(4), fields[5], fields[6], slate, late}
+	g = group{media.Seq(n(0)), us(1), us(2), us(3), n(4), fields[5], fields[6], slate, late, cut}
 	return g, ok && isSum(g.header) && isSum(g.sum)
 }
 
@@ -159,4 +165,20 @@ func isSum(text string) bool { return len(text) == 8 && strings.Trim(text, "0123
 
 func cueName(date time.Time, section []byte) string {
 	return fmt.Sprintf("%d_%s", date.UnixMicro(), sumOf(section))
+}
+
+func (c *channel) putDate(ctx context.Context, key string, date time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptLimit)
+	defer cancel()
+	return c.Store.Put(ctx, key, date.UTC().AppendFormat(nil, time.RFC3339Nano))
+}
+
+// getDate returns the zero one for an object that is missing or damaged.
+func (c *channel) getDate(ctx context.Context, key string) (time.Time, error) {
+	text, err := c.Store.Get(ctx, key)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, store.ErrDamaged) {
+		err = nil
+	}
+	date, _ := time.Parse(time.RFC3339Nano, string(text))
+	return date, err
 }

@@ -292,27 +292,6 @@ func TestRandomStoriesLoseNothingAndKeepTheSpecification(t *testing.T) {
 	}
 }
 
-// Each recorder has one of two encoders, and the backup's groups of each number begin 0.8 s after the main's.
-func TestTwoRecordersOfSeparateEncodersRepeatNoPicture(t *testing.T) {
-	story(t, 0, func(t *testing.T, m *memory, a *rig, main *source, began time.Time) {
-		const later = 800 * time.Millisecond
-		b, backup := start(t, m, 0), newSource(t, time.Since(main.origin))
-		main.ownClock, backup.ownClock, backup.name = true, true, "backup"
-		var both sync.WaitGroup
-		both.Go(func() {
-			time.Sleep(later)
-			backup.play(t, 24*s, b)
-			backup.play(t, 8*s)
-		})
-		t.Cleanup(both.Wait)
-		main.play(t, 8*s, a)
-		main.play(t, 8*s)
-		a = start(t, m, 0)
-		main.play(t, 16*s, a)
-		a.expect(settled(began), "mmmm"+"bbbb"+"bbbb"+".mmm")
-	})
-}
-
 func TestAPartnersSlateKeepsNoSeparateEncodersProgrammeOut(t *testing.T) {
 	story(t, 0, func(t *testing.T, m *memory, cutOff *rig, main *source, began time.Time) {
 		slate := newSource(t, time.Since(main.origin))

@@ -77,7 +77,7 @@ func (c *channel) write(ctx context.Context) {
 			finish(err)
 			continue
 		}
-		saving.Go(func() { defer writes.Release(1); finish(c.save(ctx, a)) })
+		saving.Go(func() { defer writes.Release(1); finish(c.save(ctx, new(*a))) })
 	}
 }
 
@@ -186,7 +186,7 @@ func (w *writer) prepare(ctx context.Context, a *arrival) error {
 		w.counts.missed.Add(float64(a.number - last.number - 1))
 	}
 	if last != nil {
-		a.previous = last.sum
+		a.previous.sum, a.previous.came = last.sum, last.came
 	}
 	if last == nil || a.number > last.number {
 		last = &placed{*a, r, a.head.format}
