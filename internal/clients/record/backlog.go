@@ -69,12 +69,21 @@ func (b *backlog) close() {
 	b.added.Signal()
 }
 
-// delay returns how long the oldest has waited.
-func (b *backlog) delay() time.Duration {
+// oldest returns when that came, or the zero time.
+func (b *backlog) oldest() (came time.Time) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if len(b.queue) == 0 {
+	if len(b.queue) > 0 {
+		came = b.queue[0].came
+	}
+	return came
+}
+
+func (b *backlog) delay() time.Duration { return waited(b.oldest()) }
+
+func waited(since time.Time) time.Duration {
+	if since.IsZero() {
 		return 0
 	}
-	return time.Since(b.queue[0].came)
+	return time.Since(since)
 }

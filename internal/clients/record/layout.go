@@ -82,6 +82,8 @@ func identify(ctx context.Context, s store.Store) ([]byte, error) {
 		if err = s.Create(ctx, idKey, fresh); err == nil || errors.Is(err, fs.ErrExist) {
 			return s.Get(ctx, idKey)
 		}
+	} else if len(id) < len(fresh) { // another recorder may write it whole again
+		id = append(id, make([]byte, len(fresh)-len(id))...)
 	}
 	return id, err
 }

@@ -37,3 +37,24 @@ func TestASlowUploadReplacesNoCopyThatWasListedBeforeARestart(t *testing.T) {
 		uploadSlowly(t, m, a, src, began).reload(start(t, m, 0))
 	})
 }
+
+// The backup has two runs. The store that began on the new disk has one, whose file the backup replaces.
+func TestABackupThatIsUnpackedOverANewRecordingHidesNoneOfIt(t *testing.T) {
+	knownbug.Always(t, `first=0.*: 404 this recorder has nothing`)
+	story(t, 0, func(t *testing.T, backup *memory, r *rig, src *source, _ time.Time) {
+		src.play(t, 6*s, r)
+		src = newSource(t, 0)
+		src.play(t, 6*s, r)
+		r.stop()
+		disk, began := newMemory(), time.Now()
+		src.play(t, 6*s, start(t, disk, 0))
+		all := settled(began)
+		for key, data := range backup.objects {
+			must(t, disk.Put(t.Context(), key, data))
+		}
+		r = start(t, disk, 0)
+		if shape := r.shape(parse(r.get("video.list.m3u8?first=0&" + all))); shape != "mmm" {
+			t.Errorf("the new disk's groups are listed as %q", shape)
+		}
+	})
+}

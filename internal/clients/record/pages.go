@@ -277,13 +277,14 @@ func readPages[T any](ctx context.Context, v *view, kind string, read func(conte
 	pages := make([]T, v.to/pageSize-v.lowest/pageSize+1)
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(atOnce)
+	settled := v.asOf.Add(-retryFor)
 	for i := range pages {
 		first, lifetime := (v.lowest/pageSize+media.Seq(i))*pageSize, fresh
-		if v.asOf.Sub(v.known.dateOf(first+pageSize)) > retryFor {
+		if v.known.dateOf(first + pageSize).Before(settled) {
 			lifetime = settledLifetime
 		}
 		reads.Go(func() (err error) {
-			pages[i], err = cached(ctx, v.Recorder, pageKey(v.name, first, kind), lifetime, func(ctx context.Context, before T) (T, int, error) { return read(ctx, first, before) })
+			pages[i], err = look(ctx, v, pageKey(v.name, first, kind), lifetime, func(ctx context.Context, before T) (T, int, error) { return read(ctx, first, before) })
 			return err
 		})
 	}

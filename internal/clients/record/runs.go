@@ -138,6 +138,7 @@ type runLog struct {
 	runs runs
 	next int // the first index that is not taken
 	read time.Time
+	lost time.Time // when one could not be read, if any
 }
 
 func newRunLog(s store.Store, channel string) *runLog {
@@ -153,6 +154,9 @@ func (l *runLog) current(ctx context.Context, age time.Duration) (runs, error) {
 	now := time.Now()
 	if now.Sub(l.read) < age {
 		return l.runs, nil
+	}
+	if waited(l.lost) > grace { // it may be back
+		l.runs, l.next, l.read, l.lost = nil, 0, time.Time{}, time.Time{}
 	}
 	// Asking for the next is cheaper than a listing, and enough unless that may have been swept away.
 	taken := l.next
@@ -179,7 +183,9 @@ func (l *runLog) current(ctx context.Context, age time.Duration) (runs, error) {
 		}
 		l.runs, l.next = slices.Clip(l.runs), l.next+len(batch)
 		for _, r := range batch {
-			if r != nil && (len(l.runs) == 0 || r.Number >= l.runs.latest().Number) {
+			if r == nil {
+				l.lost = now
+			} else if len(l.runs) == 0 || r.Number >= l.runs.latest().Number {
 				l.runs = append(l.runs, *r)
 			}
 		}
@@ -196,7 +202,12 @@ func (l *runLog) get(ctx context.Context, index int, taken bool) (*run, error) {
 		if r := new(run); json.Unmarshal(text, r) == nil && r.Index == index && r.Period >= media.MinPeriod && r.Period <= media.MaxBudget {
 			return r, nil
 		}
-		taken = true
+		if !taken { // a store may fail so for a name that it lacks
+			items, err := l.store.List(ctx, l.folder)
+			if taken = slices.Contains(numbered(items, "", copySuffix), index); !taken {
+				return nil, cmp.Or(err, fs.ErrNotExist)
+			}
+		}
 	}
 	return nil, nil
 }

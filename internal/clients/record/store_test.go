@@ -277,6 +277,47 @@ func TestABacklogDrainsAtTheLinesSpeed(t *testing.T) {
 	})
 }
 
+// It drains at once, between two reloads, and has a new count in it.
+func TestABacklogThatHasJustDrainedIsNoGap(t *testing.T) {
+	for _, newCount := range []bool{false, true} {
+		story(t, 0, func(t *testing.T, m *memory, r *rig, src *source, began time.Time) {
+			src.play(t, 10*s, r)
+			live := r.player("video", since(began))
+			m.full.Store(true)
+			if src.play(t, 10*s, r); newCount {
+				src = newSource(t, 0)
+			}
+			src.play(t, time.Minute, r)
+			m.full.Store(false)
+			for range 50 {
+				live.reload(r)
+				time.Sleep(s / 10)
+			}
+			if live.gaps > 0 || len(live.segments) != 40 {
+				t.Errorf("a player had %d gaps among %d segments", live.gaps, len(live.segments))
+			}
+		})
+	}
+}
+
+func TestAStoreThatCallsEveryNameDamagedForAWhileLosesNoRuns(t *testing.T) {
+	story(t, 0, func(t *testing.T, m *memory, r *rig, src *source, began time.Time) {
+		src.play(t, 6*s, r)
+		m.setFault(func(_ context.Context, call, key string, _ int) error {
+			time.Sleep(time.Millisecond)
+			return map[bool]error{true: store.ErrDamaged}[call == "get" && strings.Contains(key, runsFolder)]
+		})
+		time.AfterFunc(3*s, func() { m.setFault(nil) })
+		r.ask("index.m3u8?window=1m")
+		src.play(t, 6*s, r)
+		resumed := time.Now()
+		newSource(t, 0).play(t, 6*s, r)
+		r.expect(settled(resumed), "mmm")
+		time.Sleep(grace)
+		r.expect(between(began, began.Add(6*s)), "mmm")
+	})
+}
+
 func TestOneChannelThatCannotBeSavedHarmsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, began := newMemory(), time.Now()

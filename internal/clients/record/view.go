@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/media"
@@ -36,7 +37,8 @@ type view struct {
 	headers  map[string]*rendition
 
 	storeNow time.Time
-	delay    time.Duration // of this recorder's backlog
+	mu       sync.Mutex    // while the store is read
+	delay    time.Duration // of this recorder's backlog, as it was before the oldest reading
 	asOf     time.Time     // up to when this recorder has saved all that came
 	passed   media.Seq     // the numbers below it have had their gapWait,
 	lag      time.Duration // and the last of them was saved so long after its date
@@ -67,7 +69,11 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *vie
 	now := v.clock.now()
 	v.storeNow, v.delay = r.Store.Now(), v.backlog.delay()
 	v.asOf = now.Add(-v.delay)
-	if v.known, err = v.listedRuns.current(ctx, fresh); err != nil {
+	known, err := look(ctx, v, v.listedRuns.folder, fresh, func(ctx context.Context, _ runs) (runs, int, error) {
+		known, err := v.listedRuns.current(ctx, 0)
+		return known, 0, err
+	})
+	if v.known = known; err != nil {
 		return nil, err
 	} else if len(v.known) == 0 {
 		return nil, fs.ErrNotExist
@@ -122,6 +128,27 @@ func (r *Recorder) view(ctx context.Context, name string, span hls.Span) (_ *vie
 		}
 	}
 	return v, nil
+}
+
+// look is cached, for a view. A backlog may have drained since the reading, which then still lacks those groups.
+func look[T any](ctx context.Context, v *view, key string, lifetime time.Duration, read func(context.Context, T) (T, int, error)) (T, error) {
+	type sight struct {
+		value   T
+		waiting time.Time
+	}
+	seen, err := cached(ctx, v.Recorder, key, lifetime, func(ctx context.Context, before sight) (s sight, size int, err error) {
+		if lifetime == fresh {
+			s.waiting = v.backlog.oldest()
+		}
+		s.value, size, err = read(ctx, before.value)
+		return s, size, err
+	})
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if more := waited(seen.waiting) - v.delay; more > 0 {
+		v.delay, v.asOf = v.delay+more, v.asOf.Add(-more)
+	}
+	return seen.value, err
 }
 
 // part counts the discontinuities before a number. For a browser a step in the dates is one, since Shaka lays groups out by

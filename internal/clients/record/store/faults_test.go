@@ -137,3 +137,29 @@ func TestAFileThatCannotBeReadIsDamagedAndItsFolderIsNot(t *testing.T) {
 		t.Errorf("the folder gives %v, %v, and the file %v", items, err, damaged)
 	}
 }
+
+func TestWhatIsInAFolderThatCannotBeEnteredIsNotDamaged(t *testing.T) {
+	f, err := openFolder(t.TempDir())
+	must(t, err)
+	must(t, os.Symlink("channel", filepath.Join(f.root, "channel")))
+	_, got := f.Get(t.Context(), "channel/runs/1")
+	_, listed := f.List(t.Context(), "channel/7")
+	if _, own := f.List(t.Context(), "channel"); got == nil || listed == nil || errors.Is(errors.Join(got, listed), ErrDamaged) || !errors.Is(own, ErrDamaged) {
+		t.Errorf("a file gives %v, a folder %v, and the one that they are in %v", got, listed, own)
+	}
+}
+
+func TestAStoreIsKnownByADamagedID(t *testing.T) {
+	const id = "ABCDEFGHIJKLMNOPQRSTUVWXYZ\n"
+	for text, want := range map[string]error{
+		"": nil, id[:9]: nil, "7" + id[1:]: nil, id + "\n": nil, string(make([]byte, len(id))): nil,
+		"Z" + id[:25] + "\n": ErrAbsent, "<html>Down for maintenance</html>": ErrAbsent,
+	} {
+		f, err := openFolder(t.TempDir())
+		must(t, err)
+		must(t, f.Put(t.Context(), "id", []byte(text)))
+		if f.Pin("id", []byte(id)); !errors.Is(f.Put(t.Context(), "group", nil), want) {
+			t.Errorf("with %q it does not give %v", text, want)
+		}
+	}
+}

@@ -109,12 +109,15 @@ func (f *folder) change(ctx context.Context, work func() error) error {
 	return err
 }
 
-// damage marks an error of reading, unless it is one that this process would get for any file.
-func damage(err error) error {
+// damage marks an error of reading, unless it is one that this process would get for any file, or for any name in that folder.
+func (f *folder) damage(key string, err error) error {
 	for _, other := range []error{nil, fs.ErrNotExist, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ETIMEDOUT} {
 		if errors.Is(err, other) {
 			return err
 		}
+	}
+	if _, closed := os.Stat(filepath.Dir(f.path(key)) + "/."); closed != nil {
+		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
 }
@@ -202,7 +205,7 @@ func (f *folder) Get(ctx context.Context, key string) ([]byte, error) {
 	return call(ctx, f, func() ([]byte, error) {
 		data, err := os.ReadFile(f.path(key))
 		if err != nil {
-			return nil, damage(err)
+			return nil, f.damage(key, err)
 		}
 		return data, f.syncFolder(filepath.Dir(f.path(key)))
 	})
@@ -219,11 +222,11 @@ func (f *folder) GetListed(ctx context.Context, key string) ([]byte, error) {
 func (f *folder) List(ctx context.Context, key string) ([]Item, error) {
 	return call(ctx, f, func() (items []Item, _ error) {
 		entries, err := os.ReadDir(f.path(key))
-		err = damage(err)
+		err = f.damage(key, err)
 		for _, e := range entries {
 			switch info, err := e.Info(); {
 			case strings.HasPrefix(e.Name(), unfinished), errors.Is(err, fs.ErrNotExist):
-			case errors.Is(damage(err), ErrDamaged):
+			case err != nil && errors.Is(f.damage(key+"/"+e.Name(), err), ErrDamaged):
 				items = append(items, Item{Name: e.Name(), Size: -1, Folder: e.IsDir()})
 			case err != nil:
 				return nil, err

@@ -2,7 +2,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -56,10 +55,21 @@ func (p *pin) check(get func(key string) ([]byte, error)) error {
 		return nil
 	}
 	data, err := get(p.key)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && !bytes.Equal(data, p.data) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !p.resembles(data) {
 		return ErrAbsent
 	}
 	return err
+}
+
+// resembles allows for damage: bytes that are lost or zero, and a few that are wrong. Another store's would differ in nearly all.
+func (p *pin) resembles(data []byte) bool {
+	wrong := 0
+	for i, b := range data {
+		if i >= len(p.data) || b != p.data[i] && b != 0 && p.data[i] != 0 {
+			wrong++
+		}
+	}
+	return wrong <= len(p.data)/4
 }
 
 // clock follows a store's, by the times that it states.
