@@ -51,6 +51,7 @@ Shaka 5.3 lays groups out by their dates, except across a discontinuity. It stop
 
 **When a gap is sure.** It was 10 s after the group's date, which a late feed or a backlog outlasts. It is now 10 s after a later group was saved, by the store's clock, or else 32 s after the date, when no relay would send it.
 Both count only up to the oldest group that this recorder has yet to save. Listing no gap until media follows would be simpler, but a playlist that stands still for long ends some players.
+A wait of 10 s for an outage can't be had back: a feed that stalls for 15 or 26 s looks the same until it resumes, and would get gaps for groups that then come.
 A feed that resumes after its numbers may have been listed as gaps gets new ones.
 
 **Random stories** (`-stories N`) have two recorders, restarts, pauses, stalls, catch-ups, new counts and formats, lost groups and a full store, with gohlslib's parser holding five playlists to the rules from one reload to the next.
@@ -58,8 +59,8 @@ They found three faults in this change: gaps for a late feed's groups during a s
 
 On real processes, two recorders shared ext4 on a loop file for 3 minutes of kills, pauses of up to 35 s, freezes, unmounts, power cuts and a feed 12 s late. In five runs the recording had each of the 455 groups that a viewer got, once, and no listed entry changed.
 
-**What still breaks the specification's rules** has marked tests in `open_test.go`. A gap is filled if its only copy comes very late, since the group is worth more. An index gives a target duration of 1.5 periods, which a longer group still raises.
-A browser's growing playlist says `EVENT` until `--keep` reaches its start, since Shaka otherwise skips 5 s.
+**What still breaks the specification's rules** has marked tests in `open_test.go`. A browser's growing playlist says `EVENT` until `--keep` reaches its start.
+Without the tag Shaka takes the playlist to slide, and skips 5 s. To keep the tag, the playlist would have to end under a viewer who is watching live, or list what has been removed.
 
 ## Players
 

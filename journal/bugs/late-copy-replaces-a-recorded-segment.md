@@ -12,4 +12,6 @@
 
 **Later.** A real copy still replaced a slate's, and a whole one a shorter one, at any time. A recorder that restarted saved its last group again, which made that copy the later. Now only copies saved within 1 s of the first compete, a group is listed 2 s after it was saved, and none is written over. See `TestOnlyACopyThatComesBeforeAnyIsListedCanBePreferred`.
 
-**What is left.** A store may date an object by when its upload began. A copy whose upload takes seconds can then replace one that was listed meanwhile (`TestASlowUploadReplacesNoListedCopy`). A claim on each number would close that, but doubles the writes, and a recorder that dies after its claim loses the group for both.
+**A slow upload.** A store may date an object by when its upload began, so a copy whose upload took seconds replaced one that was listed meanwhile. A recorder now keeps the choice of its last reading of a folder (`TestASlowUploadReplacesNoListedCopy`).
+
+**What is left.** One that restarts, or had not read that folder, lists the slow copy (`TestASlowUploadReplacesNoCopyThatWasListedBeforeARestart`, marked). A claim on each number would close that, but doubles the writes, and a recorder that dies after its claim loses the group for both. An upload can't be called back once its body is in the socket.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAWrongClockRemovesNothingEarly`, `TestKeepRemovesNothingWhileTheChannelCannotBeWatched`, `TestTheStoresClockDecidesBetweenAPublishersAndARecorders`, in `internal/clients/record`.
 
-**Cost, and what is left.** After a restart in an outage, old groups stay for up to `--keep` more. Stopping all removal while nothing is saved was rejected: a full store would never empty, and a channel that ended would outlive its retention. A fast recorder that dates a count alone and then restarts believes that count.
+**Cost, and what is left.** Time in which no recorder watched is not counted until the next group. Stopping all removal while nothing is saved was rejected: a full store would never empty, and a channel that ended would outlive its retention.

@@ -10,4 +10,6 @@
 
 **Tests.** `TestAVolumeThatIsAbsentOrAnotherIsAnOutage`, `TestAGatewayWithNoRouteIsAnOutageAndTheServersClockIsFollowed`, in `internal/clients/record`.
 
-**Cost, and what is left.** Two small reads a call, or one request a second. A recorder must be restarted after its store was emptied or restored, or if it started before its volume was mounted. Exiting by itself was rejected, since it would then adopt whatever lies beneath.
+**Cost, and what is left.** Two small reads a call, or one request a second. A recorder must be restarted after its store was emptied or restored. Exiting by itself was rejected, since it would then adopt whatever lies beneath.
+
+**A volume that is mounted late** looked the same, so a recorder that had started beneath it saved nothing more. The system's list of mounts tells the two apart: if there is one more above the store, and the store there has an id, the recorder opens that anew. The packaged service also waits for network volumes. See `TestARecorderThatStartsBeforeItsVolumeIsMountedSavesThere`. What it saved beneath stays hidden there. An empty volume still needs a restart, since it may be one that was mounted by mistake.

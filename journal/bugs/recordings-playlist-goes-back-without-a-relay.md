@@ -10,6 +10,6 @@
 
 **Test.** `TestAPlaylistGoesNoFurtherBackWhileTheChannelCannotBeWatched`, in `internal/clients/record`.
 
-**Cost, and what is left.** A recorder with a fast clock lists 30 s less in an outage, and still removes nothing early. A playlist can still go back if its recorder restarts in an outage, or loses its relay again in one.
+**Again, off the air.** A further test found that the first number still fell by 6 or 7 once the programme had stopped, if the recorder restarted or lost its relay again. The time that it had seen pass was only in its memory, and the part since the last sweep was dropped when it went blind. Now each sweep saves that time in the channel's `reckoning` before it uses it, and playlists go by the saved time alone. So partners agree too, and a fast recorder that dates a count alone no longer believes it after a restart. See `TestAPlaylistNeverGoesBackOffTheAir`.
 
-**Still open,** as a further independent test found. Once the programme has stopped, the first number goes back by 6 or 7 if the recorder restarts, or loses its relay again. `reckon` starts from the newest group's end, and `borneOut` drops the time since the last sweep. Both keep a wrong clock from removing groups, which was the worse bug. No fix was tried. `TestAPlaylistGoesNoFurtherBackAfterARestartOffTheAir` is marked as expected to fail.
+**Cost, and what is left.** One read and one write a channel each 15 s. A recorder with a fast clock lists 30 s less in an outage, and still removes nothing early. A store that is full can't take the time, so a restart then can still go back.

@@ -3,7 +3,7 @@
 #
 #   run.sh chaos SEED...     a secured mesh under load and random faults, and the check of its record
 #   run.sh wide SEED...      the same, with slates, blank sources, parts, a pool, outputs and recorders
-#   run.sh MODE SEED...      more, feeds, apart, tongues or studio; see README.md
+#   run.sh MODE SEED...      more, feeds, apart, tongues, studio or store; see README.md
 #   run.sh case NAME...      small cases of cases.py, each with one trigger, which CONTROL=1 leaves out
 #   run.sh upgrade SEED...   from the last release to this one and back, under load
 #   run.sh files             earlier releases' mesh files, credentials and scenarios still work
@@ -27,7 +27,7 @@ check/*) exec python3 "$here/judge.py" "${@:2}" ;;
 plant/2) exec python3 "$here/plant.py" "$2" ;;
 files/1) set -- files all ;;
 case/[2-9] | case/??) mode=cases ;;
-chaos/* | wide/* | more/* | feeds/* | apart/* | tongues/* | studio/* | upgrade/*) (($# > 1)) || set -- "$mode" "$RANDOM" ;;
+chaos/* | wide/* | more/* | feeds/* | apart/* | tongues/* | studio/* | store/* | upgrade/*) (($# > 1)) || set -- "$mode" "$RANDOM" ;;
 *) sed -n '2,16s/^# \?//p' "$0"; exit 2 ;;
 esac
 for tool in go python3 ffmpeg unshare nsenter setpriv ip; do
