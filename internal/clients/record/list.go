@@ -39,8 +39,8 @@ func (v *view) fitOf(g *listed, r *rendition, track string) fit {
 	switch {
 	case r == nil:
 		return unfit
-	case want.Silence && r.isSound() && r.family != want.Family && !(strings.Contains(r.family, "AAC") && strings.Contains(want.Family, "AAC")):
-		return timesSound // a browser's player stops at another codec
+	case want.Silence && r.isSound() && r.family != want.Family && strings.Count(r.family+want.Family, "AAC") < 2:
+		return timesSound // a browser's player stops at another codec, though not at another kind of AAC
 	case g.track == track && (want.Label == catalog.Label{} || r.label.Fits(want.Label)):
 		return own
 	case r.family == want.Family && (r.isSound() && want.Label.Language != "" && r.label == want.Label || !r.isSound() && v.span.Browser):

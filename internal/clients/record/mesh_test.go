@@ -96,6 +96,58 @@ func TestRecordersThatDieInTurnLoseNothing(t *testing.T) {
 	}
 }
 
+// Its relay has the past for the sake of another viewer.
+func TestALoneRecorderThatIsKilledGoesOnWhereItLeftOff(t *testing.T) {
+	m, folder, other := meshtest.Start(t, "a"), t.TempDir(), t.TempDir()
+	record := func(name, to string) *localmesh.Process {
+		return m.Hitless(name, "record", "--relay", m.Relay("a").URL(), "--to", to, news)
+	}
+	first := record("first", folder)
+	record("other", other)
+	publishPictures(t, m)
+	awaitSaved(t, folder, 2)
+	first.Kill()
+	left := len(numbersIn(folder))
+	awaitSaved(t, other, len(numbersIn(other))+4)
+	record("again", folder)
+	awaitSaved(t, folder, left+6)
+	meshtest.Eventually(t, func() error {
+		if numbers := numbersIn(folder); numbers[len(numbers)-1]-numbers[0] >= len(numbers) {
+			return fmt.Errorf("it has %v", numbers)
+		}
+		return nil
+	})
+}
+
+func publishPictures(t *testing.T, m *meshtest.Mesh) {
+	encoder := ffmpegtest.Command(t, "-re -f lavfi -i testsrc2=s=160x90:r=25 -c:v libx264 -preset ultrafast -threads 1 -g 25 -sc_threshold 0 -f mpegts -")
+	publisher := m.Command("publish", "--relay", m.Relay("a").URL(), "--group", "1s", news)
+	var err error
+	publisher.Stdin, err = encoder.StdoutPipe()
+	must(t, err)
+	m.Exec("encoder", encoder)
+	m.Exec("publisher", publisher)
+}
+
+func numbersIn(folder string) (numbers []int) {
+	files, _ := filepath.Glob(folder + "/*/*/video/*" + groupSuffix)
+	for _, file := range files {
+		g, _ := parseGroup(filepath.Base(file))
+		numbers = append(numbers, int(g.number))
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func awaitSaved(t *testing.T, folder string, groups int) {
+	meshtest.Eventually(t, func() error {
+		if numbers := numbersIn(folder); len(numbers) < groups {
+			return fmt.Errorf("%s has only %v", folder, numbers)
+		}
+		return nil
+	})
+}
+
 // A relay that restarts has forgotten which language each name had. Its next programme has one sound, where the last had two.
 func TestARecorderFollowsTheCatalogsLanguages(t *testing.T) {
 	m, folder := meshtest.Start(t, "a"), t.TempDir()
@@ -167,21 +219,8 @@ func TestARecorderThatStartsBeforeItsVolumeIsMountedSavesThere(t *testing.T) {
 	must(t, err)
 	defer claim.Close()
 	m.Hitless("recorder", "record", "--relay", m.Relay("a").URL(), "--to", filepath.Join(place, "kept"), "--admin", admin, news)
-	encoder := ffmpegtest.Command(t, "-re -f lavfi -i testsrc2=s=160x90:r=25 -c:v libx264 -preset ultrafast -threads 1 -g 25 -sc_threshold 0 -f mpegts -")
-	publisher := m.Command("publish", "--relay", m.Relay("a").URL(), "--group", "1s", news)
-	publisher.Stdin, err = encoder.StdoutPipe()
-	must(t, err)
-	m.Exec("encoder", encoder)
-	m.Exec("publisher", publisher)
-	await := func(folder string) {
-		meshtest.Eventually(t, func() error {
-			if files, _ := filepath.Glob(folder + "/kept/*/*/video/*" + groupSuffix); len(files) < 2 {
-				return fmt.Errorf("%s has %d groups", folder, len(files))
-			}
-			return nil
-		})
-	}
-	await(place)
+	publishPictures(t, m)
+	awaitSaved(t, filepath.Join(place, "kept"), 2)
 	must(t, exec.Command("mount", "--bind", volume, place).Run())
-	await(volume)
+	awaitSaved(t, filepath.Join(volume, "kept"), 2)
 }

@@ -20,7 +20,7 @@ func (s *source) film(t *testing.T, d time.Duration, to ...*rig) {
 	for range d / s.period {
 		time.Sleep(s.period)
 		for name, track := range s.tracks {
-			start := time.Since(s.origin)/s.period*s.period - s.period
+			start := time.Since(s.origin).Truncate(s.period) - s.period
 			g := &client.Group{Seq: uint64(start / s.period), Source: s.name, Age: s.period}
 			for at := time.Duration(0); at < s.period; at += frameTime {
 				made := binary.BigEndian.AppendUint64([]byte("made"), uint64(time.Now().Add(at-s.period).UnixMilli()))
@@ -60,15 +60,15 @@ func (r *rig) steps(items []item) (steps []time.Duration) {
 }
 
 // Each recorder has one of two encoders, and the backup's groups of each number begin later than the main's. The main's recorder
-// is away for 8 s, and so many groups after its return the other stops.
+// is away for 8 s, and some time after its return the other stops.
 func TestTwoRecordersOfSeparateEncodersRepeatNoPictureAndLeaveNoGap(t *testing.T) {
 	for _, later := range []time.Duration{200 * time.Millisecond, 800 * time.Millisecond, 1600 * time.Millisecond} {
-		for _, beside := range []time.Duration{1, 2, 3, 6} {
-			t.Run(fmt.Sprint(later, int(beside)), func(t *testing.T) {
+		for _, beside := range []time.Duration{period, 2 * period, 3 * period, 6 * period} {
+			t.Run(fmt.Sprint(later, beside), func(t *testing.T) {
 				story(t, 0, func(t *testing.T, m *memory, a *rig, main *source, began time.Time) {
 					b, backup := start(t, m, 0), newSource(t, time.Since(main.origin))
 					var both sync.WaitGroup
-					both.Go(func() { time.Sleep(later); backup.film(t, 16*s+beside*period, b) })
+					both.Go(func() { time.Sleep(later); backup.film(t, 16*s+beside, b) })
 					t.Cleanup(both.Wait)
 					main.film(t, 8*s, a)
 					main.film(t, 8*s)
@@ -77,7 +77,7 @@ func TestTwoRecordersOfSeparateEncodersRepeatNoPictureAndLeaveNoGap(t *testing.T
 					all := settled(began)
 					for _, track := range []string{"video", "audio"} {
 						items, want := a.list(track, all), []time.Duration{later} // a viewer would skip as much
-						if beside == 1 {                                          // too soon to hand over
+						if beside == period {                                     // too soon to hand over
 							want = append(want, period-later)
 						} else {
 							unbroken(t, items)

@@ -16,6 +16,10 @@ import (
 // lingering is how long a track that has left the catalog is still watched, since its last groups may be on their way.
 const lingering = 5 * time.Second
 
+// A recorder asks for the groups from where its recording left off. If none comes within resumeWait the channel
+// may have a new count, so it asks from earliestGroup, which brings all that is within its budget.
+const resumeWait, earliestGroup = 3 * time.Second, 1
+
 var errNoRelay = errors.New("no relay can be reached")
 
 // watch feeds the channel until ctx is done. It calls refused each time that the relays refuse it before they have ever answered.
@@ -24,6 +28,7 @@ func (c *channel) watch(ctx context.Context, mesh client.Mesh, refused func(erro
 	c.health.watching(errNoRelay)
 	for pause, answered := time.Second, false; ; pause = min(2*pause, 30*time.Second) {
 		f := &follower{channel: c, tracks: map[string]*followed{}, events: make(chan event), connected: map[int]bool{}}
+		f.from, f.began = c.leftOff(ctx), time.Now()
 		var err error
 		if f.watcher, err = client.NewWatcher(client.WatcherConfig{Mesh: mesh, Trace: f.trace}); err != nil {
 			return err
@@ -48,12 +53,29 @@ func (c *channel) watch(ctx context.Context, mesh client.Mesh, refused func(erro
 	}
 }
 
+// leftOff returns the channel's number for one of the last groups that are saved, or 0. Relays may still have those since.
+func (c *channel) leftOff(ctx context.Context) uint64 {
+	ctx, cancel := context.WithTimeout(ctx, resumeWait)
+	defer cancel()
+	newest, err1 := c.newest(ctx)
+	known, err2 := c.listedRuns.current(ctx, 0)
+	if err1 != nil || err2 != nil {
+		return earliestGroup
+	} else if len(known) == 0 || newest.number < known.lastCount()[0].Number {
+		return 0
+	}
+	r := known[known.of(newest.number)]
+	return uint64(max(r.Seq+newest.number-r.Number, trailing+1) - trailing)
+}
+
 // A follower keeps a subscription to each track of the latest catalog.
 type follower struct {
 	*channel
 	watcher *client.Watcher
 	tracks  map[string]*followed
 	events  chan event
+	from    uint64 // see leftOff
+	began   time.Time
 
 	mu            sync.Mutex
 	connected     map[int]bool
@@ -64,6 +86,7 @@ type followed struct {
 	sub      *client.Subscription
 	label    catalog.Label // that the catalog gives it
 	began    time.Time
+	resuming bool      // it has asked for the past, and has had nothing yet
 	unlisted time.Time // when the catalog dropped it, if it has
 	strayed  bool      // it has had another language than the catalog's, which it would keep
 	renewals int       // for that reason, since it last had the catalog's
@@ -119,18 +142,20 @@ func (f *follower) follow(ctx context.Context) error {
 
 // subscribe takes the place of any subscription that the track has.
 func (f *follower) subscribe(ctx context.Context, name string) error {
-	t := f.tracks[name]
-	if t == nil {
-		t = new(followed)
-	} else {
-		t.sub.Close()
+	// With the longest budget, a relay makes up for what a move, a stall or a restart has missed.
+	t, options := f.tracks[name], client.SubscribeOptions{Budget: media.MaxBudget, Age: client.AtOnce, Sparse: name == catalog.CueTrack}
+	if t != nil {
+		if t.sub.Close(); t.resuming {
+			options.Start = earliestGroup
+		}
+	} else if t = new(followed); name != catalog.Track && !options.Sparse && time.Since(f.began) < troubleAfter {
+		options.Start = f.from
 	}
-	// With the longest budget, a relay makes up for what a move or a stall has missed.
-	sub, err := f.watcher.Subscribe(f.name, name, client.SubscribeOptions{Budget: media.MaxBudget, Age: client.AtOnce, Sparse: name == catalog.CueTrack})
+	sub, err := f.watcher.Subscribe(f.name, name, options)
 	if err != nil {
 		return err
 	}
-	t.sub, t.began, t.strayed, f.tracks[name] = sub, time.Now(), false, t
+	t.sub, t.began, t.resuming, t.strayed, f.tracks[name] = sub, time.Now(), options.Start > earliestGroup, false, t
 	go func() {
 		for e := (event{track: name, sub: sub}); e.err == nil; {
 			e.Event, e.err = sub.Next(ctx)
@@ -159,6 +184,7 @@ func (f *follower) handle(ctx context.Context, e event, t *followed) error {
 		if e.track == catalog.Track {
 			return f.catalog(ctx, got)
 		}
+		t.resuming = false
 		f.Group(e.track, got)
 		if known := f.channel.tracks[e.track]; known != nil && known.header != nil {
 			if t.strayed = !known.header.label.Fits(t.label); !t.strayed {
@@ -216,7 +242,7 @@ func (f *follower) drop(room int) {
 	}
 }
 
-// review also begins anew with a listed track that has another language, or no groups while others have.
+// review also begins anew with a listed track that has another language, no past to resume from, or no groups while others have.
 func (f *follower) review(ctx context.Context) error {
 	f.drop(media.MaxTracks)
 	missing := f.health.missingTracks()
@@ -225,7 +251,7 @@ func (f *follower) review(ctx context.Context) error {
 		if strayed {
 			t.renewals++
 		}
-		if strayed || slices.Contains(missing, name) && time.Since(t.began) > media.MaxBudget {
+		if strayed || t.resuming && time.Since(t.began) > resumeWait || slices.Contains(missing, name) && time.Since(t.began) > media.MaxBudget {
 			if err := f.subscribe(ctx, name); err != nil {
 				return err
 			}
