@@ -1,4 +1,4 @@
-# A part outlasts `PART-TARGET` when a picture is held (open)
+# A part outlasts `PART-TARGET` when a picture is held
 
 **Found by** a test of faults that users of other servers have reported.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Parts are cut between samples, and a held picture is one long sample.
 
-**Options.** These were checked against the sources of hls.js 1.7 and Shaka 5.3, and none was built.
+**Options.** All but the last were only checked against the sources of hls.js 1.7 and Shaka 5.3.
 
 | Option | Why not |
 |---|---|
@@ -14,6 +14,11 @@
 | List the rest of the held time as a gap part | hls.js goes on only at an independent part, so it loses the rest of the group. |
 | State a shorter duration | Shaka places parts by their durations, and [Chromium drops the pictures after a step](../hls-parts.md). |
 | A higher target | It may not change within a playlist, and every player's delay is three times it. |
-| A part of filler data for the held time | This is the one to try, with an Apple device. It puts samples with no picture into live video for every player, which no browser or hardware decoder has been seen to take. |
+| A part of filler data for the held time | It puts samples with no picture into live video for every player, which no browser or hardware decoder has been seen to take. |
+| **Parts that have a time and no sample** | Chosen. The held picture and those share its time equally, so every part begins where the playlist says. |
 
-**Test.** `TestAPictureThatIsHeldMakesNoPartLongerThanItsTarget` is marked as expected to fail.
+In Chromium, hls.js and Shaka each played 25 s with holds of 0.6 and 1.4 s, and 25 s at one picture a second, with no error. They showed 465 and 463 pictures, against 479 and 454 before, in one run each on a busy machine.
+
+**Test.** `TestAPictureThatIsHeldMakesNoPartLongerThanItsTarget`, in `internal/session/hls`.
+
+**What is left.** The parts around a held picture can be under the 85% of the target that the specification asks. No Apple player has been tried.

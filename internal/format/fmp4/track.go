@@ -118,15 +118,21 @@ func Fragment(number uint32, samples ...Sample) ([]byte, error) {
 
 // AppendFragment appends what Fragment builds. It runs for every frame, and go-mp4's reflection took a third of a publisher's time.
 func AppendFragment(b []byte, number uint32, samples ...Sample) ([]byte, error) {
-	return appendFragment(b, number, samples, true)
+	return appendFragment(b, number, samples[0], samples, true)
 }
 
 // FragmentHead returns all of a Fragment that comes before the samples' data.
 func FragmentHead(number uint32, samples ...Sample) ([]byte, error) {
-	return appendFragment(nil, number, samples, false)
+	return appendFragment(nil, number, samples[0], samples, false)
 }
 
-func appendFragment(b []byte, number uint32, samples []Sample, withData bool) ([]byte, error) {
+// EmptyFragment returns one that has a time and no sample.
+func EmptyFragment(number uint32, track *Track, dts int64) []byte {
+	b, _ := appendFragment(nil, number, Sample{Track: track, DTS: dts}, nil, false) // only a size can be too large
+	return b
+}
+
+func appendFragment(b []byte, number uint32, first Sample, samples []Sample, withData bool) ([]byte, error) {
 	const (
 		boxHead, baseIsMoof, version1 = 8, 0x020000, 1 << 24
 		mfhd, tfhd, tfdt, trunFixed   = 16, 16, 20, 20
@@ -155,8 +161,8 @@ func appendFragment(b []byte, number uint32, samples []Sample, withData bool) ([
 	open("moof", moof)
 	open("mfhd", mfhd, 0, number)
 	open("traf", traf)
-	open("tfhd", tfhd, baseIsMoof, samples[0].Track.ID)
-	open("tfdt", tfdt, version1, uint32(samples[0].DTS>>32), uint32(samples[0].DTS))
+	open("tfhd", tfhd, baseIsMoof, first.Track.ID)
+	open("tfdt", tfdt, version1, uint32(first.DTS>>32), uint32(first.DTS))
 	open("trun", trun, version1|flags, uint32(len(samples)), uint32(moof+boxHead))
 	for _, s := range samples {
 		if put(s.Duration, uint32(len(s.Data))); flags&trunFlags != 0 {

@@ -63,6 +63,14 @@ func (c *content) cutParts() (parts []part) {
 	}
 	for from, to := range steps(times) {
 		parts = append(parts, part{from: times[from], samples: samples[from:to], independent: samples[from].Key})
+		// A picture that is held for longer than a part may last shares its time with parts that have none.
+		if lasts := times[to] - times[from]; lasts > partTarget && c.header.Height > 0 {
+			n := int64((min(lasts, budget) + partTarget - 1) / partTarget)
+			for i := int64(1); i < n; i++ {
+				at := samples[from].DTS + track.Ticks(lasts)*i/n
+				parts = append(parts, part{from: track.Time(at - samples[0].DTS), body: fmp4.EmptyFragment(c.number, track, at)})
+			}
+		}
 	}
 	return parts
 }

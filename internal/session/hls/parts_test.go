@@ -252,18 +252,27 @@ func TestTheLineUpOrTheNameChoosesTheDelay(t *testing.T) {
 	})
 }
 
-// See journal/bugs/part-outlasts-its-target.md.
+// Shaka takes each part to begin at the time that it states.
 func TestAPictureThatIsHeldMakesNoPartLongerThanItsTarget(t *testing.T) {
-	knownbug.Always(t, "a part lasts 640ms")
-	g, at := &media.Group{Seq: 1}, int64(0)
-	for _, frames := range append(slices.Repeat([]int64{1}, 34), 16) {
-		sample := fmp4.Sample{Track: testTrack, DTS: at, Duration: uint32(1920 * frames), Key: at == 0, Data: []byte{0}}
-		g.Frames, at = append(g.Frames, media.AppendFrame(nil, 0, must(fmp4.Fragment(1, sample)))), at+1920*frames
-	}
-	s := must(newSegment(g, must(newHeader(testCatalog().Video.Renditions["video"]))))
-	for i := range s.parts() {
-		if lasts := s.part(i + 1).duration; lasts > partTarget {
-			t.Errorf("a part lasts %v", lasts)
+	usual := func(n int) []int64 { return slices.Repeat([]int64{1}, n) }
+	for _, lengths := range [][]int64{append(usual(34), 16), slices.Concat(usual(2), []int64{14}, usual(34)), {25, 25}, {50}} {
+		g, at := &media.Group{Seq: 1}, int64(1e9)
+		for i, frames := range lengths {
+			sample := fmp4.Sample{Track: testTrack, DTS: at, Duration: uint32(1920 * frames), Key: i == 0, Data: []byte{byte(i)}}
+			g.Frames, at = append(g.Frames, media.AppendFrame(nil, 0, must(fmp4.Fragment(1, sample)))), at+1920*frames
 		}
+		s := must(newSegment(g, must(newHeader(testCatalog().Video.Renditions["video"]))))
+		var got []fmp4.Sample
+		listed := s.start
+		for i := range s.parts() {
+			p := s.part(i + 1)
+			ticks, _ := fmp4.DecodeTimeOf(p.content.asFrames()[0])
+			if off := testTrack.Time(ticks) - listed; p.duration > partTarget || off.Abs() > time.Microsecond {
+				t.Errorf("with pictures of %v, a part lasts %v, and is %v from its place", lengths, p.duration, off)
+			}
+			got, listed = append(got, must(p.samples())...), listed+p.duration
+		}
+		equal(t, listed, s.end())
+		equal(t, fmt.Sprint(got), fmt.Sprint(must(s.samples())))
 	}
 }
