@@ -11,12 +11,12 @@ import (
 // A source that was paused sends each track's backlog in turn.
 func TestCaptionsThatFollowTheVideosBacklogKeepTheirAge(t *testing.T) {
 	const pauses, resumes = 40 * time.Second, 55 * time.Second
-	for seed := range uint64(5) {
+	for seed := range uint64(8) {
 		for _, after := range []time.Duration{-2 * time.Second, -500 * time.Millisecond, 0, 500 * time.Millisecond, 3 * time.Second} {
 			lines := unevenCaptions(seed, 0, 0)
 			m := listed(t, everyTwoSeconds, captions)
 			late := lines
-			late.sent = heldUp(pauses, resumes+after)
+			late.sent, late.waits = heldUp(pauses, resumes+after), seed >= 5
 			e := m.encode("in1", "news", "main", 0, nil)
 			e.air("captions", late)
 			e.air("video", programme{sent: heldUp(pauses, resumes)})

@@ -12,6 +12,7 @@ import (
 
 // programme is a track of any shape. The zero value has undeclared groups of 2 s and 50 frames, numbered by the mesh's clock.
 type programme struct {
+	waits     bool              // each event has for an earlier one, so that its session states its arrival
 	declared  media.Declaration // with Whole, births are stated too, as the Go library does
 	unstamped bool
 	period    time.Duration
@@ -120,7 +121,9 @@ func (e *encoder) air(track string, p programme) {
 				if p.lingers {
 					e.End(m.now, track, seq-1)
 				}
-				e.Begin(m.now, track, seq)
+				if e.Begin(m.now, track, seq); p.waits {
+					e.Born(track, seq, m.now)
+				}
 			}
 			reach = min(max(reach, stamp-first), p.declared.Period)
 			if times.Frame(m.now, seq, reach); i == 0 && p.declared.Whole {

@@ -30,7 +30,7 @@ func (e *engine) LinkQuiet(peer string, quiet bool) {
 // sortedBatch is one batch from a link, sorted by shard.
 type sortedBatch struct {
 	byShard [][]arrival
-	adverts []wire.Advert
+	adverts []wire.HeldAdvert
 }
 
 // handOverFrom is how many messages for one shard are left for its own goroutine. The shards then work at once,
@@ -42,7 +42,11 @@ func (e *engine) Receive(peer string, batch []wire.Message) error {
 	dispatcher, sorted := found.(*core.Dispatcher), e.sortedBatches.Get().(*sortedBatch)
 	defer e.recycle(sorted)
 	for _, m := range batch {
-		if a, ok := m.(wire.Advert); ok {
+		switch a := m.(type) {
+		case wire.Advert:
+			sorted.adverts = append(sorted.adverts, wire.HeldAdvert{Advert: a})
+			continue
+		case wire.HeldAdvert:
 			sorted.adverts = append(sorted.adverts, a)
 			continue
 		}

@@ -90,9 +90,9 @@ func (r *router) keepPace() {
 }
 
 // receive queues an advert, so that requests for frames behind it on its link need not wait.
-func (r *router) receive(peer string, a wire.Advert) {
+func (r *router) receive(peer string, a wire.HeldAdvert) {
 	r.enqueue(1+len(a.Data)/advertBytes, func(c *core.Router, now time.Time) {
-		if err := c.Routes.Receive(now, peer, a.Data); err != nil {
+		if err := c.Routes.ReceiveHeld(now, peer, a.Data, a.For); err != nil {
 			c.Routes.LinkDown(now, peer) // so that its later adverts are refused too
 			r.links.Fail(peer, err)
 		}

@@ -13,7 +13,7 @@
 **Tried.**
 
 - Renewing an open transfer's expiry passed the first case. `TestEveryCopyIsAPrefixOfItsGroup` then found damaged copies in 24 of 200 seeds, some of them called whole: frames that already waited expired, and later ones did not.
-- Fetching a mover's whole budget at once filled a link of four times the bitrate for 5 s, and every mover there resumed late (`TestSequences/move-to-a-narrow-link`). It did so too if that mover's request was the first, so a mover's track now begins with 4 s until a source has answered. Doing that for a joiner too took the past that its long budget is for, and on a slow line it then froze (`TestALongBudgetOnASlowLineOutlastsAFailover`).
+- Fetching a mover's whole budget at once filled a link of four times the bitrate for 5 s, and every mover there resumed late (`TestSequences/move-to-a-narrow-link`). It did so too if that mover's request was the first, so a mover's track now begins with 4 s until a source has answered. Doing only that for a joiner took away its first group, if groups were long, and on a slow line it then froze (`TestALongBudgetOnASlowLineOutlastsAFailover`). See below.
 - Waiting for a backlog's earlier group only if it had lately grown left 7 of 845 groups out. It has not grown since before the pause.
 
 **Cost.** The open group crosses a link twice when a budget rises on a track with long groups, or one that has just begun. With numbers in steps that share their low byte, a long budget's past can have a hole.
@@ -31,3 +31,7 @@ Test: `TestMoversWithLongBudgetsWhoComeMomentsApartGetEveryFreshGroup`.
 
 **Past captions, open in part.** A mover's track began with 4 s whatever it held, and no past is fetched for events, so a mover with a long budget lacked older captions. Only tracks whose names begin with `video` or `audio` now begin so (`TestAMoversFirstRequestForCaptionsBringsAllTheirPast`).
 That helps only if its subscription starts the track. At an edge that has had shorter budgets, or where the question for the timescale came first, they are still left out, as at 2bde6d45 (`TestAMoverWithALongBudgetGetsPastCaptionsAtAnEdgeThatHadShorterOnes`, marked). By the code, fetching them as pictures are would give the track's own splicer the same copies, which it would deliver after the newer ones, under raised numbers.
+
+**A joiner's past.** An independent test had a joiner with 30 s at a cold edge, behind a link of three times the bitrate. It got a group that was 30 s old and then a hole of 24 s, and movers with the default budget skipped there. Its first request had brought all the past, oldest first, though a joiner starts on the newest group.
+Every viewer's track of pictures or sound now begins with 4 s. If groups turn out to be over 2 s and none has come, the one before the open group is fetched as a mover's would be, which costs that joiner a round trip. An HLS player's first request still brings 16 s.
+Tests: `TestAJoinerWithALongBudgetDoesNotFillItsEdgesLinksWithThePast` and `TestAJoinerWithALongBudgetStartsAtOnceOnTheNewestLongGroup`.

@@ -99,6 +99,50 @@ func TestMoversWithLongBudgetsWhoComeMomentsApartGetEveryFreshGroup(t *testing.T
 	}
 }
 
+func TestAJoinerWithALongBudgetStartsAtOnceOnTheNewestLongGroup(t *testing.T) {
+	t.Parallel()
+	for _, into := range []time.Duration{500 * ms, 3 * s, 5 * s} {
+		unwatched(t, 6*s, func(st *station) {
+			long := client.SubscribeOptions{Budget: 20 * s}
+			elsewhere := st.newScreenWith(st.sites[0], long)
+			defer elsewhere.close()
+			st.play(26*s + into)
+			sc := st.newScreenWith(st.sites[2], long)
+			defer sc.close()
+			st.play(700 * ms)
+			if got := sc.sources("video"); len(got) != 1 || got[elsewhere.latest()] == "" {
+				t.Errorf("%v into a group, it had %v, where the newest is %d", into, got, elsewhere.latest())
+			}
+		})
+	}
+}
+
+func TestAJoinerWithALongBudgetDoesNotFillItsEdgesLinksWithThePast(t *testing.T) {
+	t.Parallel()
+	for phase := time.Duration(0); phase < 2*s; phase += 400 * ms {
+		unwatched(t, 2*s, func(st *station) {
+			long := client.SubscribeOptions{Budget: 30 * s}
+			elsewhere := st.newScreenWith(st.sites[0], long)
+			defer elsewhere.close()
+			st.sites[1].kill()
+			st.encoder.filler = 2500 // 500 kbit/s
+			st.net.Change(func() {
+				line := st.sites[0].host.LineTo[st.sites[2].host]
+				line.Bits, line.Queue = 2e6, 100*ms
+			})
+			st.play(32*s + phase)
+			newest := elsewhere.latest()
+			sc := st.newScreenWith(st.sites[2], long)
+			defer sc.close()
+			st.play(10 * s)
+			first := sc.from("main", "video")[0].seq
+			if got := sc.sources("video"); first < newest || uint64(len(got)) != sc.latest()-first+1 {
+				t.Errorf("the newest group was %d, and it had %v", newest, got)
+			}
+		})
+	}
+}
+
 // The new source's first group has pictures that viewers have had, and stays fresh for as long as the longest budget.
 func TestALongBudgetKeepsNobodyOnASourceThatHangsJustAfterATake(t *testing.T) {
 	eachPhase(t, []time.Duration{1200 * ms, 2 * s, 2800 * ms, 3600 * ms, 4400 * ms}, func(t *testing.T, after, phase time.Duration) {

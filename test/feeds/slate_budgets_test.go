@@ -98,3 +98,32 @@ func TestSoundThatStallsBesideALivePictureNeverGetsTheSlates(t *testing.T) {
 		})
 	}
 }
+
+// The source's first records of health, from which the slate takes the channel's times, wait for a lost packet.
+func TestASlateKeepsTimeThoughWordOfItsChannelWasHeldUp(t *testing.T) {
+	t.Parallel()
+	for after := 1500 * ms; after < 5*s; after += 400 * ms {
+		t.Run(after.String(), func(t *testing.T) {
+			t.Parallel()
+			fromTheStart(t, pal, usualStart, func(st *station) {
+				st.viewer.excuse(0, time.Hour)
+				st.backup.kill()
+				st.play(after)
+				heal := st.sites[1].cutOff()
+				st.play(600 * ms)
+				heal()
+				defer st.startSlate(st.sites[1])()
+				sc := st.newScreen(st.sites[2])
+				defer sc.close()
+				st.play(10 * s)
+				st.takeSlate(true)
+				st.play(10 * s)
+				live, slate := sc.from("main", "video"), sc.from(client.Slate, "video")
+				a, b := live[len(live)-1], slate[len(slate)-1]
+				if late := b.at - a.at - (b.first - a.first); late > 300*ms {
+					t.Errorf("the slate is %v later than its source", late)
+				}
+			})
+		})
+	}
+}

@@ -233,6 +233,12 @@ func FeedOf(m Message) (FeedID, bool) {
 // on the control connection, in order.
 type Advert struct{ Data []byte }
 
+// HeldAdvert is an Advert that the receiver's link has found to be held up, for at least some time. It is never sent.
+type HeldAdvert struct {
+	Advert
+	For time.Duration
+}
+
 // MaxAdvert is the most bytes in an Advert.
 const MaxAdvert = 1 << 20
 

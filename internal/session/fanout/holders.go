@@ -33,17 +33,10 @@ func trackBudget(budget time.Duration) time.Duration { return max(budget, media.
 func (h *Hub) Acquire(asker *Guesser, channel, name string, budget time.Duration) (Hold, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.acquireLocked(asker, channel, name, budget, false)
+	return h.acquireLocked(asker, channel, name, budget)
 }
 
-// Resume is Acquire for a viewer that names its first group, and so has no use for the rest of the past. See Hold.ReachBack.
-func (h *Hub) Resume(asker *Guesser, channel, name string, budget time.Duration) (Hold, error) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.acquireLocked(asker, channel, name, budget, true)
-}
-
-func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Duration, resumes bool) (Hold, error) {
+func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Duration) (Hold, error) {
 	budget = min(cmp.Or(budget, media.DefaultBudget), media.MaxBudget)
 	key := Key{channel, name}
 	t := h.tracks[key]
@@ -55,9 +48,9 @@ func (h *Hub) acquireLocked(asker *Guesser, channel, name string, budget time.Du
 			return Hold{}, err
 		}
 		t = newTrack(h, key, trackBudget(budget))
-		// A long budget's first request would bring all of its past before anything fresh, which only a tap or a joiner has a use for.
+		// A long budget's first request would bring all of its past before anything fresh, which only a tap has a use for.
 		// Only that of pictures and sound is large, and only that can be fetched afterwards.
-		if t.opening = resumes && !t.IsState && (strings.HasPrefix(name, "video") || strings.HasPrefix(name, "audio")); t.opening {
+		if t.opening = asker != nil && !t.IsState && (strings.HasPrefix(name, "video") || strings.HasPrefix(name, "audio")); t.opening {
 			t.budget, t.reach = media.DefaultBudget, time.Now().Add(-media.DefaultBudget)
 		}
 		demand, err := h.cfg.Edge.Watch(channel, name, t.budget, &converter{next: t})

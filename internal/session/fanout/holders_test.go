@@ -25,8 +25,7 @@ func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
 		{[]time.Duration{short, long}, [2]time.Duration{usual, long}},
 		{[]time.Duration{6 * time.Second, long}, [2]time.Duration{6 * time.Second, long}},
 	} {
-		// A mover has no use for the past that a joiner starts with.
-		for start, opening := range map[lite.Bound]time.Duration{lite.At(0): usual, 0: c.want[1]} {
+		for _, start := range []lite.Bound{lite.At(0), 0} {
 			hubtest.Run(t, viewer.Options{}, func(r *hubtest.Rig) {
 				for _, budget := range c.viewers {
 					r.Connect(0, false).Watch("video", lite.Terms{MaxLatency: budget, Start: start})
@@ -35,8 +34,8 @@ func TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne(t *testing.T) {
 				r.Mu.Lock()
 				sink, first := r.Sinks["video"], r.Budgets[1]
 				r.Mu.Unlock()
-				if first != opening {
-					r.Errorf("the first request upstream would bring %v of the past, want %v", first, opening)
+				if first != usual {
+					r.Errorf("the first request upstream would bring %v of the past, want %v", first, usual)
 				}
 				sink.Info(media.Info{Timescale: 1000})
 				hubtest.Sleep(time.Second)

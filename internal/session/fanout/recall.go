@@ -45,6 +45,21 @@ func (c Hold) ReachBack(seq media.Seq) {
 	}
 }
 
+// ReachNewest is for a joiner. If the track is just beginning, and its groups are so long that only a long budget has room for the newest, it has that fetched.
+func (c Hold) ReachNewest() {
+	if v := c.Look(); c.Budget <= media.DefaultBudget || v.Latest() != nil {
+		return
+	}
+	go func() {
+		if !c.awaitSource() {
+			return
+		}
+		if v := c.Look(); v.Latest() == nil && v.Info.Period > media.DefaultBudget/2 {
+			c.ReachBack(max(v.Open.Seq, 1) - 1)
+		}
+	}()
+}
+
 // recall is a fetch of the past that some movers wait for.
 type recall struct {
 	from   media.Seq

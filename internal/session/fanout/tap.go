@@ -33,7 +33,7 @@ func (h *Hub) Tap(channel, track string, budget time.Duration) (*Tap, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock() // so that makeRoom never sees the track without its tap
 	running := h.tracks[Key{channel, track}]
-	held, err := h.acquireLocked(nil, channel, track, budget, false)
+	held, err := h.acquireLocked(nil, channel, track, budget)
 	if err != nil {
 		return nil, err
 	}

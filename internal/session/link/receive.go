@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/wire"
@@ -19,6 +20,9 @@ func (l *link) receive(index int) error {
 		batch, err := l.lanes[index].read()
 		if err != nil {
 			return l.broken(index, err)
+		}
+		if index == controlLane {
+			l.dateAdverts(batch)
 		}
 		// What came before a Goodbye or a fault still counts.
 		kept := batch[:0]
@@ -50,6 +54,22 @@ func (l *link) receive(index int) error {
 	return nil
 }
 
+// dateAdverts finds those that were held up, as behind a lost packet. Each was sent no later than the heartbeat that follows it.
+func (l *link) dateAdverts(batch []wire.Message) {
+	const jitter = 50 * time.Millisecond
+	var held time.Duration
+	for i, m := range slices.Backward(batch) {
+		switch m := m.(type) {
+		case wire.Heartbeat:
+			held = l.clock.now() - m.Clock - l.clock.transit()
+		case wire.Advert:
+			if held > jitter {
+				batch[i] = wire.HeldAdvert{Advert: m, For: held}
+			}
+		}
+	}
+}
+
 // broken returns the reason to close a link whose lane has failed. If the peer
 // closed it on purpose, a better one is on its way on the control lane.
 func (l *link) broken(index int, err error) error {
@@ -65,7 +85,7 @@ func (l *link) broken(index int, err error) error {
 // handleControl acts on the link's own messages, and reports whether m is for the Handler.
 func (l *link) handleControl(m wire.Message) (bool, error) {
 	switch m := m.(type) {
-	case wire.Advert, wire.Subscribe, wire.Update, wire.Unsubscribe:
+	case wire.Advert, wire.HeldAdvert, wire.Subscribe, wire.Update, wire.Unsubscribe:
 		return true, nil
 	case wire.Heartbeat:
 		l.clock.exchange(m.Clock, m.Transit, l.clock.now())

@@ -43,7 +43,7 @@ func (v *Viewer) makesUpTimescale(key fanout.Key, now *fanout.View, asked time.T
 
 // keepForSubscription holds such a track until the viewer can have subscribed. If it began anew, so would the wait for a signal.
 func (v *Viewer) keepForSubscription(m lite.TrackRequest) {
-	if held, _, err := v.acquire(m.Path, m.Track, 0, false); err == nil {
+	if held, _, err := v.acquire(m.Path, m.Track, 0); err == nil {
 		time.AfterFunc(time.Second, held.Release)
 	}
 }
