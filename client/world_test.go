@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -129,7 +130,7 @@ func (w *world) dial(ctx context.Context, _, addr string) (net.Conn, error) {
 		conf = r.guard
 	}
 	if r.full {
-		conf = (&transport.HandshakeQueue{Busy: func(transport.Purpose) bool { return true }, OnRefusal: func() {}}).Guard(conf)
+		conf = (&transport.HandshakeQueue{Busy: func(transport.Purpose, netip.Addr) bool { return true }, OnRefusal: func() {}}).Guard(conf)
 	}
 	if r.busy {
 		conf = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, transport.ErrBusy }}

@@ -47,7 +47,7 @@ type HandshakeQueue struct {
 	Cores int
 	// Busy reports whether the relay would turn a viewer away. It is asked only
 	// for a viewer's purposes, so it can never lock out a source.
-	Busy func(Purpose) bool
+	Busy func(Purpose, netip.Addr) bool
 	// Turn, if set, waits until the handshake of a client that may be a viewer can begin, and reports false if ctx ends first.
 	Turn func(context.Context, Purpose, netip.Addr) bool
 	// Pause is how long each core should rest between handshakes just now.
@@ -85,13 +85,15 @@ func (h *HandshakeQueue) WouldRefuse(p Purpose, from netip.Addr) bool {
 	if own := h.addresses.find(p, from); own != nil {
 		wait += own.wait()
 	}
-	return wait > t.patience || p.watches() && h.Busy(p) || h.waiting.Load() >= t.maxWaiting && !h.MakeRoom(from)
+	return wait > t.patience || p.watches() && h.Busy(p, from) || h.waiting.Load() >= t.maxWaiting && !h.MakeRoom(from)
 }
 
 func (h *HandshakeQueue) enter(ctx context.Context, p Purpose, from netip.Addr, conn net.Conn) error {
 	q, t := &h.queues[p], &policies[p]
 	// A stock client may be a new player, whose further connections would join those that wait.
-	full := func() bool { return p.watches() && h.Busy(p) || p == Unstated && h.queues[Player].wait() > t.patience }
+	full := func() bool {
+		return p.watches() && h.Busy(p, from) || p == Unstated && h.queues[Player].wait() > t.patience
+	}
 	waiting := &h.waiting
 	if p >= Peer {
 		waiting = &q.own // or those who only claim to be relays could keep clients out

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -26,7 +27,7 @@ type guarded struct {
 
 func newGuarded(t *testing.T, busy func(mover bool) bool, pause func(transport.Purpose) time.Duration) *guarded {
 	g := new(guarded)
-	g.Busy = func(p transport.Purpose) bool { return busy(p == transport.Move) }
+	g.Busy = func(p transport.Purpose, _ netip.Addr) bool { return busy(p == transport.Move) }
 	g.Pause, g.OnRefusal = pause, func() { g.refused.Add(1) }
 	conf := auth.Dev("dev").ServerTLS()
 	certificate := conf.GetCertificate

@@ -17,7 +17,7 @@ import (
 func TestQueueLongerThanPatienceRefusesAtOnce(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
-		d := &HandshakeQueue{Busy: func(Purpose) bool { return false }, Pause: func(Purpose) time.Duration { return 5 * time.Millisecond }}
+		d := &HandshakeQueue{Busy: func(Purpose, netip.Addr) bool { return false }, Pause: func(Purpose) time.Duration { return 5 * time.Millisecond }}
 		d.Guard(new(tls.Config))
 		var passed, atOnce, late atomic.Int64
 		var all sync.WaitGroup
@@ -123,7 +123,7 @@ func TestEveryStockViewerOfARefusedCrowdGetsAHandshake(t *testing.T) {
 
 func TestAnAddressThatHasEveryPlaceGivesWayToOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &HandshakeQueue{Cores: 1, Busy: func(Purpose) bool { return false }, Pause: func(Purpose) time.Duration { return time.Millisecond }}
+		h := &HandshakeQueue{Cores: 1, Busy: func(Purpose, netip.Addr) bool { return false }, Pause: func(Purpose) time.Duration { return time.Millisecond }}
 		h.Guard(new(tls.Config))
 		flooder, other := netip.MustParseAddr("2001:db8::1"), netip.MustParseAddr("192.0.2.1")
 		var passed atomic.Int64

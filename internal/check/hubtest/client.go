@@ -2,8 +2,10 @@ package hubtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +26,7 @@ type Client struct {
 	transport.Session
 	*viewer.Viewer
 	rig    *Rig
+	from   netip.Addr
 	Ctx    context.Context
 	cancel context.CancelFunc
 
@@ -64,7 +67,7 @@ func (r *Rig) Connect(line float64, streaming bool) *Client {
 
 // ConnectAs is Connect for a session that says more of itself.
 func (r *Rig) ConnectAs(line float64, cfg viewer.Config) *Client {
-	c := &Client{rig: r, rate: line * Bitrate, Over: transport.TLS, series: map[uint64]*Stream{}}
+	c := &Client{rig: r, from: cmp.Or(r.From, netip.MustParseAddr("127.0.0.1")), rate: line * Bitrate, Over: transport.TLS, series: map[uint64]*Stream{}}
 	c.Ctx, c.cancel = context.WithCancel(context.Background())
 	grant, err := devAuth().Authorize("/", "")
 	if err != nil {

@@ -4,6 +4,7 @@ package hubtest
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,8 @@ type Rig struct {
 	// TurnTime, a Duration, is how long the cores take for a turn that writes frames.
 	TurnTime atomic.Int64
 	// Movers makes every client one, so that they can fill a port beyond the limit for newcomers.
+	// From, if set, is the address of the clients who connect from now on.
+	From   netip.Addr
 	Movers bool
 
 	Mu           sync.Mutex

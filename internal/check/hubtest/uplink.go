@@ -77,10 +77,10 @@ func (c *Client) Progress() (p transport.Progress) {
 	return p
 }
 
-// RemoteAddr is that of Session, or else loopback.
+// RemoteAddr is that of Session, or else Rig.From as it was.
 func (c *Client) RemoteAddr() net.Addr {
 	if c.Session != nil {
 		return c.Session.RemoteAddr()
 	}
-	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1}
+	return &net.TCPAddr{IP: c.from.AsSlice(), Port: 1}
 }

@@ -57,7 +57,7 @@ func (b *backlog) waited(since, now time.Time) {
 // A machine that was sound until an inrush is taken to be sound still.
 func (r *Room) Excess(now time.Time) float64 {
 	b, needs := &r.backlog, r.needs(asIs)
-	if now.Sub(b.ratedAt) > cycle || r.inrush(now) && r.slowing == 0 {
+	if now.Sub(b.ratedAt) > cycle || r.inrush(now) && r.slowing == 0 && r.withheld <= harmlessShare {
 		return 0
 	}
 	// Thin groups are few bits for their work, and thick ones the reverse. The burst may have had more than its share of either.

@@ -43,13 +43,13 @@ func TestHalfABurstShowsHowManyViewersMustLeave(t *testing.T) {
 	}
 }
 
-// Its viewers are handed over before any burst is late, and not called away at once. See journal/eased-checks.md.
-func TestStolenTimeCostsSeatsBeforeABurstIsLate(t *testing.T) {
+// Its viewers are then handed over, and not called away at once.
+func TestStolenTimeCostsSeatsOnlyOnceSendsAreHeldUp(t *testing.T) {
 	for _, c := range []struct {
 		withheld, speed float64
 		drops           int
 		least, most     int // seats
-	}{{0, 0.8, 0, 200, 270}, {0, 1, 3, 200, 270}, {0.6, 0.8, 0, 70, 140}, {0.6, 1, 3, 70, 140}} {
+	}{{0, 0.8, 0, 200, 270}, {0, 1, 3, 200, 270}, {0.6, 0.8, 0, 200, 270}, {0.6, 1, 3, 70, 140}} {
 		e := newEdge(250)
 		e.strainAfter(4*time.Second, c.withheld)
 		e.burst(c.speed, 600*time.Millisecond)

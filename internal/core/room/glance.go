@@ -24,6 +24,7 @@ type Queue uint8
 // The lengths.
 const (
 	NoQueue Queue = iota
+	FormingQueue
 	ShortQueue
 	LongQueue
 )
@@ -45,7 +46,9 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	// Drops with no lull between them are one run. A run of several is an overflow, and one that outlasts longest is not cured by braking.
 	const lull, several, longest = 200 * time.Millisecond, 3, 5 * time.Second
 	b, p := &r.brake, r.port()
-	r.packets.glance(g, now)
+	if r.packets.glance(g, now); g.Dropped || g.Queue != NoQueue {
+		r.blameHost()
+	}
 	// A machine with long queues drops nothing until it is far behind. But an inrush delays the answers at every relay
 	// of a site for a moment, and braking would only let its movers in later.
 	queued := g.Queue != NoQueue && (r.slowing > 0 || !r.inrush(now))

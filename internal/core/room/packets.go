@@ -55,7 +55,7 @@ func (p *packets) glance(g Glance, now time.Time) {
 		p.droppedAt = now
 	}
 	dropping := now.Sub(p.droppedAt) < queueLag/2 // the machine's own queue is full
-	if g.Queue == NoQueue && !dropping || now.Sub(first.at) > cycle {
+	if g.Queue < ShortQueue && !dropping || now.Sub(first.at) > cycle {
 		p.spell = count{}
 		return
 	}

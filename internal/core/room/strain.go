@@ -2,7 +2,7 @@ package room
 
 import "time"
 
-// A relay has fewer seats while its machine is slow, by its sends or by what its host withholds. The cores carry its packets too,
+// A relay has fewer seats while its machine is slow, by its sends, or by what its host withholds once those are held up. The cores carry its packets too,
 // and sends would show that there is no time for a fault's only once it had come. journal/settling.md has the readings behind these figures.
 const (
 	// A host may withhold harmlessShare of the whole machine's time. Each further part takes slowingPerShare times as much of its speed.
@@ -19,10 +19,15 @@ const hiccup = 300 * time.Millisecond
 // slowTo remembers that the machine had only a share of its speed. It seems well again once viewers have left, and the next fault would show otherwise.
 func (r *Room) slowTo(share float64) { r.slowing = max(r.slowing, min(1-share, mostSlowing)) }
 
+// blameHost follows a sign that sends are really late. Until then a relay with time to spare makes up for what is withheld.
+func (r *Room) blameHost() { r.slowTo(1 - (r.withheld-harmlessShare)*slowingPerShare) }
+
 // readSlowing takes the share withheld, and a wait that burst after burst has had. One over a player's margin counts, under a load that should not cause it.
 func (r *Room) readSlowing(withheld float64, wait time.Duration, span float64, now time.Time) {
-	r.slowing = max(r.slowing-recovery*span, 0)
-	r.slowTo(1 - (withheld-harmlessShare)*slowingPerShare)
+	r.slowing, r.withheld = max(r.slowing-recovery*span, 0), withheld
+	if r.Braking(now) || wait > playersMargin {
+		r.blameHost()
+	}
 	if set := r.port().Load.Ceiling; set > 0 && wait > playersMargin && !r.Stormed(now) && !r.inrush(now) {
 		if load := max(r.needs(neighbourDies).bits/set, r.coresUsed(neighbourDies)); load > lightLoad {
 			r.slowTo(load * longestWait.Seconds() / wait.Seconds())

@@ -41,7 +41,26 @@ func (e *edge) strainAfter(d time.Duration, withheld float64) float64 {
 	return e.Strain(e.now)
 }
 
-func TestWithheldCoresCostARelaySeatsOnlyPastThreeTenthsAndAreForgottenSlowly(t *testing.T) {
+func TestWithheldTimeThatDelaysNothingMovesNobody(t *testing.T) {
+	e := newEdge(200)
+	all := e.Seats(e.now)
+	for range 30 {
+		e.now = e.now.Add(room.ReadEvery)
+		e.Read(room.Reading{CPU: time.Second, Stolen: 1.2, Withheld: 0.55}, e.now)
+	}
+	if e.Seats(e.now) != all || e.Strain(e.now) > 1 {
+		t.Errorf("it has %d of its %d seats", e.Seats(e.now), all)
+	}
+}
+
+func (e *edge) queueForms() {
+	e.now = e.now.Add(room.GlanceEvery)
+	e.Glance(room.Glance{Queue: room.FormingQueue}, e.now)
+	e.now = e.now.Add(time.Second)
+	e.Glance(room.Glance{}, e.now)
+}
+
+func TestWithheldCoresThatMakeAQueueCostSeatsOnlyPastThreeTenthsAndAreForgottenSlowly(t *testing.T) {
 	e := newEdge(200)
 	all := float64(e.Seats(e.now))
 	for _, step := range []struct {
@@ -49,6 +68,7 @@ func TestWithheldCoresCostARelaySeatsOnlyPastThreeTenthsAndAreForgottenSlowly(t 
 		withheld, least, most float64
 	}{{time.Minute, 0.3, 1, 1}, {2 * time.Second, 0.55, 0.45, 0.5}, {20 * time.Second, 0, 0.68, 0.75}, {30 * time.Second, 0, 1, 1}, {time.Minute, 0.9, 0.35, 0.4}} {
 		e.strainAfter(step.lasts, step.withheld)
+		e.queueForms()
 		if share := float64(e.Seats(e.now)) / all; share < step.least || share > step.most {
 			t.Errorf("after %+v it has %.2f of its seats", step, share)
 		}

@@ -19,6 +19,8 @@ import (
 const (
 	// TickEvery is how often the writes that are followed should be looked at.
 	TickEvery = 50 * time.Millisecond
+	// Prompt is how soon, beyond its line's round trip, nearly every write is answered while no queue is even forming.
+	Prompt = 50 * time.Millisecond
 	// Quick is how soon a write is answered, beyond its line's round trip, if it met no queue to speak of.
 	// That allows for a delayed acknowledgement and a tick.
 	Quick = 130 * time.Millisecond
@@ -30,6 +32,7 @@ const (
 
 	// So many writes that are not quick show a queue, and so many late ones a jam, once witnesses have had hearing to disprove it.
 	queuedWrites, jammedWrites, hearing = 3, 16, 350 * time.Millisecond
+	formingWrites                       = 6
 	// A queue brings its answers in the end. With none for desertedAfter, which is short of doorsTurn, the clients have gone.
 	desertedAfter = 2500 * time.Millisecond
 	// forgotten is how long they count after the last write that was followed.
@@ -42,8 +45,8 @@ const (
 	// They then grow by a step each time that the last is seen to have left no jam. The step doubles, or halves if there was a queue.
 	// A short queue does not stop them, since a library that is left out asks and dials, and costs more than one that plays.
 	firstStep = 0.04
-	// After a pause they wait for the links to bring groups, for longestHold at most.
-	longestHold = 2500 * time.Millisecond
+	// After a pause they wait for the links to bring groups, for usualHold. A queue puts that off, up to longestHold.
+	usualHold, longestHold = 2500 * time.Millisecond, 5 * time.Second
 	// Each core may make leastDials handshakes a second. That grows by dialsGain each tick in which they were too few, and falls by dialsCut for each queue.
 	leastDials, dialsGain, dialsCut = 10, 1.1, 0.7
 	// A queue that comes with over rush handshakes a second for each core is put down to them.
@@ -68,12 +71,12 @@ const (
 type Valve struct {
 	cores float64
 
-	slow, late evidence
-	followed   time.Time
-	deserted   time.Duration // for which there has been trouble, and nobody has been heard at all
-	unheard    int           // ticks, since the last answer
-	state      State
-	since      time.Time // when it was last Clear, or last not Jammed if it is that
+	tardy, slow, late evidence
+	followed          time.Time
+	deserted          time.Duration // for which there has been trouble, and nobody has been heard at all
+	unheard           int           // ticks, since the last answer
+	state             State
+	since             time.Time // when it was last Clear, or last not Jammed if it is that
 
 	limiting     bool
 	tight        bool      // it has met a queue since it began to be
@@ -81,7 +84,8 @@ type Valve struct {
 	heldAt       time.Time // when it last held anybody back for one
 	served, step float64
 	steppedAt    time.Time
-	overstepped  bool      // there has been a queue since
+	overstepped  bool // there has been a queue since
+	wokeAt       time.Time
 	holdUntil    time.Time // see Holding
 	begun        float64   // handshakes a second, of late
 	delays       delays
@@ -144,16 +148,25 @@ func (v *Valve) Answered(written time.Time, delay time.Duration) {
 	if v.late.note(written, true); delay <= Quick {
 		v.slow.note(written, true)
 	}
+	if delay <= Prompt+TickEvery {
+		v.tardy.note(written, true)
+	}
 }
 
-// Unanswered takes a write to an idle connection, once when it has waited for Quick and once for Late.
-func (v *Valve) Unanswered(written time.Time, waited time.Duration) {
-	if waited < Late {
+// Unanswered takes a write to an idle connection, once for each of Prompt, Quick and Late that it has waited for.
+func (v *Valve) Unanswered(written time.Time, limit time.Duration) {
+	switch limit {
+	case Prompt:
+		v.tardy.note(written, false)
+	case Quick:
 		v.slow.note(written, false)
-	} else {
+	default:
 		v.late.note(written, false)
 	}
 }
+
+// Forming reports whether a queue seems to be, or stands. That is early enough to slow the sends for the links' sake, but is no proof.
+func (v *Valve) Forming() bool { return len(v.tardy.missed) >= formingWrites || v.state != Clear }
 
 // HeardLate says that a client whose write was late is still there.
 func (v *Valve) HeardLate(delay time.Duration) {
@@ -167,7 +180,8 @@ func (v *Valve) Queue() time.Duration { return max(v.delays.longest[0], v.delays
 // Woke says that the process has been paused. All that has piled up meanwhile would otherwise be answered at once.
 func (v *Valve) Woke(now time.Time) {
 	v.close(0)
-	v.grave, v.served, v.step, v.deserted, v.holdUntil = true, 0, firstStep, 0, now.Add(longestHold)
+	v.grave, v.served, v.step, v.deserted, v.holdUntil = true, 0, firstStep, 0, now.Add(usualHold)
+	v.wokeAt = now
 }
 
 // close begins to limit handshakes, to so many a second.
@@ -192,7 +206,9 @@ func (v *Valve) Tick(r Reading, now time.Time) {
 	if v.begun += (float64(r.Begun)/TickEvery.Seconds() - v.begun) / 8; r.Fed {
 		v.holdUntil = time.Time{}
 	}
-	v.judge(r, now)
+	if v.judge(r, now); v.state != Clear && v.Holding(now) > 0 && v.Queue() > 0 {
+		v.holdUntil = now.Add(min(max(v.Holding(now), usualHold/2), longestHold-now.Sub(v.wokeAt)))
+	}
 	if v.delays.tick(v.state != Clear, now); v.state == Queued && v.begun > rush*v.cores {
 		v.close(v.begun)
 		v.heldAt = now
@@ -274,7 +290,7 @@ func (v *Valve) judge(r Reading, now time.Time) {
 	}
 	switch {
 	case !r.Crowded || now.Sub(v.followed) > forgotten:
-		v.slow.missed, v.late.missed = nil, nil
+		v.tardy.missed, v.slow.missed, v.late.missed = nil, nil, nil
 		fallthrough
 	case v.deserted >= desertedAfter, len(v.slow.missed) < queuedWrites && (!v.limiting || now.Sub(v.slow.met) < proofLasts):
 		v.state, v.since = Clear, now

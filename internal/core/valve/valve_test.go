@@ -40,12 +40,12 @@ func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (ha
 			case waited >= w.delay:
 				r.Answered(w.at, waited)
 			case waited >= valve.Late:
-				if r.Unanswered(w.at, waited); !r.gone {
+				if r.Unanswered(w.at, valve.Late); !r.gone {
 					r.HeardLate(waited)
 				}
 			default:
 				if kept = append(kept, w); waited >= valve.Quick && waited < valve.Quick+valve.TickEvery {
-					r.Unanswered(w.at, waited)
+					r.Unanswered(w.at, valve.Quick)
 				}
 			}
 		}

@@ -145,6 +145,9 @@ func (p *Party) release(t tenure, worth float64, within time.Duration) {
 		h.settle(r, now)
 		r.Leave(&t.place)
 	})
+	if !p.dismissedSince(h.seatedAt) || h.rate == 0 {
+		p.gate.holders.hold(p, h.rate)
+	}
 	p.awaitLapse()
 }
 

@@ -12,6 +12,7 @@ type claim struct {
 	mover    bool // it may use the room that is kept from newcomers
 	adrift   bool // see room.Price
 	exchange bool // it needs no room
+	yielded  bool // nor does this, since another client has given way
 }
 
 // entry is the last time that a session got in by a test of admission, other than for a track that came along.
@@ -38,6 +39,7 @@ func (s *Seat) claim(rate float64, resumes bool, firstAsked time.Time) (c claim,
 	case lately && p.entry.channel == s.prices.track.Key.Channel && rate <= 2*h.rate:
 		c.mover, along = true, true
 	}
+	c.mover = c.mover && !p.yields()
 	return c, along
 }
 

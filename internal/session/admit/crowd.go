@@ -5,7 +5,6 @@ import (
 
 	"github.com/hitless/hitless/internal/core/room"
 	"github.com/hitless/hitless/internal/core/site"
-	"github.com/hitless/hitless/internal/core/valve"
 	"github.com/hitless/hitless/internal/format/lite"
 )
 
@@ -25,17 +24,13 @@ func (g *Gate) Crowd() uint64 {
 }
 
 // Tight reports whether the relay has lately had a queue beyond its device.
-func (g *Gate) Tight() bool {
-	const lasts = 30 * time.Second
-	at := g.jammedAt.Load()
-	return at != nil && time.Since(*at) < lasts
-}
+func (g *Gate) Tight() bool { return g.tight.Load() }
 
 // Queue is how long that has been, in the last few seconds.
 func (g *Gate) Queue() time.Duration { return time.Duration(g.queue.Load()) }
 
 // Queued reports whether it stands just now. The links' packets wait in it too.
-func (g *Gate) Queued() bool { return valve.State(g.state.Load()) != valve.Clear }
+func (g *Gate) Queued() bool { return room.Queue(g.state.Load()) >= room.ShortQueue }
 
 // CrowdNews returns the Crowd if it has grown so much that the session should be told, or else 0. A viewer
 // who came early, or to a relay that had just started, would otherwise be as hasty as if it were alone.

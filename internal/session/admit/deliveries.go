@@ -43,7 +43,7 @@ type delivery struct {
 	path    transport.Path
 	written time.Time
 	before  mux.Progress
-	slow    bool // it has been reported as not quick
+	missed  time.Duration // the longest of the valve's limits that it has been reported to have
 }
 
 // Writing comes just before a write to a client.
@@ -59,8 +59,8 @@ func (g *Gate) Writing(path transport.Path) {
 	d.mu.Unlock()
 }
 
-// review tells v what has become of the writes. If the relay was held up, their answers may only be waiting to be read.
-func (d *deliveries) review(v *valve.Valve, heldUp bool, now time.Time) {
+// review tells v what has become of the writes. If the tick took long the relay was held up, and their answers may only be waiting to be read.
+func (d *deliveries) review(v *valve.Valve, took time.Duration, now time.Time) {
 	d.mu.Lock()
 	d.followed, d.fresh = append(d.followed, d.fresh...), nil
 	d.mu.Unlock()
@@ -82,18 +82,20 @@ func (d *deliveries) review(v *valve.Valve, heldUp bool, now time.Time) {
 			if s, ok := w.path.(transport.Session); ok && delay < valve.Late && !slices.Contains(d.witnesses, s) {
 				witness = s
 			}
-		case heldUp:
+		case took > valve.TickEvery+valve.Quick:
 		case delay >= valve.Late:
 			if telling {
-				v.Unanswered(w.written, delay)
+				v.Unanswered(w.written, valve.Late)
 			}
 			if w.before = after; len(d.awaited) < mostAwaited {
 				d.awaited = append(d.awaited, w)
 			}
 		default:
-			if telling && !w.slow && delay >= valve.Quick {
-				w.slow = true
-				v.Unanswered(w.written, delay)
+			for _, limit := range [...]time.Duration{valve.Prompt, valve.Quick} {
+				if telling && w.missed < limit && delay >= limit && (limit == valve.Quick || took < valve.TickEvery+limit/2) {
+					w.missed = limit
+					v.Unanswered(w.written, limit)
+				}
 			}
 			kept = append(kept, w)
 		}
@@ -125,12 +127,25 @@ func (d *deliveries) ping(n int, now time.Time) {
 	for range min(len(d.witnesses), looks*n) {
 		s := d.witnesses[d.pinged%len(d.witnesses)]
 		d.pinged++
-		if before := s.Progress(); before.InFlight == 0 {
-			d.followed = append(d.followed, delivery{path: s, written: now, before: before})
-			go s.Ping()
+		if d.pingOne(s, now) {
 			if n--; n == 0 {
 				return
 			}
 		}
 	}
+}
+
+func (d *deliveries) pingOne(s transport.Session, now time.Time) bool {
+	before := s.Progress()
+	if before.InFlight > 0 {
+		return false
+	}
+	d.followed = append(d.followed, delivery{path: s, written: now, before: before})
+	go s.Ping()
+	return true
+}
+
+// waits reports whether some write has gone unanswered for a whole tick.
+func (d *deliveries) waits(now time.Time) bool {
+	return len(d.followed) > 0 && now.Sub(d.followed[0].written) >= valve.TickEvery
 }

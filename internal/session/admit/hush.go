@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hitless/hitless/internal/core/valve"
 )
 
 // ranks is how many there are of sessions. Those that have had a seat are in the first half.
@@ -21,9 +23,11 @@ type hush struct {
 	parked [ranks][]func()
 }
 
-// follow takes the share that is served.
-func (h *hush) follow(share float64) {
-	served := int32(share * ranks)
+func (h *hush) follow(v *valve.Valve, now time.Time) {
+	if holding := v.Holding(now); holding > 0 {
+		h.muteUntil.Store(new(now.Add(holding)))
+	}
+	served := int32(v.Served() * ranks)
 	if served == h.served.Load() {
 		return
 	}

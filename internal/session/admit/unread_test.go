@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -51,7 +50,6 @@ func TestManySessionsThatReadNothingKeepNobodyOut(t *testing.T) {
 }
 
 func TestSessionsThatKeepComingAndReadNothingKeepNobodyOut(t *testing.T) {
-	knownbug.Always(t, `a newcomer had \[\], and then "overloaded"`)
 	hubtest.Run(t, viewer.Options{Capacity: 200 * hubtest.Bitrate}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
 		for seq := range media.Seq(4) {
@@ -60,6 +58,7 @@ func TestSessionsThatKeepComingAndReadNothingKeepNobodyOut(t *testing.T) {
 			r.TakeEverySeat()
 		}
 		hubtest.Sleep(10 * ms)
+		r.From = home(1)
 		other := r.Connect(0, false)
 		control := other.Watch("video", lite.Terms{})
 		if hubtest.Play(sink, 4, 5); control.Ending() != "" {

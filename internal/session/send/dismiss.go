@@ -10,9 +10,16 @@ import (
 
 // Reprice implements fanout.Audience.
 func (a *audience) Reprice(v *fanout.View) {
+	if a.Prices.Reprice(v) {
+		a.sender.WakeDismissed()
+	}
+}
+
+// WakeDismissed implements admit.Sends.
+func (s *Sender) WakeDismissed() {
 	const aligned = 50 * time.Millisecond // other tracks may be about to rise too
-	if a.Prices.Reprice(v) && !a.sender.dismissing.Swap(true) {
-		time.AfterFunc(aligned, a.sender.dismiss)
+	if !s.dismissing.Swap(true) {
+		time.AfterFunc(aligned, s.dismiss)
 	}
 }
 
@@ -39,7 +46,7 @@ func (s *Sender) dismiss() {
 // giveSeatBack ends a subscription that has been dismissed. A library then moves at once, and says
 // unavailable itself if no relay has room. A stock client needs that word from the relay.
 func (s *Subscription) giveSeatBack() {
-	const why = "bitrates have risen, and this relay is full"
+	const why = "this relay is full, and needs the seat for others"
 	s.seat.Forfeit(false)
 	if s.peer.CountRefusal(); s.peer.Notices.Taken() {
 		s.fail(lite.CodeOverloaded, s.peer.sender.Gate.Refusal(why, true))

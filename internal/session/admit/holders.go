@@ -1,0 +1,168 @@
+package admit
+
+import (
+	"container/list"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hitless/hitless/internal/transport"
+	"github.com/hitless/hitless/internal/transport/socket"
+)
+
+// One client can open any number of sessions, and nothing else tells them from a crowd's. So when room is short, an address that
+// holds a large part of it gives its newest seats up to those who have hardly any. See journal/who-gives-way.md.
+
+const (
+	// An address with up to household sessions is one viewer's. One that has over hogsShare of all the seats' bitrate, and hogsTimes what the asker wants, is not.
+	household, hogsShare, hogsTimes = 4, 0.1, 8
+	// rescanEvery spaces the searches for the biggest, which may have shrunk below another.
+	rescanEvery = 500 * time.Millisecond
+	// For yieldingFor after it has given way, an address is not believed that its viewers are movers.
+	yieldingFor = 30 * time.Second
+)
+
+// holders has the sessions that hold seats, by socket.Subscriber.
+type holders struct {
+	listed []netip.Prefix // balancers, which never give way
+
+	mu        sync.Mutex
+	at        map[netip.Prefix]*holder
+	rate      float64
+	biggest   *holder
+	scannedAt time.Time
+	gaveWay   netip.Prefix
+	gaveWayAt time.Time
+}
+
+type holder struct {
+	from    netip.Prefix
+	listed  bool
+	rate    float64
+	parties list.List // of *tenant, the newest last
+}
+
+// tenant is a session's part of a holder.
+type tenant struct {
+	*Party
+	holder *holder
+	place  *list.Element
+	rate   float64
+}
+
+func (p *Party) address() netip.Addr {
+	from, _ := netip.ParseAddrPort(p.Session.RemoteAddr().String()) // all others are one client
+	return from.Addr().Unmap()
+}
+
+// hold follows the bit/s of a session's seats.
+func (hs *holders) hold(p *Party, rate float64) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	hs.set(&p.tenant, rate)
+}
+
+func (hs *holders) set(t *tenant, rate float64) {
+	if t.holder == nil {
+		if rate == 0 {
+			return
+		}
+		address := t.address()
+		from := socket.Subscriber(address)
+		if hs.at[from] == nil {
+			hs.at[from] = &holder{from: from, listed: slices.ContainsFunc(hs.listed, func(l netip.Prefix) bool { return l.Contains(address) })}
+		}
+		t.holder = hs.at[from]
+		t.place = t.holder.parties.PushBack(t)
+	}
+	h := t.holder
+	h.rate, hs.rate, t.rate = h.rate+rate-t.rate, hs.rate+rate-t.rate, rate
+	if hs.rank(h); rate == 0 {
+		h.parties.Remove(t.place)
+		if t.holder = nil; h.parties.Len() == 0 {
+			h.rate = 0
+			delete(hs.at, h.from)
+		}
+	}
+}
+
+func (hs *holders) rank(h *holder) {
+	if !h.listed && (hs.biggest == nil || h.rate > hs.biggest.rate) {
+		hs.biggest = h
+	}
+}
+
+// hog returns who must give way to a viewer at an address that wants so many bit/s, or nil.
+func (hs *holders) hog(asker netip.Addr, rate float64) *holder {
+	if time.Since(hs.scannedAt) > rescanEvery {
+		hs.scannedAt = time.Now()
+		for _, h := range hs.at {
+			hs.rank(h)
+		}
+	}
+	b, own := hs.biggest, hs.at[socket.Subscriber(asker)]
+	if own != nil {
+		rate += own.rate
+	}
+	if b == nil || own != nil && own.parties.Len() >= household || b.rate <= max(hogsShare*hs.rate, hogsTimes*rate) {
+		return nil
+	}
+	return b
+}
+
+// MayMakeWay reports whether somebody is likely to give way to a viewer at an address, so that it should not be refused at its hello.
+func (g *Gate) MayMakeWay(asker netip.Addr) bool {
+	hs := &g.holders
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return hs.hog(asker, hs.rate/float64(max(g.sends.Subscriptions(), 1))) != nil
+}
+
+// makeWay dismisses sessions of so many bit/s for p's sake, and reports false if nobody has to give way.
+func (g *Gate) makeWay(p *Party, rate float64) bool {
+	hs := &g.holders
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	h := hs.hog(p.address(), rate)
+	if h == nil {
+		return false
+	}
+	for hs.gaveWay, hs.gaveWayAt = h.from, time.Now(); rate > 0 && h.parties.Len() > 0; {
+		newest, _ := h.parties.Back().Value.(*tenant)
+		rate -= newest.rate
+		hs.set(newest, 0)
+		newest.dismissedAt.Store(new(time.Now()))
+	}
+	g.sends.WakeDismissed()
+	return true
+}
+
+// Yielding returns the address that has lately had to give way, if any has.
+func (g *Gate) Yielding() (from netip.Prefix, lately bool) {
+	hs := &g.holders
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return hs.gaveWay, time.Since(hs.gaveWayAt) < yieldingFor
+}
+
+// yields reports whether the session is at that address.
+func (p *Party) yields() bool {
+	from, lately := p.gate.Yielding()
+	return lately && from.Contains(p.address())
+}
+
+// bystander returns a session from elsewhere, if one address has most of the seats. The valve would otherwise hear only that.
+func (hs *holders) bystander() transport.Session {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	if b := hs.biggest; b == nil || 2*b.rate <= hs.rate {
+		return nil
+	}
+	for _, h := range hs.at {
+		if t, _ := h.parties.Front().Value.(*tenant); h != hs.biggest {
+			return t.Session
+		}
+	}
+	return nil
+}
