@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -64,7 +65,7 @@ func (r *Room) Glance(g Glance, now time.Time) {
 		if b.droppedAt = now; b.run >= several && (g.Dropped || g.Queue == LongQueue) {
 			b.overflowedAt = now
 		}
-		share = max(less*min(share, carried), least)
+		share = max(less*min(share, cmp.Or(carried, share)), least)
 	} else {
 		share = min(max(share*math.Pow(more, span/GlanceEvery.Seconds()), carried), 1)
 	}

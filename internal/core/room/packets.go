@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -117,9 +118,10 @@ func (r *Room) packetsUsed(t trial, now time.Time) float64 {
 
 // packetsPace holds the bursts of a relay that has no rate set to what its port carries, as far as the promises allow. It is 0 for no limit.
 func (r *Room) packetsPace() float64 {
-	const ample = 1.25
+	const ample, leastBits = 1.25, 8 * 400 // for each packet: a relay that is nearly empty has its handshakes to pace too
 	if r.cfg.Egress > 0 || r.packets.limit == 0 {
 		return 0
 	}
-	return max(r.packets.rate(), ample*r.needs(worstFault).bits)
+	needed := r.needs(worstFault).bits
+	return max(cmp.Or(r.packets.rate(), 2*needed), ample*needed, leastBits*r.packets.limit)
 }

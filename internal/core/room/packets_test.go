@@ -85,3 +85,17 @@ func TestARelayWithNoRateSetPacesItsBurstsOnceOneHasQueued(t *testing.T) {
 		t.Errorf("a period's groups take %v", wait)
 	}
 }
+
+func TestAQueueAtARelayThatIsNearlyEmptyLeavesItAPaceForItsHandshakes(t *testing.T) {
+	e := &edge{now: time.Unix(0, 0)}
+	e.Room = room.New(room.Config{Cores: 1}, e.now)
+	e.Admit(&e.class, room.Price{Period: period, Size: 20_000, AtEnd: 20_000, Weight: 1}, true, e.now)
+	e.carry(2*time.Second, 0, room.Glance{Packets: 4000, Queue: room.ShortQueue, Heard: true})
+	e.carry(time.Second, 0, room.Glance{})
+	for range 100 {
+		e.Handshake(room.Mover, 0, e.now)
+	}
+	if wait := e.Wait(e.now); wait > 400*ms {
+		t.Errorf("the next group waits for %v", wait)
+	}
+}

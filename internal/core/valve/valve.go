@@ -49,6 +49,7 @@ const (
 	usualHold, longestHold = 2500 * time.Millisecond, 5 * time.Second
 	// Each core may make leastDials handshakes a second. That grows by dialsGain each tick in which they were too few, and falls by dialsCut for each queue.
 	leastDials, dialsGain, dialsCut = 10, 1.1, 0.7
+	leastPassing, stillThere        = 8, 0.9 // for each core, and after each tick
 	// A queue that comes with over rush handshakes a second for each core is put down to them.
 	rush = 3 * leastDials
 	// untriedGain replaces dialsGain after a pause, until there is a queue.
@@ -89,6 +90,7 @@ type Valve struct {
 	holdUntil    time.Time // see Holding
 	begun        float64   // handshakes a second, of late
 	delays       delays
+	passing      float64 // those that have had turns and not begun, of whom some will have left
 	returning    int
 	short        bool    // a handshake has had no turn since the last tick
 	wasShort     bool    // or in the one before
@@ -203,6 +205,7 @@ type Reading struct {
 // Tick moves the valve.
 func (v *Valve) Tick(r Reading, now time.Time) {
 	before := v.state
+	v.passing = max(v.passing*stillThere-float64(r.Begun), 0)
 	if v.begun += (float64(r.Begun)/TickEvery.Seconds() - v.begun) / 8; r.Fed {
 		v.holdUntil = time.Time{}
 	}
@@ -332,11 +335,15 @@ func (v *Valve) Served() float64 { return v.served }
 
 // TakeTurn reports whether a handshake may begin, and counts it if so.
 func (v *Valve) TakeTurn() bool {
+	// Handshakes then wait for the cores and the port. They must not pile up there, where a queue no longer stops them.
+	if v.limiting && v.passing > 2*v.begun*TickEvery.Seconds()+leastPassing*v.cores {
+		return false
+	}
 	if v.limiting && v.turns < 1 {
 		v.short = true
 		return false
 	}
-	v.turns = max(v.turns-1, 0)
+	v.turns, v.passing = max(v.turns-1, 0), v.passing+1
 	return true
 }
 

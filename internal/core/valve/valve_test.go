@@ -125,7 +125,7 @@ func TestAShortQueueLimitsARushOfHandshakesAndNothingElse(t *testing.T) {
 		t.Errorf("%d handshakes began, %v are served, and the queue is %v", n, r.Served(), r.Queue())
 	}
 	r.run(300*time.Millisecond, true, all(0)...)
-	if n := r.run(time.Second, true, all(0)...); n < 700 {
+	if n := r.run(time.Second, true, all(0)...); n < 400 {
 		t.Errorf("after it, %d handshakes in a second", n)
 	}
 	if r.run(5*time.Second, true, all(0)...); r.Queue() != 0 {
