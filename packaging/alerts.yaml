@@ -146,6 +146,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} can't load its files, and would not start again"
+      - alert: HitlessRecorderFailing
+        expr: hitless_record_failing == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} can't record {{ $labels.channel }}"
       - alert: HitlessCertificateExpiring
         expr: hitless_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}

@@ -159,3 +159,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, channel: tv, source: backup}
             exp_annotations: {summary: backup of tv was taken 7h 0m 0s ago}
+  - name: a recorder that saves nothing raises an alert, but not for a moment's trouble
+    interval: 15s
+    input_series:
+      - {series: 'hitless_record_failing{instance="a",channel="tv"}', values: 0 1 0 1x10}
+    alert_rule_test:
+      - {alertname: HitlessRecorderFailing, eval_time: 1m}
+      - alertname: HitlessRecorderFailing
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a, channel: tv}
+            exp_annotations: {summary: "a can't record tv"}

@@ -11,3 +11,5 @@
 | An alert named a public certificate that was not there | The mesh's was reported twice | Only a `public-cert` is | `TestARelayWithNoPublicCertificateReportsOneExpiry` |
 
 **Cost.** `hitless certs` issues a new certificate, with the same key, to a relay whose `public-address` has another host.
+
+`scripts/check-deployment` now follows the page with its own snippets, from the built package, and starts the five services and the cache. It plays ssh and systemctl itself, so the units' sandboxes are still untested.

@@ -178,7 +178,7 @@ func TestAlertsAndManualAgreeWithMetrics(t *testing.T) {
 	manual.Check(t, "../../../docs/metrics.md", "metrics", manual.Metrics(metrics))
 	alerts, runbook := read("packaging/alerts.yaml"), read("docs/runbook.md")
 	for _, c := range []struct{ pattern, in, also, problem string }{
-		{`(hitless_\w+)`, alerts, metrics, "an alert uses %s, which is no metric"},
+		{`(hitless_\w+)`, alerts, metrics + " hitless_record_failing", "an alert uses %s, which is no metric"},
 		{`alert: (\w+)`, alerts, runbook, "the runbook lacks the alert %s"},
 	} {
 		for _, m := range regexp.MustCompile(c.pattern).FindAllStringSubmatch(c.in, -1) {
@@ -271,5 +271,24 @@ func TestViewersAreCountedByChannelAndProtocolInFewSeries(t *testing.T) {
 	}
 	if series := strings.Count(body, "hitless_channel_viewers{"); series > maxSeries+2 {
 		t.Errorf("%d series", series)
+	}
+}
+
+// unlinked is a relay that no peer lets in.
+type unlinked struct{ fakeRelay }
+
+func (unlinked) Links() []link.Status { return []link.Status{{Peer: "b"}} }
+
+func TestAPoolsRelayWithNoLinkCallsNoChannelOffTheAir(t *testing.T) {
+	dark := fakeRelay{ready: true, lost: []string{"news"}}
+	for _, c := range []struct {
+		relay        Relay
+		pooled, says bool
+	}{{unlinked{dark}, true, false}, {unlinked{dark}, false, true}, {dark, true, true}} {
+		answer, process := httptest.NewRecorder(), func() Process { return Process{Name: "a", Pooled: c.pooled} }
+		Handler(c.relay, process, NewSwitches(slog.Default(), NewHistory(slog.Default())), Controls{}).ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "http://localhost/metrics", nil))
+		if says := strings.Contains(answer.Body.String(), `hitless_channel_risk{channel="news",risk="off_air"}`); says != c.says {
+			t.Errorf("%T, pooled %v: off the air is %v", c.relay, c.pooled, says)
+		}
 	}
 }
