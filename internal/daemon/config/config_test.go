@@ -238,3 +238,9 @@ func TestWatcherReportsTheUndoingOfEditsThatNeverSettled(t *testing.T) {
 		}
 	}
 }
+
+func TestARateMayBeInKilobits(t *testing.T) {
+	if rate, err := ParseRate("600kbit/s"); rate != 600_000 || err != nil {
+		t.Errorf("it is %d: %v", rate, err)
+	}
+}

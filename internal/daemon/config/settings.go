@@ -258,13 +258,13 @@ func setPeers(s *Settings, values []string) error {
 }
 
 // A rate needs its unit, since 10G could as well mean bytes.
-var ratePattern = regexp.MustCompile(`^([0-9]{1,7}(?:\.[0-9]+)?) ?([MG])(?:bit/s|bit|bps)$`)
+var ratePattern = regexp.MustCompile(`^([0-9]{1,7}(?:\.[0-9]+)?) ?([kMG])(?:bit/s|bit|bps)$`)
 
 // ParseRate reads a rate such as 800Mbit/s, in bit/s.
 func ParseRate(v string) (uint64, error) {
 	if m := ratePattern.FindStringSubmatch(v); m != nil {
 		n, _ := strconv.ParseFloat(m[1], 64)
-		if rate := uint64(n * map[string]float64{"M": 1e6, "G": 1e9}[m[2]]); rate > 0 {
+		if rate := uint64(n * map[string]float64{"k": 1e3, "M": 1e6, "G": 1e9}[m[2]]); rate > 0 {
 			return rate, nil
 		}
 	}
