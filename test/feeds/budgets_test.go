@@ -117,29 +117,41 @@ func TestAJoinerWithALongBudgetStartsAtOnceOnTheNewestLongGroup(t *testing.T) {
 	}
 }
 
+// A mover with the default budget follows it there.
 func TestAJoinerWithALongBudgetDoesNotFillItsEdgesLinksWithThePast(t *testing.T) {
 	t.Parallel()
-	for phase := time.Duration(0); phase < 2*s; phase += 400 * ms {
-		unwatched(t, 2*s, func(st *station) {
-			long := client.SubscribeOptions{Budget: 30 * s}
-			elsewhere := st.newScreenWith(st.sites[0], long)
-			defer elsewhere.close()
-			st.sites[1].kill()
-			st.encoder.filler = 2500 // 500 kbit/s
-			st.net.Change(func() {
-				line := st.sites[0].host.LineTo[st.sites[2].host]
-				line.Bits, line.Queue = 2e6, 100*ms
+	for phase := 100 * ms; phase < 2*s; phase += 600 * ms {
+		for _, after := range []time.Duration{60 * ms, 440 * ms, 520 * ms, 600 * ms} {
+			t.Run(fmt.Sprint(phase, " ", after), func(t *testing.T) {
+				t.Parallel()
+				unwatched(t, 2*s, func(st *station) {
+					long := client.SubscribeOptions{Budget: 30 * s}
+					elsewhere := st.newScreenWith(st.sites[0], long)
+					defer elsewhere.close()
+					st.sites[1].kill()
+					st.encoder.filler = 2500 // 500 kbit/s
+					st.net.Change(func() {
+						line := st.sites[0].host.LineTo[st.sites[2].host]
+						line.Bits, line.Queue = 1.7e6, 100*ms
+					})
+					st.play(32*s + phase)
+					newest := elsewhere.latest()
+					joiner := st.newScreenWith(st.sites[2], long)
+					defer joiner.close()
+					st.play(after)
+					mover := st.newScreenWith(st.sites[2], client.SubscribeOptions{Start: newest + 1})
+					defer mover.close()
+					st.play(10 * s)
+					mover.wantFrom(newest + 1)
+					for _, track := range tracks {
+						got := joiner.from("main", track)
+						if first := got[0].seq; first < newest || got[len(got)-1].seq != first+uint64(len(got))-1 {
+							t.Errorf("the newest group was %d, and its %s had %v", newest, track, joiner.sources(track))
+						}
+					}
+				})
 			})
-			st.play(32*s + phase)
-			newest := elsewhere.latest()
-			sc := st.newScreenWith(st.sites[2], long)
-			defer sc.close()
-			st.play(10 * s)
-			first := sc.from("main", "video")[0].seq
-			if got := sc.sources("video"); first < newest || uint64(len(got)) != sc.latest()-first+1 {
-				t.Errorf("the newest group was %d, and it had %v", newest, got)
-			}
-		})
+		}
 	}
 }
 

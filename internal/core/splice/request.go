@@ -74,6 +74,8 @@ func (s *Splicer) timed(now time.Time, c *candidate) bool {
 func (s *Splicer) needsFrom(now time.Time, c *candidate) media.Seq {
 	o, r, from := &s.output, &c.Report, c.Want.From
 	switch {
+	case c != s.failback.successor && !o.Started && s.resumesAt != nil && s.budget > media.DefaultBudget:
+		return min(from, *s.resumesAt) // any lower would bring all of that budget's past
 	case c == s.failback.successor, !o.Started && s.resumesAt != nil, s.playing() && from > o.Floor(), from > s.edge.Stride.Next(r.Head):
 		return min(from, o.Floor())
 	case !s.playing() && c.Live():
