@@ -1,11 +1,13 @@
 // Faults at which a player gives up, though its channel comes back.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { knownBug } from "../../web/test/known-bug.ts";
 import { sourceOnScreen, startBrowser } from "./harness/browser.ts";
 import { launchRelay, startRelay } from "./harness/mesh.ts";
 import { until } from "./harness/process.ts";
 import { startSources } from "./harness/sources.ts";
+import { startSteered } from "./harness/steered.ts";
 import { channel, frameRate } from "./harness/studio.ts";
 
 async function onAir(t: TestContext, player: string) {
@@ -13,7 +15,7 @@ async function onAir(t: TestContext, player: string) {
   const encoding = () => ["-c:v", "libx264", "-threads", "1", "-tune", "zerolatency", "-g", String(frameRate), "-sc_threshold", "0", "-c:a", "aac"];
   const publish = (name: "a" | "b") => startSources(t, { name, relay, frameRate, rate: 48_000, offset: 0, encoding, publishing: ["--group", "1s"] });
   const folder = `http://${relay.listen}/hls/${channel}`;
-  return { relay, folder, publish, source: publish("a"), join: () => open(player, `test/interop/pages/${player}.html?url=${folder}/index.m3u8`) };
+  return { relay, folder, publish, source: publish("a"), join: (options = "") => open(player, `test/interop/pages/${player}.html?url=${folder}/index.m3u8${options}`) };
 }
 
 void test("Shaka that joins in an outage plays after it", knownBug(/Shaka gave up/, "sometimes", async (t) => {
@@ -31,18 +33,41 @@ void test("Shaka that joins in an outage plays after it", knownBug(/Shaka gave u
   await until("a picture", async () => (await sourceOnScreen(page)) === "b");
 }));
 
-void test("hls.js with no steering plays on when its relay restarts", knownBug(/hls.js gave up/, "sometimes", async (t) => {
+/** Kills a lone relay, and starts it again once hls.js has been refused a playlist so many times, or has given up. */
+async function restartUnder(t: TestContext, options: string, times: number): Promise<void> {
   const { relay, folder, publish, source, join } = await onAir(t, "hls");
-  const page = await join();
+  const page = await join(options);
   await until("a picture", async () => (await sourceOnScreen(page)) === "a");
-  let [refused, fatal, reloads] = ["", false, 0];
+  const refused: string[] = [];
+  let [fatal, reloads] = [false, 0];
   page.on("console", (message) => (fatal ||= message.text().endsWith(", fatal")));
-  page.on("requestfailed", (request) => (refused ||= request.url().includes(".list.") ? request.url() : ""));
+  page.on("requestfailed", (request) => request.url().includes(".list.") && refused.push(request.url()));
   for (const process of [relay.process, source]) process.kill("SIGKILL");
-  await until("a playlist to be refused", () => refused !== "" || fatal);
-  page.on("response", (response) => (reloads += Number(response.url() === refused)));
+  await until("a playlist to be refused", () => refused.length >= times || fatal);
+  page.on("response", (response) => (reloads += Number(refused.includes(response.url()))));
   await launchRelay(t, "again", relay.listen, ["--dev"]);
   publish("b");
   await until("a full playlist", async () => (await (await fetch(`${folder}/video.list.m3u8`)).text()).split("#EXTINF").length > 6);
   assert.ok(reloads > 0, "hls.js gave up");
-}));
+}
+
+void test("hls.js with no steering plays on when its relay restarts", knownBug(/hls.js gave up/, "sometimes", (t) => restartUnder(t, "", 1)));
+
+void test("hls.js with the preset goes on asking while its only relay restarts", (t) => restartUnder(t, "&impatient", 6));
+
+void test("hls.js with the preset waits out a pause of its whole site, with few requests", async (t) => {
+  const { open, relays, url } = await startSteered(t);
+  const page = await open("hls.js", `test/interop/pages/hls.html?url=${url("index.m3u8")}&impatient`);
+  const position = () => page.locator("video").evaluate((video: HTMLVideoElement) => video.currentTime);
+  await until("a picture", async () => (await sourceOnScreen(page)) === "a");
+  let [fatal, asked] = [false, 0];
+  page.on("console", (message) => (fatal ||= message.text().endsWith(", fatal")));
+  page.on("request", (request) => (asked += Number(request.url().includes("video.list."))));
+  for (const relay of Object.values(relays)) relay.process.kill("SIGSTOP");
+  await sleep(15_000);
+  const [requests, stood] = [asked, await position()];
+  for (const relay of Object.values(relays)) relay.process.kill("SIGCONT");
+  await until("it to play again", async () => fatal || (await position()) > stood + 4);
+  assert.ok(!fatal, "hls.js gave up");
+  assert.ok(requests <= 6, `it asked ${requests} times`);
+});

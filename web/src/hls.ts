@@ -7,17 +7,22 @@ export type Delay = "whole" | "low";
 const silenceMs = 1500;
 /** How far from the end a player of parts stays, in seconds: that silence, a part, and the time to start at another relay. */
 const partHoldBack = 3;
+/** A third timeout in a row shows a site in trouble, which more dials would keep so. hls.js then waits `patientMs`, until `waryMs` after the last. */
+const [patientMs, waryMs] = [5000, 10_000];
+/** How many failures in a row hls.js sits out when it has nowhere else to go: half a minute's, or more. */
+const persistence = 16;
 
 /** Retries as hls.js states them. */
 export interface Retries {
   maxNumRetry: number;
   retryDelayMs: number;
   maxRetryDelayMs: number;
+  shouldRetry(retries: unknown, count: number, timedOut: boolean, response: { code?: number } | undefined, retry: boolean): boolean;
 }
 
 /** A `LoadPolicy` of hls.js. */
 export interface LoadPolicy {
-  default: { maxTimeToFirstByteMs: number; maxLoadTimeMs: number; timeoutRetry: Retries | null; errorRetry: Retries };
+  default: { maxTimeToFirstByteMs: number; maxLoadTimeMs: number; timeoutRetry: Retries; errorRetry: Retries };
 }
 
 /** Part of an `HlsConfig`. */
@@ -27,15 +32,37 @@ export interface HlsJsPreset {
   liveSyncDuration?: number;
 }
 
-/** For `new Hls(...)`. */
+/** For one `new Hls(...)`. */
 export function hlsJsPreset(delay: Delay): HlsJsPreset {
-  const policy = (maxLoadTimeMs: number, timeoutRetry: Retries | null): LoadPolicy => ({
-    default: { maxTimeToFirstByteMs: silenceMs, maxLoadTimeMs, timeoutRetry, errorRetry: { maxNumRetry: 2, retryDelayMs: 500, maxRetryDelayMs: 2000 } },
+  let [firstTimeout, lastTimeout] = [-Infinity, -Infinity];
+  const patience = (): number => (lastTimeout - firstTimeout > 1.5 * silenceMs && performance.now() - lastTimeout < waryMs ? patientMs : silenceMs);
+  // It asks again `inPlace` times before it leaves a pathway. If it has no other, it goes on until `maxNumRetry`.
+  const retries = (inPlace: number, retryDelayMs: number): Retries => {
+    const own: Retries = {
+      maxNumRetry: persistence, retryDelayMs, maxRetryDelayMs: 4 * retryDelayMs,
+      shouldRetry(_, count, timedOut, response, retry) {
+        if (timedOut) {
+          if (performance.now() - lastTimeout > 2 * patience()) firstTimeout = performance.now();
+          lastTimeout = performance.now();
+        }
+        const code = response?.code ?? 0;
+        own.maxNumRetry = code >= 400 && code < 500 ? inPlace : persistence; // the page must hear of an expired token, or a 410
+        return retry && count < inPlace;
+      },
+    };
+    return own;
+  };
+  const policy = (loadMs: number, timeouts: number): LoadPolicy => ({
+    default: {
+      get maxTimeToFirstByteMs() { return patience(); },
+      get maxLoadTimeMs() { return Math.max(loadMs, patience()); },
+      timeoutRetry: retries(timeouts, 0), errorRetry: retries(2, 500),
+    },
   });
-  const playlistLoadPolicy = policy(silenceMs, null);
-  if (delay === "whole") return { playlistLoadPolicy, fragLoadPolicy: policy(20_000, null) };
-  // A part times out together with a playlist. With no retries, that second failure would be fatal.
-  return { playlistLoadPolicy, fragLoadPolicy: policy(4000, { maxNumRetry: 2, retryDelayMs: 0, maxRetryDelayMs: 0 }), liveSyncDuration: partHoldBack };
+  const playlistLoadPolicy = policy(0, 0);
+  if (delay === "whole") return { playlistLoadPolicy, fragLoadPolicy: policy(20_000, 0) };
+  // A part times out together with a playlist, and that second failure must not cost another pathway.
+  return { playlistLoadPolicy, fragLoadPolicy: policy(4000, 2), liveSyncDuration: partHoldBack };
 }
 
 /** Part of a `shaka.extern.PlayerConfiguration`. */

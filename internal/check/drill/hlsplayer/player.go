@@ -69,6 +69,7 @@ type load struct {
 	tracks   []*track      // the picture first
 	holdBack time.Duration // that the index states, or 0
 	head     playhead
+	trouble  trouble
 }
 
 // Play loads an index, and plays until ctx is done, the playlists end, or the player gives up. It says which.

@@ -136,8 +136,12 @@ func (l *load) leave(ctx context.Context, w *pathway) bool {
 }
 
 // failed does what the player does about a request that failed at a pathway, and returns when it would ask again.
-func (l *load) failed(ctx context.Context, w *pathway, err error, left *retries) {
+// It reports whether hls.js has stayed for want of another.
+func (l *load) failed(ctx context.Context, w *pathway, err error, left *retries) (stuck bool) {
 	status, _ := errors.AsType[*StatusError](err)
+	if left.inAll--; errors.Is(err, errTimeout) {
+		l.timedOut()
+	}
 	switch {
 	case errors.Is(err, context.Canceled): // another request has taken it elsewhere
 	case l.shaka:
@@ -155,10 +159,12 @@ func (l *load) failed(ctx context.Context, w *pathway, err error, left *retries)
 		left.errors--
 		sleep(ctx, time.Second)
 	default:
-		l.update(func() {
-			if w.open() && !l.leave(ctx, w) {
-				l.stop(err)
-			}
-		})
+		l.update(func() { stuck = w.open() && !l.leave(ctx, w) })
+		if stuck && (left.inAll < 0 || status != nil && status.Code < http.StatusInternalServerError) {
+			l.stop(err)
+		} else if stuck && !errors.Is(err, errTimeout) {
+			sleep(ctx, 500*time.Millisecond<<min(persistence-1-left.inAll, 2))
+		}
 	}
+	return stuck
 }

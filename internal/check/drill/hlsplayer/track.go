@@ -67,7 +67,7 @@ func (m *list) breach(old *list) string {
 func (l *load) reload(ctx context.Context, t *track) {
 	allowed := l.lists
 	if t.index > 0 {
-		allowed = retries{} // hls.js leaves a pathway at the first failure of its sound's
+		allowed = retries{inAll: allowed.inAll} // hls.js leaves a pathway at the first failure of its sound's
 	}
 	var text bytes.Buffer
 	for left, advanced := allowed, false; ctx.Err() == nil; {
@@ -76,10 +76,10 @@ func (l *load) reload(ctx context.Context, t *track) {
 		there := w.ctx
 		l.mu.Unlock()
 		seen, m := Listing{Track: t.name, Host: w.host(), Asked: time.Now()}, &list{from: w}
-		link, limits := w.lists[t.index].String(), l.Profile
+		link, limits := w.lists[t.index].String(), l.limits()
 		if old != nil && old.paced() && (l.shaka || advanced && old.from == w) {
 			if link = old.blocking(w.lists[t.index]); !l.shaka {
-				limits.firstByte = min(l.firstByte, max(3*old.PartInf.PartTarget, old.target()*8/10))
+				limits.firstByte = min(limits.firstByte, max(3*old.PartInf.PartTarget, old.target()*8/10))
 			}
 		}
 		_, err := limits.get(there, l.Client, link, &text)
@@ -189,7 +189,9 @@ func (l *load) fetch(ctx context.Context, t *track) {
 			came, err = l.fetchNext(there, t, w, m, n, into)
 		}
 		if err != nil {
-			l.failed(ctx, w, err, &left)
+			if l.failed(ctx, w, err, &left) && n+1 < m.end() { // hls.js takes it for a gap
+				l.update(func() { t.next, left = n+1, l.segments })
+			}
 			continue
 		}
 		if left = l.segments; came.IsZero() {
@@ -274,7 +276,7 @@ func (l *load) download(ctx context.Context, list *url.URL, link string, use fun
 	}
 	body := bodies.Get().(*bytes.Buffer)
 	defer bodies.Put(body)
-	at, err := l.get(ctx, l.Client, target.String(), body)
+	at, err := l.limits().get(ctx, l.Client, target.String(), body)
 	if err != nil {
 		return err
 	}
