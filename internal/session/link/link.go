@@ -61,7 +61,7 @@ func (m *Manager) newLink(peer string, process, version uint64, lanes []*lane) *
 		n.sock, _ = n.conn.NetConn().(*socket.Conn)
 		l.thinMoved = append(l.thinMoved, newSignal())
 	}
-	l.media = newMediaLanes(lanes[thinLane:])
+	l.media = newMediaLanes(lanes[thinLane:], warming{lanes[controlLane].conn.NetConn(), m.warmAfter()})
 	l.ctx, l.close = context.WithCancelCause(context.Background())
 	return l
 }
@@ -81,6 +81,7 @@ func (l *link) run(previous *link) {
 		l.serve()
 	}
 	l.m.mu.Lock()
+	l.m.lostAt.Store(new(time.Now()))
 	if l.m.links[l.peer] == l {
 		delete(l.m.links, l.peer)
 	}

@@ -14,7 +14,7 @@ type mediaLanes struct {
 	right   rightOfWay
 }
 
-func newMediaLanes(lanes []*lane) *mediaLanes {
+func newMediaLanes(lanes []*lane, warm warming) *mediaLanes {
 	ml := &mediaLanes{}
 	var conns []net.Conn
 	for _, n := range lanes {
@@ -22,7 +22,7 @@ func newMediaLanes(lanes []*lane) *mediaLanes {
 	}
 	g := newGovernor(kernelRoundTrip(conns[0]), func() flight { return kernelFlight(conns) })
 	for i, n := range lanes {
-		s := newMediaSender(n, g, &ml.right, time.Duration(i)*warmTime)
+		s := newMediaSender(n, g, &ml.right, warming{warm.path, warm.after + time.Duration(i)*warmTime})
 		s.account.gauge = &ml.gauge
 		ml.senders = append(ml.senders, s)
 	}

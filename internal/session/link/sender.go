@@ -51,9 +51,8 @@ type mediaSender struct {
 	idle       bool          // an Idle is due, unless there is something else to write
 }
 
-// newMediaSender returns a sender that warms its lane up after a delay.
-func newMediaSender(n *lane, g *governor, right *rightOfWay, delay time.Duration) *mediaSender {
-	s := &mediaSender{lane: n, governor: g, right: right, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), delay)}
+func newMediaSender(n *lane, g *governor, right *rightOfWay, warm warming) *mediaSender {
+	s := &mediaSender{lane: n, governor: g, right: right, wake: newSignal(), window: newWindow(n.conn.NetConn(), n.clock.now(), warm)}
 	s.inbox.clock = n.clock
 	s.timer = time.AfterFunc(linger, s.wake.raise)
 	return s

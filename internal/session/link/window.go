@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -30,24 +31,41 @@ const (
 // A window keeps a media lane's congestion window ready for a burst. Its times
 // are on the link's clock.
 type window struct {
-	conn        net.Conn
+	conn, path  net.Conn
 	warmFrom    time.Duration
 	padding     int // bytes still to send
 	restartedAt time.Duration
 	keptUp      bool // the lane has been without a backlog since the last burst
 }
 
-func newWindow(conn net.Conn, now, delay time.Duration) window {
-	w := window{conn: conn, warmFrom: now + delay, restartedAt: now}
-	if kernelRoundTrip(conn) >= longPath {
-		w.padding = warmBytes
+// warming says when a lane pads, and which connection knows by then how long the path is. An idle lane's only round
+// trips are those of its handshake, which may have met a queue.
+type warming struct {
+	path  net.Conn
+	after time.Duration
+}
+
+func newWindow(conn net.Conn, now time.Duration, warm warming) window {
+	return window{conn: conn, path: warm.path, warmFrom: now + warm.after, padding: warmBytes, restartedAt: now}
+}
+
+// warmAfter is how long a new link puts its padding off. After a loss the port is needed for the backlog, and for viewers who return.
+// Links that come back together must not pad together then.
+func (m *Manager) warmAfter() time.Duration {
+	const lately, recovery = time.Minute, 10 * time.Second
+	if at := m.lostAt.Load(); at != nil && time.Since(*at) < lately {
+		return recovery + rand.N(2*recovery)
 	}
-	return w
+	return 0
 }
 
 // warming reports whether the lane should pad when it has nothing else to send.
 func (w *window) warming(now time.Duration) bool {
-	return w.padding > 0 && now >= w.warmFrom && now < w.warmFrom+warmTime
+	due := w.padding > 0 && now >= w.warmFrom && now < w.warmFrom+warmTime
+	if due && w.padding == warmBytes && kernelRoundTrip(w.path) < longPath {
+		w.padding, due = 0, false
+	}
+	return due
 }
 
 func (w *window) pad() wire.Message {
