@@ -78,7 +78,7 @@ func Run(ctx context.Context, machine *relay.Machine, input config.Input, versio
 	saved, save := d.openTakes()
 	cfg := relay.Config{
 		Machine: machine, Name: s.Name, Listen: s.Listen, Dev: s.Dev, Peers: peers(s), Called: len(d.describe().Callers) > 0, Auth: d.auth,
-		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers,
+		Address: s.ViewerAddress(), PublicAddress: s.PublicAddress != "", CookieOrigins: s.CookieOrigins, Balancers: s.Balancers, Caches: s.Caches,
 		StateTracks: s.StateTracks, Lineup: s.Lineup(), Viewers: viewer.Options{Capacity: s.Capacity, Egress: s.Egress},
 		Log: d.log, OnSwitch: switches.Record, OnTake: history.Took, OnFailure: history.Failed, Save: save, Saved: saved, Charter: charter(s, mesh),
 	}

@@ -73,6 +73,7 @@ func (d *daemon) reloaded(s config.Settings, mesh *config.Mesh, err error, asked
 		"public-address": s.PublicAddress == d.started.PublicAddress,
 		"cookie-origins": slices.Equal(s.CookieOrigins, d.started.CookieOrigins),
 		"proxy-protocol": slices.Equal(s.Balancers, d.started.Balancers),
+		"caches":         slices.Equal(s.Caches, d.started.Caches),
 		"admin":          s.Admin == d.started.Admin,
 		"state-tracks":   slices.Equal(s.StateTracks, d.started.StateTracks),
 		"capacity":       s.Capacity == d.started.Capacity,

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -43,11 +42,10 @@ func recovery(t *testing.T, egress, viewers, fault string, ends, watched int) (i
 }
 
 const (
-	withEgress  = ", egress: 24Mbit"
-	sitePauses  = "do: pause, relays: [r0], for: 6s"
-	sourcesDie  = "do: kill, sources: {role: both}, for: 14s"
-	thirdOnHLS  = "hls: 33%, tuned: true"
-	slowToClimb = "99% played again after [0-9]+ s"
+	withEgress = ", egress: 24Mbit"
+	sitePauses = "do: pause, relays: [r0], for: 6s"
+	sourcesDie = "do: kill, sources: {role: both}, for: 14s"
+	thirdOnHLS = "hls: 33%, tuned: true"
 )
 
 func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
@@ -73,11 +71,7 @@ func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
 
 func TestPlayersAreBackWithinTenSecondsOfSuchASitesPause(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, slowToClimb)
-	switch took, r := recovery(t, withEgress, thirdOnHLS, sitePauses, 28, 32); {
-	case took < 0 || took > 30:
-		t.Fatal(r)
-	case took > 10:
-		t.Fatalf("99%% played again after %d s", took)
+	if took, r := recovery(t, withEgress, thirdOnHLS, sitePauses, 28, 32); took < 0 || took > 10 {
+		t.Fatalf("99%% played again after %d s:\n%v", took, r)
 	}
 }

@@ -22,8 +22,9 @@ type Reading struct {
 	Stolen, Withheld float64
 	// Forwarded is the bits that went to other relays.
 	Forwarded float64
-	// ToPlayers is those that went to HLS players, and Awaited those that would have but for an outage.
-	ToPlayers, Awaited float64
+	// ToPlayers is those that went to HLS players. PlayersLoad is those of them that count as load, and any that would have but for an outage.
+	ToPlayers, PlayersLoad float64
+	Players                Players
 }
 
 // cores learns what work costs. It compares the CPU time with the work that was really

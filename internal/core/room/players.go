@@ -5,16 +5,24 @@ import (
 	"time"
 )
 
-// HLS players hold no seats. What they have lately been sent counts as load, and new ones are expected until that shows them.
+// HLS players who are steered are booked by their seats. Nothing tells the others apart, so what they have lately been sent counts as
+// load, and new ones are expected until that shows them. See journal/hls-seats.md.
 
-// playersSpan is in readings. It is a whole number of segments of any usual length.
-const playersSpan = 6
+// PlayersSpan is in readings. It is a whole number of segments of any usual length.
+const PlayersSpan = 6
+
+// Players is what HLS players come to, in bit/s, beside what they are sent.
+type Players struct {
+	Seated   float64
+	Expected float64 // of those who have been let in, and are not yet in the mean
+}
 
 type players struct {
-	sent     [playersSpan]float64     // bit/s, by the age of the reading
-	expected [playersSpan + 1]float64 // of those who were let in since each
-	shown    float64                  // of those, what is booked
+	Players
+	sent     [PlayersSpan]float64 // bit/s, by the age of the reading
+	shown    float64              // of those who are expected, what is booked
 	booking  Booking
+	overfull float64 // the bit/s that did not fit at the last reading
 }
 
 // playersLoad is the load of so many bit/s of segments. Players ask at their own times, and so make no burst.
@@ -30,45 +38,48 @@ func (r *Room) readPlayers(m Reading, span float64) {
 	p := &r.players
 	r.cores.done, r.sent = r.cores.done+m.ToPlayers, r.sent+m.ToPlayers
 	copy(p.sent[1:], p.sent[:])
-	copy(p.expected[1:], p.expected[:])
-	p.sent[0], p.expected[0] = (m.ToPlayers+m.Awaited)/span, 0
+	p.Players, p.sent[0] = m.Players, m.PlayersLoad/span
+	// Movers may fill the rate that the last newcomer was let in by, and long waits stop them if it was too high. Players' waits are not seen.
+	if rate := r.port().Rate(); p.Seated > 0 && rate > 0 && r.cfg.Egress == 0 && !r.Stormed(r.cores.readAt.Add(-ReadEvery)) {
+		r.filledPort = min(r.filledPort, rate)
+	}
 	r.bookPlayers(0, 0)
 }
 
-// PlayersTook takes the bits that have gone to players since the last reading, which show new ones before the next does.
-func (r *Room) PlayersTook(bits float64, now time.Time) {
-	r.bookPlayers(bits, now.Sub(r.cores.readAt).Seconds())
+// SetPlayers takes a change between readings, with the Reading.PlayersLoad so far, which shows new players before the next does.
+func (r *Room) SetPlayers(to Players, load float64, now time.Time) {
+	r.players.Players = to
+	r.bookPlayers(load, now.Sub(r.cores.readAt).Seconds())
 }
 
-// bookPlayers books the mean, and those who are expected as far as bytes beyond it show them. The others keep
+// bookPlayers books the seats, the mean, and those who are expected as far as bytes beyond it show them. The others keep
 // only players out, since asking costs them nothing.
 func (r *Room) bookPlayers(bits, span float64) {
 	p := &r.players
 	var mean float64
 	for _, rate := range p.sent {
-		mean += rate / playersSpan
+		mean += rate / PlayersSpan
 	}
-	p.shown = min(p.unseen(), slices.Max(p.sent[:])-mean+max(bits-mean*span, 0)/ReadEvery.Seconds())
-	r.Rebook(&p.booking, playersLoad(mean+p.shown))
+	p.shown = min(p.Expected, slices.Max(p.sent[:])-mean+max(bits-mean*span, 0)/ReadEvery.Seconds())
+	r.Rebook(&p.booking, playersLoad(p.Seated+mean+p.shown))
 }
 
-// unseen is the bit/s of those who are expected, and not yet in the mean.
-func (p *players) unseen() (rate float64) {
-	for age, expected := range p.expected { // the reading in which they came may have none of their bits
-		rate += expected * min(float64(playersSpan+1-age)/playersSpan, 1)
+// FitsPlayer reports whether there is room for an HLS player of some bit/s, after the claims of others, which include those who are expected.
+func (r *Room) FitsPlayer(rate, claims float64, mover bool, now time.Time) bool {
+	if r.mean.bits < 1 && claims == 0 { // the bitrate may be a guess
+		return true
 	}
-	return rate
-}
-
-// AdmitPlayer reports whether there is room for an HLS player of some bitrate, and if so expects it.
-func (r *Room) AdmitPlayer(rate float64, now time.Time) bool {
-	p := &r.players
-	alone := r.mean.bits < 1 && p.unseen() == 0 // the bitrate may be a guess
 	var trial Booking
-	r.Rebook(&trial, playersLoad(rate+p.unseen()-p.shown))
-	fits := alone || r.Left(false, now) >= 0
-	if r.Rebook(&trial, Booking{}); fits {
-		p.expected[0] += rate
-	}
-	return fits
+	r.Rebook(&trial, playersLoad(rate+max(claims-r.players.shown, 0)))
+	defer r.Rebook(&trial, Booking{})
+	return r.Left(mover, now) >= 0
+}
+
+// PlayersBeyond returns the bit/s of the seats that players must give up: their part of what has not fitted at two readings
+// in a row, even with no fault. Call it after each.
+func (r *Room) PlayersBeyond() float64 {
+	p := &r.players
+	before := p.overfull
+	p.overfull = p.Seated * (1 - 1/max(r.sums(asIs), 1))
+	return min(before, p.overfull)
 }

@@ -54,6 +54,8 @@ const (
 	rush = 3 * leastDials
 	// untriedGain replaces dialsGain after a pause, until there is a queue.
 	untriedGain = 1.3
+	// So many hellos may wait, for each core.
+	leastStaying = 100
 	// wary is how long after the last queue that held anybody back the valve opens for good.
 	wary = 10 * time.Second
 )
@@ -347,13 +349,16 @@ func (v *Valve) TakeTurn() bool {
 	return true
 }
 
-// MayWait is how many hellos may wait for their turns. More would wait until their players had dialled again, and hold files meanwhile.
+// MayWait is how many hellos may wait for their turns before no more are let come. Those would wait until their players had dialled again, and hold files meanwhile.
 func (v *Valve) MayWait() int {
 	if !v.tight {
 		return math.MaxInt
 	}
 	return int(2 * v.dials)
 }
+
+// MayStay is how many may wait before the oldest is refused, at which its player dials again at once.
+func (v *Valve) MayStay() int { return max(v.MayWait(), int(leastStaying*v.cores)) }
 
 // Backlogged reports whether libraries should be kept away while so many hellos wait. One that waits on QUIC is repeated
 // ever more often, and costs more than its handshake will. But a mover who is kept away skips.

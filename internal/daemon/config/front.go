@@ -23,17 +23,26 @@ func setCookieOrigins(s *Settings, origins []string) error {
 	return nil
 }
 
-func setBalancers(s *Settings, addresses []string) error {
-	s.Balancers = nil
+func setBalancers(s *Settings, addresses []string) (err error) {
+	s.Balancers, err = parseNetworks(addresses)
+	return err
+}
+
+func setCaches(s *Settings, addresses []string) (err error) {
+	s.Caches, err = parseNetworks(addresses)
+	return err
+}
+
+func parseNetworks(addresses []string) (all []netip.Prefix, _ error) {
 	for _, address := range addresses {
 		prefix, err := netip.ParsePrefix(address)
 		if one, notOne := netip.ParseAddr(address); notOne == nil {
 			prefix, err = one.Prefix(one.BitLen())
 		}
 		if err != nil {
-			return fmt.Errorf("%q is not an IP address or a network, such as 10.0.0.5 or 10.0.0.0/24", address)
+			return nil, fmt.Errorf("%q is not an IP address or a network, such as 10.0.0.5 or 10.0.0.0/24", address)
 		}
-		s.Balancers = append(s.Balancers, prefix)
+		all = append(all, prefix)
 	}
-	return nil
+	return all, nil
 }

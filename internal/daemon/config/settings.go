@@ -43,7 +43,7 @@ type Settings struct {
 	PublicCert, PublicKey string
 	Public                []string
 	CookieOrigins         []string
-	Balancers             []netip.Prefix
+	Balancers, Caches     []netip.Prefix
 	TokenAudience         string
 	IgnoredClaims         []string
 	RevokedTokens         []string
@@ -120,6 +120,10 @@ var settings = []setting{
 	// Set it behind a balancer that passes TCP on with its own. It has no gain to measure. See journal/hls.md.
 	{key: "proxy-protocol", usage: "take a PROXY header on TCP from balancers at this `ADDRESS`, such as 10.0.0.5 or 10.0.0.0/24; repeatable",
 		setList: setBalancers},
+	// An address that takes more HLS than its players' seats goes last, and gives way when room is short, unless it is listed. Set it for
+	// every cache, CDN and HTTP balancer. It is off because nothing else tells one from a client in a loop. See journal/hls-seats.md.
+	{key: "caches", usage: "keep room for all the HLS that caches or balancers at this `ADDRESS` or network fetch; repeatable",
+		setList: setCaches},
 	// It lets in the tokens of issuers that always write aud; set it for those. It is off so that
 	// another service's tokens are refused. It has no gain to measure. See journal/access.md.
 	{key: "token-audience", usage: "the `NAME` that a token's aud claim must hold, if it has one (default: such tokens are refused)",

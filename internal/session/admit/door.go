@@ -29,7 +29,7 @@ func (d *door) follow(v *valve.Valve) {
 	for d.waiting.Len() > 0 && v.TakeTurn() {
 		d.answer(d.waiting.Back(), true)
 	}
-	for d.waiting.Len() > v.MayWait() {
+	for d.waiting.Len() > v.MayStay() {
 		d.answer(d.waiting.Front(), false)
 	}
 	d.backlogged.Store(v.Backlogged(d.waiting.Len()))

@@ -48,10 +48,7 @@ func newMeter(cfg room.Config) *Meter {
 
 // Meter runs a relay's room.Room: it has the lock, the clock and the measurements.
 type Meter struct {
-	arrivals    atomic.Int64              // the CPU time that they may have cost, since the last reading
-	toPlayers   atomic.Int64              // bytes of HLS, since the last reading
-	awaited     atomic.Int64              // likewise; see room.Reading
-	newPlayer   atomic.Pointer[time.Time] // when one was last admitted
+	arrivals    atomic.Int64 // the CPU time that they may have cost, since the last reading
 	signSpacing atomic.Int64
 	signs       atomic.Int64 // that are not booked yet
 
@@ -90,7 +87,7 @@ func (m *Meter) left(mover bool) (left float64) {
 func (m *Meter) arrived(cost time.Duration) { m.arrivals.Add(int64(cost)) }
 
 // read gives the Room its readings, until ctx ends. The process had used spent at the start.
-func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
+func (g *Gate) read(ctx context.Context, spent time.Duration, cfg Config) {
 	ticker := time.NewTicker(room.ReadEvery)
 	defer ticker.Stop()
 	var sent uint64
@@ -105,13 +102,11 @@ func (m *Meter) read(ctx context.Context, spent time.Duration, cfg Config) {
 		if cfg.Forwarded != nil {
 			sent = cfg.Forwarded() // it falls when a link goes
 		}
-		arrivals := time.Duration(m.arrivals.Swap(0))
+		arrivals := time.Duration(g.Meter.arrivals.Swap(0))
 		reading := room.Reading{CPU: spent - spentBefore - arrivals, Doubt: time.Duration(doubtful * float64(arrivals)), Forwarded: bitsBetween(sentBefore, sent)}
-		reading.ToPlayers = 8 * float64(m.toPlayers.Swap(0))
-		reading.Awaited = 8 * float64(m.awaited.Swap(0))
 		if cfg.Stolen != nil {
 			reading.Stolen, reading.Withheld = cfg.Stolen()
 		}
-		m.Locked(func(r *room.Room, now time.Time) { r.Read(reading, now) })
+		g.takeReading(reading)
 	}
 }

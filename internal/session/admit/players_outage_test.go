@@ -15,8 +15,7 @@ func TestHLSPlayersKeepTheirRoomThroughAnOutage(t *testing.T) {
 		in := playersAsk(r, 1)
 		for range 15 {
 			hubtest.Sleep(time.Second)
-			r.Hub.SentToPlayer(in * playlist)
-			r.Hub.AwaitedByPlayer(in * int(hubtest.Bitrate) / 8)
+			r.Hub.SentToPlayer(balancer(), in*playlist, in*int(hubtest.Bitrate)/8, false)
 		}
 		if free := r.Hub.Room(); free > 0.15 {
 			r.Errorf("%d players are waiting, and %.2f of the room is free", in, free)

@@ -15,10 +15,10 @@ func TestHLSPlayersAndViewersWhoComeTogetherShareTheRoom(t *testing.T) {
 		sink := r.Sink("video")
 		hubtest.Play(sink, 0, 1)
 		players, viewers := 0, 0
-		for players < 30 && r.Hub.AdmitPlayer(hubtest.Bitrate) {
+		for players < 30 && admitted(r, hubtest.Bitrate) {
 			players++
 		}
-		r.Hub.SentToPlayer(players * 2 * int(hubtest.Bitrate) / 8) // a segment each
+		r.Hub.SentToPlayer(balancer(), players*2*int(hubtest.Bitrate)/8, 0, false) // a segment each
 		var crowd []*hubtest.Client
 		for range 30 {
 			crowd = append(crowd, r.WatchAhead(0, lite.Terms{}))

@@ -1,23 +1,37 @@
 package admit_test
 
 import (
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/session/viewer"
 )
+
+var lastPort atomic.Uint32
+
+// balancer is a player on a new connection from a listed one.
+func balancer() admit.Player {
+	return admit.Player{From: netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(lastPort.Add(1))), Listed: true}
+}
+
+func admitted(r *hubtest.Rig, rate float64) bool {
+	return r.Hub.TakesPlayers() && r.Hub.AdmitPlayer(balancer(), rate)
+}
 
 // playersAsk has so many HLS players ask each second, for a minute, at a relay whose limit is 20 of them. It returns how many got in.
 func playersAsk(r *hubtest.Rig, each int) (in int) {
 	for range 60 {
 		for range each {
-			if r.Hub.AdmitPlayer(hubtest.Bitrate) {
+			if admitted(r, hubtest.Bitrate) {
 				in++
 			}
 		}
 		hubtest.Sleep(time.Second)
-		r.Hub.SentToPlayer(in * int(hubtest.Bitrate) / 8)
+		r.Hub.SentToPlayer(balancer(), in*int(hubtest.Bitrate)/8, 0, false)
 	}
 	return in
 }
@@ -43,11 +57,11 @@ func TestTheHeadersOfSmallAnswersTakeRoom(t *testing.T) {
 	hubtest.Run(t, opts, func(r *hubtest.Rig) {
 		for range 15 {
 			for range 2000 { // 3.2 Mbit/s of bodies, and over 10 on the wire
-				r.Hub.SentToPlayer(200)
+				r.Hub.SentToPlayer(balancer(), 200, 0, false)
 			}
 			hubtest.Sleep(time.Second)
 		}
-		if r.Hub.AdmitPlayer(50e3) {
+		if admitted(r, 50e3) {
 			r.Errorf("a full port has %.2f of its room", r.Hub.Room())
 		}
 	})

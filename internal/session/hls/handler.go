@@ -12,17 +12,18 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/auth"
 	"github.com/hitless/hitless/internal/format/media"
 	"github.com/hitless/hitless/internal/machine"
+	"github.com/hitless/hitless/internal/session/admit"
 	"github.com/hitless/hitless/internal/transport"
 )
 
@@ -47,13 +48,13 @@ type Authorize func(path, token string) (auth.Grant, error)
 // Handler serves HLS. It watches a track from the first request for it until
 // there has been none for a while.
 type Handler struct {
-	// CookieOrigins are those whose pages may send cookies. Like Steering, they are set before the first request.
+	// CookieOrigins are those whose pages may send cookies. Like the next two, they are set before the first request.
 	CookieOrigins []string
+	Caches        []netip.Prefix // and balancers, that the operator has listed
 	Steering      Steering
 
 	authorize Authorize
 	gate      Gate
-	newcomers sync.Map // the connections on which a player has lately been admitted
 	table     table
 	stalls    stalls
 	asked     atomic.Pointer[time.Time] // when a player last did
@@ -81,7 +82,7 @@ type file struct {
 	lifetime    time.Duration // in caches
 	outageTag   string        // of a playlist that ends in a gap
 	rate        float64       // of an index: the bit/s of a player that takes the best of it
-	surplus     bool          // of a playlist: its players have had it often enough, so it takes no room
+	reload      admit.Reload  // of a media playlist
 	awaited     int           // of a playlist: the bytes that its player would fetch next, but for a gap
 	substitute  bool          // it is not what its URL names for everybody, so no cache may keep it
 }
@@ -185,18 +186,25 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	p.low, n.wantsGaps = n.delay == low, n.kind == segmentSuffix && isGStreamer(r)
-	// Only a new player asks for the index. One behind a cache costs this relay nothing.
+	// Only a new player asks for the index. One behind a listed cache costs this relay nothing.
+	player := h.playerOf(r, query.Get(playerParam))
 	cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""
-	newcomer := n.kind == indexFile && !cached && p.source == ""
+	newcomer := n.kind == indexFile && (!cached || !player.Listed) && p.source == ""
 	if newcomer {
 		if transport.HasNoNewcomersFile(r) {
 			w.Header().Set("Connection", "close")
 			return errOverloaded
 		}
-		if !h.gate.AdmitPlayer(0) {
+		if !h.gate.TakesPlayers() {
 			return errOverloaded
 		}
-		p.folders = h.Steering.folders(r)
+		if !cached {
+			p.folders = h.Steering.folders(r)
+		}
+		if p.folders != "" && !p.native {
+			p.player = newPlayerID()
+		}
+		player = h.playerOf(r, p.player)
 	}
 
 	b := bound{r.Context(), asked.Add(patience)}
@@ -239,8 +247,13 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	case f.outageTag != "":
 		w.Header().Set("ETag", f.outageTag)
 	}
-	if newcomer && r.Method == http.MethodGet && !h.admit(r.RemoteAddr, f.rate) {
+	if newcomer && r.Method == http.MethodGet && !h.gate.AdmitPlayer(player, f.rate) {
 		return errOverloaded
+	}
+	if f.reload.Target > 0 && n.subtitles == "" {
+		if err := h.keepSeat(player, f, p.waits); err != nil {
+			return err
+		}
 	}
 	w.Header().Set("Cache-Control", p.cacheControl(f))
 	switch { // for nginx, whose recipe ignores Cache-Control
@@ -254,13 +267,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		w.WriteHeader(http.StatusTemporaryRedirect)
 		return nil
 	}
-	if sent := h.send(w, r, f); sent > 0 {
-		if !f.surplus && n.kind != indexFile { // admit has booked a whole player for an index
-			h.gate.SentToPlayer(sent)
-			transport.Plays(r)
-		}
-		h.gate.AwaitedByPlayer(f.awaited)
-	}
+	h.send(w, r, f, player)
 	return nil
 }
 
@@ -286,15 +293,14 @@ var isDevice = regexp.MustCompile(`AppleCoreMedia|ExoPlayer|AndroidXMedia3|^Dalv
 // isChromeOrFirefox does not match Edge or televisions, which add words of their own.
 var isChromeOrFirefox = regexp.MustCompile(`(Gecko\) (Headless)?Chrome/[\d.]+ (Mobile )?Safari|Firefox)/[\d.]+$`).MatchString
 
-// send returns the size of the body if all of it went. It ignores Range: a download resumed at another relay could join the
-// halves of two sources' segments.
-func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int) {
+// send ignores Range: a download resumed at another relay could join the halves of two sources' segments.
+func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file, p admit.Player) {
 	if f.etag != "" {
 		w.Header().Set("Accept-Ranges", "none") // not for playlists, for which a ninth field would take a larger map
 		w.Header().Set("ETag", f.etag)
 		if strings.Contains(r.Header.Get("If-None-Match"), f.etag) {
 			w.WriteHeader(http.StatusNotModified)
-			return 0
+			return
 		}
 	}
 	if f.playlist != nil {
@@ -305,25 +311,27 @@ func (h *Handler) send(w http.ResponseWriter, r *http.Request, f file) (size int
 			f.body = f.playlist.text(f.token)
 		}
 	}
-	size = f.size()
+	size := f.size()
 	w.Header().Set("Content-Type", f.contentType)
 	w.Header().Set("Content-Length", strconv.Itoa(size))
 	if r.Method == http.MethodHead {
-		return 0
+		return
 	}
 	// A write fails only for a client that has left, and the server then closes its connection.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	if h.writePaced(w, r, f) != nil || r.Context().Err() != nil {
-		return 0
+	counts := f.rate == 0 // a whole player is expected for an index
+	loose := counts && h.gate.ChargePlayer(p, size)
+	if h.writePaced(w, r, f, loose) == nil && r.Context().Err() == nil && counts {
+		h.gate.SentToPlayer(p, size, f.awaited, loose)
+		transport.Plays(r)
 	}
-	return size
 }
 
 func refuse(w http.ResponseWriter, err error) {
 	r := refusal{status: http.StatusServiceUnavailable}
 	errors.As(err, &r)
 	switch r.status {
-	case http.StatusServiceUnavailable:
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")

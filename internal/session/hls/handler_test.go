@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -111,6 +112,9 @@ func TestAFullRelayRefusesOnlyNewPlayers(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		r.full = true
 		expect(t, r.get("index.m3u8"), http.StatusServiceUnavailable, "Retry-After", "1", "Cache-Control", "no-store")
+		expect(t, r.get("index.m3u8", "Via", "1.1 cache"), http.StatusServiceUnavailable)
+		r.Caches = []netip.Prefix{netip.MustParsePrefix("192.0.2.0/24")}
+		expect(t, r.get("index.m3u8"), http.StatusServiceUnavailable) // a balancer's
 		expect(t, r.get("index.m3u8", "Via", "1.1 cache"), http.StatusOK)
 		expect(t, r.get("index.m3u8", "CDN-Loop", "cache"), http.StatusOK)
 		expect(t, r.get("video.list.m3u8"), http.StatusOK)
@@ -121,10 +125,6 @@ func TestAFullRelayRefusesOnlyNewPlayers(t *testing.T) {
 func TestTheGateLearnsWhatPlayersWillTakeAndHaveTaken(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
 		r.get("index.m3u8")
-		once := r.expected.Load()
-		if r.get("index.m3u8"); r.expected.Load() != once {
-			t.Error("one connection counts as two players")
-		}
 		before := r.sent.Load()
 		r.do(http.MethodHead, "/hls/news/one/video.102.m4s")
 		size := r.get("video.102.m4s").Body.Len()

@@ -130,7 +130,9 @@ func TestOnlyAPlayerThatTalksStraightToARelayIsGivenOthers(t *testing.T) {
 				"audio.list", folder+"audio.list", "video.list", folder+"video.list", preamble, "",
 			).Replace(plain)
 		}
-		equal(t, w.Body.String(), want)
+		id := regexp.MustCompile(`&player=\w+`).FindString(w.Body.String())
+		equal(t, w.Body.String(), strings.ReplaceAll(want, "&wait=", id+"&wait="))
+		equal(t, strings.Contains(r.do(http.MethodGet, direct).Body.String(), id), false)
 		for _, w := range []*httptest.ResponseRecorder{r.get(indexFile), r.do(http.MethodGet, direct, "Via", "1.1 cache"), r.do(http.MethodGet, direct, "User-Agent", "Lavf/59.27.100")} {
 			equal(t, strings.ReplaceAll(w.Body.String(), "_t48000", ""), plain)
 		}

@@ -224,10 +224,11 @@ type links struct {
 	variant
 	// For an index: the channel's folders at this relay and others, with spaces between, and the one that links now lead to.
 	folders, folder string
-	ffmpeg          bool // the index is for that player,
-	gstreamer       bool // or for that one,
-	lacksAC3        bool // or for a browser with no such decoder,
-	native          bool // or for a device's own player
+	player          string // see playerParam
+	ffmpeg          bool   // the index is for that player,
+	gstreamer       bool   // or for that one,
+	lacksAC3        bool   // or for a browser with no such decoder,
+	native          bool   // or for a device's own player
 }
 
 func (l links) to(track, suffix string) string {
@@ -271,7 +272,7 @@ func (l links) list(r rendition) string {
 	if r.joined > 0 {
 		link = withQuery(link, joinedParam, strconv.FormatUint(uint64(r.joined), 10))
 	}
-	return withQuery(link, waitParam, string(l.waits))
+	return withQuery(withQuery(link, playerParam, l.player), waitParam, string(l.waits))
 }
 
 // init names an initialization segment in one word, which is what a cache set up from packaging/nginx-hls.conf lets through.

@@ -8,14 +8,18 @@ import (
 )
 
 // writePaced writes media in the turns that the relay's queue gives it, so that a crowd of players delays no other viewer.
-func (h *Handler) writePaced(w http.ResponseWriter, r *http.Request, f file) error {
+func (h *Handler) writePaced(w http.ResponseWriter, r *http.Request, f file, loose bool) error {
 	if path := transport.PathOf(r); path != nil {
 		h.gate.Writing(path)
 	}
 	if f.playlist != nil { // a player that waited for it would ask for its media late too
 		return transport.WriteBody(w, r, f.body)
 	}
-	for asked, left := time.Now(), f.size(); left > 0; {
+	asked := time.Now()
+	if loose { // it goes after everybody's
+		asked = asked.Add(writeTimeout)
+	}
+	for left := f.size(); left > 0; {
 		granted := h.gate.PlayersTurn(r.Context(), asked, left)
 		if granted == 0 {
 			return r.Context().Err()

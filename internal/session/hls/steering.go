@@ -86,7 +86,7 @@ func (h *Handler) steer(b bound, n name, l links) error {
 	var had *segment
 	answerable := func() bool {
 		t := e.track(n.track)
-		if t == nil || t.empty() || t.stopped() || !t.newest().own() {
+		if t == nil || t.empty() || t.stopped() || !t.newest().own() || t.catchingUp(time.Now()) { // which has a wait of its own
 			return true
 		}
 		if had == nil && time.Since(transport.ServedSince(b.request)) < t.period*3/4 {

@@ -24,6 +24,7 @@ const (
 type template struct {
 	pieces   [][]byte // between the tokens
 	lifetime time.Duration
+	rate     float64 // of the segments, in bit/s
 
 	mu    sync.Mutex
 	plain []byte         // compressed, if there is no token

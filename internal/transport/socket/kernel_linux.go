@@ -158,6 +158,11 @@ func (c *Conn) Reach() Reach {
 	}
 }
 
+// Quiet is how long ago the peer's last bytes came, or else the connection, or 0 if TCP cannot say.
+func (c *Conn) Quiet() time.Duration {
+	return time.Duration(c.stack.Info().Last_data_recv) * time.Millisecond
+}
+
 // Lost counts the packets that were resent, but for the needless resends that a slow reader draws.
 func Lost(info *Info) uint64 {
 	return uint64(info.Total_retrans - min(info.Dsack_dups, info.Total_retrans))

@@ -75,3 +75,6 @@ func ListenSteered(addr string, _, _ int) ([]*net.UDPConn, error) {
 
 // DelayAcks does nothing.
 func DelayAcks(uintptr) {}
+
+// Quiet is not known.
+func (*Conn) Quiet() time.Duration { return 0 }
