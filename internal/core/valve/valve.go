@@ -82,9 +82,9 @@ type Valve struct {
 	since             time.Time // when it was last Clear, or last not Jammed if it is that
 
 	limiting     bool
-	tight        bool      // it has met a queue since it began to be
-	grave        bool      // and those who call have no picture to lose
-	heldAt       time.Time // when it last held anybody back for one
+	tight        bool // it has met a queue since it began to be
+	grave        bool // and those who call have no picture to lose
+	waryUntil    time.Time
 	served, step float64
 	steppedAt    time.Time
 	overstepped  bool // there has been a queue since
@@ -216,12 +216,12 @@ func (v *Valve) Tick(r Reading, now time.Time) {
 	}
 	if v.delays.tick(v.state != Clear, now); v.state == Queued && v.begun > rush*v.cores {
 		v.close(v.begun)
-		v.heldAt = now
+		v.waryUntil = now.Add(wary)
 	}
 	// A whole audience may be waiting for a relay that restarts, and would be in before any queue had shown.
 	if v.returning += r.Returning; r.Returning > 0 && !v.limiting && float64(v.returning) > rush*v.cores {
 		v.close(2 * rush * v.cores)
-		v.tight, v.grave, v.heldAt = true, true, now
+		v.grave, v.waryUntil = true, now.Add(wary/4)
 	}
 	if v.state == Jammed {
 		v.close(0)
@@ -241,7 +241,7 @@ func (v *Valve) Tick(r Reading, now time.Time) {
 		v.dials = max(v.dials*dialsCut, least)
 	}
 	if v.tight = v.tight || v.state == Jammed || v.Queue() > 0; v.state == Jammed || v.tight && (v.short || v.served < 1) {
-		v.heldAt = now
+		v.waryUntil = now.Add(wary)
 	}
 	rate := least
 	switch v.state {
@@ -257,14 +257,14 @@ func (v *Valve) Tick(r Reading, now time.Time) {
 	case Jammed:
 	}
 	v.turns = min(v.turns, 1) + rate*TickEvery.Seconds()
-	if v.served == 1 && !v.short && now.Sub(v.heldAt) >= wary {
+	if v.served == 1 && !v.short && !now.Before(v.waryUntil) {
 		v.limiting, v.tight, v.grave = false, false, false
 	}
 	v.wasShort, v.short = v.short, false
 }
 
 func (v *Valve) dialsGain() float64 {
-	if v.tight {
+	if v.tight || v.wokeAt.IsZero() {
 		return dialsGain
 	}
 	return untriedGain
