@@ -10,11 +10,12 @@ import (
 // relay writes to some clients in each tick, and may have 50 handshakes to begin.
 type relay struct {
 	*valve.Valve
-	now     time.Time
-	crowded bool
-	fed     bool
-	gone    bool // no late write is ever answered
-	owed    []write
+	now       time.Time
+	crowded   bool
+	fed       bool
+	returning int
+	gone      bool // no late write is ever answered
+	owed      []write
 }
 
 type write struct {
@@ -50,7 +51,7 @@ func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (ha
 			}
 		}
 		r.owed = kept
-		r.Tick(valve.Reading{Crowded: r.crowded, Following: len(kept) > 0 || dialling, Fed: r.fed, Begun: begun}, r.now)
+		r.Tick(valve.Reading{Crowded: r.crowded, Following: len(kept) > 0 || dialling, Fed: r.fed, Begun: begun, Returning: r.returning}, r.now)
 		for begun = 0; dialling && begun < 50 && r.TakeTurn(); begun++ {
 			handshakes++
 		}
@@ -158,5 +159,18 @@ func TestEachStepWaitsUntilTheLastHasLeftNoQueue(t *testing.T) {
 	before := r.Served()
 	if r.run(time.Second, false, all(350*time.Millisecond)...); before == 0 || r.Served() > 2*before+0.06 {
 		t.Errorf("it went from %v to %v in a queue", before, r.Served())
+	}
+}
+
+func TestARelayThatRestartsLetsItsAudienceInGraduallyAndKeepsNobodyAway(t *testing.T) {
+	r := newRelay()
+	r.returning = 50
+	first := r.run(500*time.Millisecond, true, all(0)...)
+	r.returning = 0
+	if later := r.run(1500*time.Millisecond, true, all(0)...); first > 80 || later < 500 || r.Backlogged(1000) {
+		t.Errorf("%d handshakes began in the first half second, and %d by the second", first, later)
+	}
+	if r.run(time.Second, false, all(0)...); r.Limiting() {
+		t.Error("it still limits")
 	}
 }
