@@ -64,7 +64,7 @@ func newShard(c *common, out Output, index, count int) *Shard {
 	})
 	s.monitor = monitor.NewTable(monitor.Config{
 		Name: cfg.Name, Feeds: s.Feeds, IsState: s.IsState, Declared: s.Sources.Declared, Timing: s.Sources.Timing, Silence: s.Sources.Silence, Tell: s.setHealth,
-		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse, Likely: s.likely, Blanks: s.blanks,
+		Entry: s.ownEntry, Names: s.recordedNames, Refuse: s.Sources.Refuse, Likely: s.likely, Blanks: s.blanks, Supplies: s.Sources.Supplies,
 	})
 	s.host = splice.Host{
 		Feeds: s.Feeds, Wake: s.wake, OnSwitch: s.noteSwitch, Rations: &c.rations,

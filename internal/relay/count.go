@@ -99,6 +99,24 @@ func (e *engine) LastLost(channel string) (source string, at time.Time) {
 	return source, at
 }
 
+// Aired implements hls.Mesh.
+func (e *engine) Aired(channel string) map[string]time.Time {
+	return readRouter(e.router, func(c *core.Router) map[string]time.Time {
+		gone := map[string]time.Time{}
+		for _, w := range c.Routes.Words(channel) {
+			if record, _ := health.Decode(w.Health.Record); !w.Present && !record.Idle {
+				gone[w.Source] = w.At
+			}
+		}
+		for _, r := range c.RoutesOf(channel) {
+			if record, _ := health.Decode(r.Record); !record.Idle {
+				gone[r.Source] = time.Time{}
+			}
+		}
+		return gone
+	})
+}
+
 // Interrupted implements hls.Mesh.
 func (e *engine) Interrupted(channel string) media.Timeline {
 	return readRouter(e.router, func(c *core.Router) (t media.Timeline) {

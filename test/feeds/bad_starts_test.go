@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/catalog"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -212,4 +213,31 @@ func TestAStandbyThatStartsJustBeforeABreakCutsItAsItsPartnerDoes(t *testing.T) 
 func (st *station) sceneCutAfter(d time.Duration) {
 	st.play(d)
 	st.encoder.sceneCut = true
+}
+
+func TestAPublisherWhosePicturesStopInItsFirstGroupWaitsForThem(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.play(100*ms + d.upTo(5*s))
+			lasts := 7*s + d.upTo(20*s)
+			t.Logf("at %v the pictures stop for %v", st.now(), lasts)
+			st.main.loses = func(sample *fmp4.Sample) bool { return sample.Track.Codec.IsVideo() }
+			st.play(lasts)
+			st.main.hearAgain()
+			st.viewer.excuse(0, st.now()+4*s)
+		})
+	})
+}
+
+func TestAStepInAFeedsFirstGroupsLosesNothing(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			st.play(oneOf(d, 2*s, 1500*ms+d.upTo(1500*ms)))
+			by := d.step()
+			t.Logf("at %v the feed steps by %v", st.now(), by)
+			st.encoder.step(by)
+			clear(st.viewer.excused)
+		})
+	})
 }

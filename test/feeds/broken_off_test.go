@@ -44,11 +44,16 @@ func (st *station) announce(id uint32, ahead time.Duration) {
 
 func (r *receiver) announceAhead(id uint32, ahead time.Duration) {
 	ticks, now := r.encoder.picture.Track.Ticks, r.encoder.next()
-	section := cuetest.Break(id, ticks(now+ahead))
+	r.cue(id, ticks(now+ahead), ticks(now))
+}
+
+// cue gives the receiver one for a splice, beside a picture.
+func (r *receiver) cue(id uint32, splice, picture int64) {
+	section := cuetest.Break(id, splice)
 	cue, err := scte35.Parse(section)
 	r.st.must(err)
 	r.st.must(r.source.ExpectCues())
-	r.source.Cue(ticks(now+ahead), ticks(now), cue, section)
+	r.source.Cue(splice, picture, cue, section)
 }
 
 func TestTheCuesOfAStandbyWithAnotherFeedAreNotPlayed(t *testing.T) {

@@ -55,3 +55,26 @@ func TestDatesRiseThroughAPauseOverAStep(t *testing.T) {
 		})
 	})
 }
+
+func TestLockedEncodersOnRTMPGiveAPictureOneDate(t *testing.T) {
+	each(t, []time.Duration{-400 * ms, 400 * ms}, func(st *station, lag time.Duration) {
+		st.drift(lag)
+		st.backup.kill()
+		st.play(3 * s)
+		pairings[0].start(st)
+		st.play(8 * s)
+		other := &viewer{st: st}
+		var err error
+		other.watcher, err = client.NewWatcher(client.WatcherConfig{Mesh: st.sites[2].mesh("player")})
+		st.must(err)
+		defer other.watcher.Close()
+		groups := other.collect("tv", "video")
+		st.play(4 * s)
+		st.main.kill()
+		st.play(6 * s)
+		got := groups()
+		if first, last := fmp4.RunOf(got[0].Frames[0].Payload), fmp4.RunOf(got[len(got)-1].Frames[0].Payload); !first.Origin.Equal(last.Origin) {
+			st.t.Errorf("the dates move by %v at the failover", last.Origin.Sub(first.Origin))
+		}
+	})
+}

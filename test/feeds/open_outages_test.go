@@ -1,8 +1,6 @@
 package feeds
 
 import (
-	"bytes"
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -104,45 +102,5 @@ func TestARelayThatRestartsKeepsTheSegmentsOfItsLoneSource(t *testing.T) {
 			}
 		})
 		return lost
-	})
-}
-
-// madeIn returns the part of the programme that a segment of the picture has.
-func (m *site) madeIn(number int) span {
-	labels := bytes.Split(m.getHLS(fmt.Sprintf("video.%d.m4s", number)).Body.Bytes(), []byte("made="))[1:]
-	if len(labels) == 0 {
-		m.st.t.Fatalf("%s has no segment %d", m.name, number)
-	}
-	var made [2]time.Duration
-	for i, text := range [][]byte{labels[0], labels[len(labels)-1]} {
-		_, err := fmt.Sscanf("made="+string(text), label, &made[i])
-		m.st.must(err)
-	}
-	return span{made[0], made[1]}
-}
-
-// The standby's keyframes come 0.8 s before the main source's, which goes with the player's relay.
-func TestAnHLSPlayerThatChangesRelayBetweenUnlockedEncodersGetsNoPictureTwice(t *testing.T) {
-	showsIn(t, func() (twice bool) {
-		onAir(t, pal, usualStart, func(st *station) {
-			st.viewer.excuse(0, time.Hour)
-			st.state(media.SeparateEncoders)
-			st.backup.kill()
-			st.play(3200 * ms)
-			st.backup.otherBytes()
-			st.backup.startOwnEncoder(fromStart)
-			own, next := st.sites[0], st.sites[1]
-			own.playlist("video.list.m3u8")
-			st.play(9 * s)
-			list := own.playlist("video.list.m3u8")
-			last := list.MediaSequence + len(list.Segments) - 1
-			had := own.madeIn(last)
-			st.main.kill()
-			own.kill()
-			st.play(4 * s)
-			next.playlist("video.list.m3u8")
-			twice = next.madeIn(last+1).from < had.to
-		})
-		return twice
 	})
 }

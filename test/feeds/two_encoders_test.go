@@ -254,3 +254,20 @@ func (v *viewer) wantNoSkipOver(most time.Duration) {
 		}
 	}
 }
+
+// The group that it asks for is too old at the main source, and for a moment is not at the standby, whose keyframes are later.
+func TestAViewerThatMovesToAColdEdgeStartsOnTheEncoderThatItWillKeep(t *testing.T) {
+	each(t, []time.Duration{100 * ms, 400 * ms, 700 * ms, 1900 * ms}, func(st *station, phase time.Duration) {
+		st.state(media.SeparateEncoders)
+		st.backup.kill()
+		st.play(2900 * ms)
+		st.backup.otherBytes()
+		st.backup.startOwnEncoder(fromStart)
+		st.addSite("cold")
+		st.play(22*s + phase - st.now())
+		sc := st.newScreenWith(st.sites[3], client.SubscribeOptions{Start: uint64(usualStart/pal.group) + 7})
+		defer sc.close()
+		st.play(6 * s)
+		sc.want("main")
+	})
+}

@@ -65,7 +65,7 @@ export class Ledger {
   #last: Copy | undefined;
   #forgotten = -Infinity;
 
-  /** What is older than `begun`, cues apart, is not given after a later event. */
+  /** What is older than `begun` is not given after a later event. */
   constructor(begun: number, cues: boolean) {
     [this.#begun, this.#cues] = [begun, cues];
   }
@@ -81,7 +81,7 @@ export class Ledger {
       this.#forgotten = Math.max(this.#forgotten, old.born);
     }
     const last = this.#last;
-    const passed = !e.cue && last && born < this.#begun && (sender === last.sender ? sequence <= last.sequence : after(e, last) <= instant);
+    const passed = last && born < this.#begun && (sender === last.sender ? sequence <= last.sequence : after(e, last) <= instant);
     return e.twin || passed ? undefined : e;
   }
 

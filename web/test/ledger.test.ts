@@ -7,6 +7,18 @@ import { Ledger } from "../src/ledger.ts";
 // The Go test beside these stories says what a line holds.
 const stories = JSON.parse(readFileSync(new URL("../../internal/format/event/testdata/moves.json", import.meta.url), "utf8")) as Record<string, string[]>;
 
+void test("a cue from before the viewer came is not given after a later one", () => {
+  const ledger = new Ledger(0, true);
+  const hear = (sequence: number, born: number) => {
+    const frames = [{ payload: Uint8Array.of(sequence), timestamp: Moq.Time.Timestamp.fromMillis(10_000 + born) }];
+    return ledger.hear("a", { sequence, source: "main", born, frames });
+  };
+  const later = hear(6, -500);
+  assert.ok(later);
+  ledger.give(later);
+  assert.equal(hear(5, -3000), undefined);
+});
+
 for (const [name, lines] of Object.entries(stories)) {
   void test(`each event is new once: ${name}`, () => {
     const ledger = new Ledger(0, false);

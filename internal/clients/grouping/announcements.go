@@ -47,7 +47,7 @@ func (q *cues) callOff(c cue) (times int) {
 			continue
 		}
 		no := c
-		if no.at = o.at; !c.floats() {
+		if no.at, no.stepped = o.at, o.stepped; !c.floats() {
 			no.Cue, no.section = c.Cancellations()
 		}
 		if times++; times == 1 {
@@ -64,6 +64,10 @@ func (q *cues) wait(c cue) {
 		return
 	}
 	q.waiting = append(q.waiting, c)
+	q.sort()
+}
+
+func (q *cues) sort() {
 	slices.SortStableFunc(q.waiting, func(a, b cue) int { return cmp.Compare(a.at, b.at) })
 }
 

@@ -46,10 +46,26 @@ func (q *cues) follow(p *steps, latest time.Duration) {
 		if h.Timed {
 			q.notices = append(q.notices[max(len(q.notices)+1-recentNotices, 0):], h.at-at.picture)
 		}
-		h.at += at.shift
+		h.at, h.stepped = h.at+at.shift, at.shift
 		q.add(h.cue)
 	}
 	q.heard = q.heard[due:]
+}
+
+// correct moves the cues that have taken a step whose shift has turned out wrong, as their pictures are.
+func (q *cues) correct(shift, by time.Duration) {
+	was, is := toTicks(shift), toTicks(shift+by)
+	for i := range q.waiting {
+		if c := &q.waiting[i]; c.stepped == was {
+			c.at, c.stepped = c.at+is-was, is
+		}
+	}
+	for _, h := range q.heard {
+		if h.shift != nil && *h.shift == was {
+			*h.shift = is
+		}
+	}
+	q.sort()
 }
 
 // side is a picture beside a cue: when it is shown by the input's times, and its shift. Both are in ticks.
@@ -94,7 +110,7 @@ func UsualNotice(ticks int64) bool {
 
 func (q *cues) place(c cue, p *steps) {
 	if t := p.flowing(); t != nil {
-		c.at += toTicks(t.shift)
+		c.at, c.stepped = c.at+toTicks(t.shift), toTicks(t.shift)
 	}
 	q.add(c)
 }

@@ -42,6 +42,9 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 	if s.DTS >= 0 { // ffmpeg counts the last minute before an MPEG-TS wrap as before 0, and that passes by itself
 		t.idle += min(dts-t.dts, c.length) // a hole in the input is no media
 	}
+	if !c.locked && c.picturesAreOut(t) {
+		t.idle = 0 // it waits for them to show the grid
+	}
 	switch {
 	case dts < t.dts-maxReorder: // an encoder that takes over starts decoding a little before its first frame
 		return fmt.Errorf("the timestamps of %s %w, from %v to %v; %s", t.name, ErrGoBack, t.dts, dts, restartAdvice)
@@ -55,6 +58,9 @@ func (c *Cutter) checkProgress(t *track, s fmp4.Sample) error {
 	}
 	return nil
 }
+
+// picturesAreOut reports whether the lead track has stopped while t goes on. That is the feed's fault, and says nothing of the encoder's settings.
+func (c *Cutter) picturesAreOut(t *track) bool { return c.lead.seen && t.dts-c.lead.dts > mostTrail }
 
 // AwaitInput waits for the input's first bytes, and says so if they are long in coming. It reports
 // whether they may be MPEG-TS, which can begin anywhere, and are not the start of an MP4.

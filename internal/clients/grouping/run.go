@@ -110,7 +110,8 @@ func (c *runClock) begin(seq uint64) fmp4.Run {
 	for _, s := range c.cues {
 		c.run.Cues = c.run.Cues.With(s.At, s.Section)
 	}
-	if partner.Reached > 0 && (partner.Shift-c.run.Shift).Abs() <= rounding && c.prefers(partner.Origin, fresh) {
+	samePictures := (partner.Shift-c.run.Shift).Abs() <= rounding || partner.Encoders == media.SharedEncoders
+	if partner.Reached > 0 && samePictures && c.prefers(partner.Origin, fresh) {
 		c.run.Origin = partner.Origin
 	}
 	c.next, c.before, c.earliest = seq+1, c.earliest, time.Time{}

@@ -33,7 +33,6 @@ func (s *silence) before(reached time.Duration, now time.Time) {
 		steady := s.heard.Sub(s.ended) > leastLoss
 		*s = silence{steady: steady, open: steady, began: s.heard, left: reached, ended: now}
 	}
-	s.heard = now
 }
 
 // after takes what that fragment showed. The first picture may be the last from before the silence, which waited for the next.

@@ -54,7 +54,7 @@ type Entry struct {
 	// Encoders is told to each source by its ingress. Its groups then carry it to edges and libraries. "separate" keeps a change of source from
 	// repeating pictures, and "shared" from skipping up to 2.5 s. It is unstated because publishers mostly judge that rightly.
 	// State it for two encoders on RTMP, or two that start together and count from 0. See journal/two-encoders.md.
-	Encoders media.Encoders `json:"-"`
+	Encoders media.Encoders `json:"e,omitempty"`
 	// Blank is for the ingress, which states in a source's record what has been blank for that long.
 	Blank Blank `json:"-"`
 	// Bridge is the tracks that any viewer may have from the standby. Each edge goes by its own line-up.
@@ -76,7 +76,7 @@ type Source struct {
 
 // IsZero reports whether the entry states nothing that matters beyond an ingress.
 func (e Entry) IsZero() bool {
-	return e.Period == 0 && e.Sources == nil && e.Tracks == nil && e.Prefer == "" && !e.Manual
+	return e.Period == 0 && e.Sources == nil && e.Tracks == nil && e.Prefer == "" && !e.Manual && e.Encoders == media.UnstatedEncoders
 }
 
 // HasPartner reports whether the channel should have two sources or more.

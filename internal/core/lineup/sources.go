@@ -58,5 +58,8 @@ func Merge(entries []Entry) (merged Entry) {
 			}
 		}
 	}
+	for _, e := range entries {
+		merged.Encoders = cmp.Or(merged.Encoders, e.Encoders)
+	}
 	return merged
 }

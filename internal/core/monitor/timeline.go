@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,6 +73,14 @@ func (k *track) setMark(c *feed.Copy) {
 	if was.Rank != (media.Rank{}) && was.Shift != k.mark.Shift {
 		k.source.hurry() // a partner that is starting must hear of it before its first group is whole
 	}
+}
+
+// idle returns a new record's Idle.
+func (s *source) idle(now time.Time) bool {
+	if !slices.ContainsFunc(s.tracks, func(k *track) bool { return k.mark.OwnClock }) || s.table.cfg.Supplies(s.channel, s.name) {
+		s.supplied = now
+	}
+	return now.Sub(cmp.Or(s.supplied, now)) >= health.IdleAfter
 }
 
 // stop is where a source's timeline stood when it was found to have stopped.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/core/dating"
+	"github.com/hitless/hitless/internal/format/catalog"
 )
 
 // stepEvents serves a track whose groups come when there is something to say.
@@ -18,6 +20,9 @@ func (s *Splicer) stepEvents(now time.Time) {
 	s.followPath(now)
 	s.goToLead(now)
 	if s.edge.LearnCadence(s.active.Feed); !s.settled(now) {
+		return
+	}
+	if s.awaitsPastCues(now) {
 		return
 	}
 	s.edge.Compare(now)
@@ -36,6 +41,12 @@ func (s *Splicer) stepEvents(now time.Time) {
 	} else {
 		s.failover.helpless, s.failover.search = time.Time{}, search{}
 	}
+}
+
+// awaitsPastCues holds back the first cues until those before them can have come, since none is given after a later one.
+// A viewer states its budget just after it has asked for the track, and the past may be further upstream.
+func (s *Splicer) awaitsPastCues(now time.Time) bool {
+	return s.track == catalog.CueTrack && !s.output.Started && !s.passed(now, s.created.Add(dating.FirstTransit))
 }
 
 // goToLead makes the lead's route the active one, or else the best that runs.

@@ -38,7 +38,10 @@ func (s *Splicer) leavesMoverOut(now time.Time, c *candidate) bool {
 		return false
 	}
 	seq := first.Seq - s.edge.Stride.Step()
-	return slices.ContainsFunc(s.candidates, func(other *candidate) bool { return other.Source != c.Source && s.mayHave(now, other, seq) })
+	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
+		// An encoder whose keyframes are merely later has it only for now, and the way back from that one skips more.
+		return other.Source != c.Source && s.mayHave(now, other, seq) && (!c.Clock.OwnClock(other.Clock) || s.fresh(now, s.reportedBirth(c, seq)))
+	})
 }
 
 // passesMover reports whether early frames of a group would take a viewer past one that another source may yet supply.

@@ -3,6 +3,7 @@ package admin
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -288,6 +289,13 @@ func TestLockedEncodersOnRTMPRaiseNoAlarm(t *testing.T) {
 		c := report.Channel{Up: map[string]bool{}}
 		if diagnose(&c, pair, entryOf(pair, lineup.Entry{Encoders: stated}), time.Now()); fmt.Sprint(c.Risks) != want {
 			t.Errorf("with encoders %q the risks are %v, want %s", stated, c.Risks, want)
+		}
+		told, c := slices.Clone(pair), report.Channel{Up: map[string]bool{}}
+		record, _ := health.Decode(told[1].Record)
+		record.Entry.Encoders = stated
+		told[1].Record = record.Encode()
+		if diagnose(&c, told, entryOf(told, lineup.Entry{}), time.Now()); fmt.Sprint(c.Risks) != want {
+			t.Errorf("with encoders %q at one ingress, and an old file here, the risks are %v, want %s", stated, c.Risks, want)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ func entryOf(routes []status.Route, own lineup.Entry) lineup.Entry {
 		return own
 	}
 	entry, _ := health.MergeEntries(health.EntryTexts(records))
-	entry.Encoders = own.Encoders // which records leave out
+	entry.Encoders = cmp.Or(entry.Encoders, own.Encoders) // which an older relay's records leave out
 	return entry
 }
 

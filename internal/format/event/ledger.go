@@ -18,7 +18,7 @@ const (
 
 // Ledger pairs each sender's copies, one to one, with those that viewers have been given.
 type Ledger struct {
-	// Begun is when viewers first asked. What is older, cues apart, is not given after a later event.
+	// Begun is when viewers first asked. What is older is not given after a later event.
 	Begun time.Time
 
 	heard     []*Event
@@ -89,7 +89,7 @@ func (l *Ledger) IsNew(e *Event) bool {
 	if e == nil || e.Had() || e.late || l.Find(e.Sender, e.Seq) != e {
 		return false
 	}
-	if e.isCue || l.last == nil || !e.Born.Before(l.Begun) {
+	if l.last == nil || !e.Born.Before(l.Begun) {
 		return true
 	}
 	if e.Sender == l.last.Sender {

@@ -115,7 +115,7 @@ func (c *channel) deliver(t *track, g *media.Group) {
 	c.mu.Unlock()
 	s, err := newSegment(g, listed)
 	c.update(func() {
-		if t.invalid = err; err != nil || !t.takes(s.header.Label()) {
+		if t.invalid = err; err != nil || !t.takes(s.header.Label()) || t.doubt.mayRepeat(s) {
 			return
 		}
 		t.invalid = t.add(s, time.Now())

@@ -1,12 +1,14 @@
 package hls
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -43,11 +45,23 @@ func (c *channel) copyIn(s *segment, ordinal int) copyName {
 	return copyOf(s.content.etag())
 }
 
-// doubt is why the players that come to a track as it starts may have the first parts of another source's copy.
+// doubt is why the players that come to a track as it starts may have had another source's groups, or the first parts of one.
 type doubt struct {
 	started time.Time // the relay, which has forgotten what it listed before
 	lost    string    // the source that had last gone, whose groups other relays had and this one can no longer fetch
 	lostAt  time.Time
+	aired   map[string]time.Time // see Mesh.Aired
+}
+
+// mayRepeat reports whether s may begin with pictures that a player has had in the segment before, from an encoder with other keyframes.
+// No request says which that was. See journal/bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md.
+func (d doubt) mayRepeat(s *segment) bool {
+	for source, gone := range d.aired {
+		if source != s.source && s.born.Before(cmp.Or(gone, d.started).Add(media.MaxSkew)) {
+			return fmp4.SeamOf(s.content.frames[0]).OwnClock
+		}
+	}
+	return false
 }
 
 // wholeOnly returns how many segments are listed with no parts, so that no player joins two copies. They are the first

@@ -137,7 +137,7 @@ func (t *table) track(e *entry, name string) (*track, error) {
 		if t.edge.Watched(e.path, name) {
 			tr.reach = time.Now().Add(-media.DefaultBudget)
 		}
-		tr.doubt = doubt{started: t.started}
+		tr.doubt = doubt{started: t.started, aired: t.edge.Aired(e.path)}
 		tr.doubt.lost, tr.doubt.lostAt = t.edge.LastLost(e.path)
 		e.update(func() { e.tracks, e.lineup = append(e.tracks, tr), listed })
 		deliver := func(g *media.Group) { e.deliver(tr, g) }

@@ -42,6 +42,8 @@ type Mesh interface {
 	Sources(channel string) []string
 	// LastLost returns the source that has gone most lately, if any has.
 	LastLost(channel string) (source string, at time.Time)
+	// Aired returns the sources that some relay may lately have played, each with when it went, or the zero time.
+	Aired(channel string) map[string]time.Time
 	// Interrupted returns where the times of a channel would stand, if it has lately lost its sources without an end.
 	Interrupted(channel string) media.Timeline
 	// InView reports whether the line-up says where the channel's sources may enter, and all those relays are in reach.
