@@ -47,6 +47,13 @@ func (t *Track) Delay(by time.Duration) {
 	t.p.lateness.forgive()
 }
 
+// Forgiven returns how late the input has become for good. The next group's stated age leaves that out.
+func (t *Track) Forgiven() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.timetable.ForgivenAt(time.Now())
+}
+
 // Advance says that the application has moved its timestamps, so that the next groups may seem up to so much sooner.
 // That is not taken for catching up, so lateness that has been forgiven stays so.
 func (t *Track) Advance(most time.Duration) {

@@ -13,3 +13,11 @@
 **Cost.** An encoder that opens with a burst, as ffmpeg does after it has analysed its input, goes on the air up to 0.5 s later.
 
 **What is left.** A backlog that shrinks at under 1.12 times its pace can't be told from a fast clock, and its first groups pass for live.
+
+## The wait kept a standby off the air
+
+An independent test opened a source 1.7 s late, and made that up at 1.14 times its pace. It sent nothing for 12 s, so a failover to it took 7 s and skipped three groups. The fix above caused that, and it was never released.
+
+A source now waits only while no partner is on the air. Edges date its groups by the partner's. One that has to be placed by the clock waits as it always has. The test is `TestAStandbyThatIsSlowToCatchUpStandsIn`.
+
+A lone source still waits until it has caught up. Its first seconds are the same whether it is 1.7 s behind or a minute, and freshness wins.

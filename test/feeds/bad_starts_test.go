@@ -241,3 +241,36 @@ func TestAStepInAFeedsFirstGroupsLosesNothing(t *testing.T) {
 		})
 	})
 }
+
+func TestAStandbyThatIsSlowToCatchUpStandsIn(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, pal, usualStart, func(st *station) {
+			const late = 1500 * ms
+			st.backup.kill()
+			st.backup.skew = late
+			st.play(4*s + d.upTo(2*s))
+			st.backup.start()
+			speed := 1.13 + d.Float64()/10
+			st.backup.catchUp(time.Duration(float64(5*s)*(1-1/speed)), speed)
+			st.main.kill()
+			st.backup.catchUp(st.backup.skew, speed)
+			st.viewer.wantFresh()
+		})
+	})
+}
+
+func TestAShortStallAtAStepLosesNothingHoweverSlowlyItIsMadeUp(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.play(oneOf(d, 0, d.upTo(2*s)))
+			lasts, speed := 800*ms+d.upTo(250*ms), oneOf(d, 1.3, 2, 1000)
+			t.Logf("at %v the feed steps and stalls for %v, and catches up at %v times its pace", st.now(), lasts, speed)
+			st.encoder.step(oneOf(d, -100*s, 100*s))
+			st.main.skew = lasts
+			st.main.catchUp(300*ms, 1000)
+			st.main.catchUp(st.main.skew, speed)
+			st.viewer.wantFresh()
+		})
+	})
+}

@@ -271,3 +271,22 @@ func TestAViewerThatMovesToAColdEdgeStartsOnTheEncoderThatItWillKeep(t *testing.
 		sc.want("main")
 	})
 }
+
+// After 20 s it is called live again, and its dates no longer show how late it is.
+func TestAFailoverToAnEncoderThatHasFallenBehindRepeatsNothing(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, pal, usualStart, func(st *station) {
+			d.pairUp(st, pairings[1])
+			st.play(8 * s)
+			st.backup.skew = s + d.upTo(2*s)
+			st.play(20*s + d.upTo(8*s))
+			t.Logf("at %v the main source dies, and the standby is %v late", st.now(), st.backup.skew)
+			st.viewer.excuse(st.now()-2*s, time.Hour)
+			st.main.kill()
+			st.play(16 * s)
+			if reached := st.viewer.reached(); reached < st.now()-8*s {
+				t.Errorf("the pictures stop at %v", reached)
+			}
+		})
+	})
+}

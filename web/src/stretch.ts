@@ -29,6 +29,8 @@ interface Seam {
   /** Checksums of its first sample, and of that of the group before. */
   sum: number;
   before: number;
+  /** The lateness that the group's date leaves out. */
+  forgiven: number;
 }
 
 /** Returns undefined for a group whose first frame states no run. */
@@ -46,7 +48,8 @@ function seamOf({ payload }: Frame): Seam | undefined {
   const box = tagged(payload, hsem, 17);
   if (!box) return undefined;
   const flags = box.getUint8(4);
-  return { ownClock: (flags & 1) !== 0, picture: (flags & 2) !== 0, reorder: box.getInt32(5) / 1000, sum: box.getUint32(9), before: box.getUint32(13) };
+  const forgiven = box.byteLength >= 21 ? box.getUint32(17) : 0;
+  return { ownClock: (flags & 1) !== 0, picture: (flags & 2) !== 0, reorder: box.getInt32(5) / 1000, sum: box.getUint32(9), before: box.getUint32(13), forgiven };
 }
 
 /** Returns the run that a group's first frame states, if it does. */
@@ -60,7 +63,8 @@ export function runOf({ payload }: Frame): number | undefined {
  */
 export function repeats(next: Stretch | undefined, last: Stretch | undefined, moved: boolean): boolean {
   if (!next || !last || next.run === last.run) return false;
-  if (moved && onlyClockCompares(next.seam, last.seam) && next.born - last.born <= last.reach + maxSkew) return true;
+  const later = Math.max((next.seam?.forgiven ?? 0) - (last.seam?.forgiven ?? 0), 0);
+  if (moved && onlyClockCompares(next.seam, last.seam) && next.born - later - last.born <= last.reach + maxSkew) return true;
   const after = next.at - last.at;
   return sameFeed(next, last) && after > -longestRepeat && after < Math.max(last.reach - mayOverlap(next, last), 1);
 }

@@ -16,21 +16,29 @@ const (
 	wordError = 300 * time.Millisecond
 	// A clock may lose one part in slowestClock. What a source loses faster is lateness.
 	slowestClock = 200
+	// mostJitter is how far a late source's delay may swing.
+	mostJitter = time.Second
 )
 
 // lateness tells a source that has fallen behind from one whose clock is slow. No move may make the first pass for live.
 type lateness struct {
 	zero, at time.Time // when its times were 0, by the latest sign of that
 	by       time.Duration
+	most     time.Duration // of by, lately
 	credit   time.Duration // that a slow clock explains
 }
 
+// take has a slow clock explain a little lateness, or else only what is beyond any so far. Jitter would otherwise wear it all away.
 func (l *lateness) take(zero, now time.Time) {
 	if !l.at.IsZero() {
-		lost := zero.Sub(l.zero)
+		by := max(l.by+zero.Sub(l.zero), 0)
+		if by <= media.MaxSkew {
+			l.most = 0
+		}
 		l.credit = min(l.credit+now.Sub(l.at)/slowestClock, wordError)
-		drift := min(max(lost, 0), l.credit)
-		l.credit, l.by = l.credit-drift, max(l.by+lost-drift, 0)
+		drift := min(max(by-l.most, 0), l.credit)
+		l.credit, l.by = l.credit-drift, by-drift
+		l.most = min(max(l.most, l.by), l.by+mostJitter)
 	}
 	l.zero, l.at = zero, now
 }

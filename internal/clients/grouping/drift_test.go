@@ -2,6 +2,7 @@ package grouping
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,6 +82,23 @@ func raceForDays(t *testing.T, ppm [2]float64, spare [2]bool) {
 	for i, r := range pair {
 		if r.moves > 0 && !spare[i] && (spare[1-i] || ppm[i] > ppm[1-i]) {
 			t.Errorf("source %d is watched, and moved %d times", i, r.moves)
+		}
+	}
+}
+
+func TestJitterWearsNoLatenessAwayAndHidesNoDrift(t *testing.T) {
+	for _, late := range []time.Duration{0, 3 * time.Second} {
+		for _, jitter := range []time.Duration{0, 80 * time.Millisecond, 400 * time.Millisecond} {
+			var l lateness
+			start, dice := time.Now(), rand.New(rand.NewPCG(1, 0))
+			l.take(start, start)
+			for at := 3 * time.Second; at < 24*time.Hour; at += 3 * time.Second {
+				drift := at / 10_000
+				l.take(start.Add(late+drift+time.Duration(dice.Float64()*float64(jitter))), start.Add(at))
+			}
+			if (l.by - late).Abs() > jitter+wordError {
+				t.Errorf("with %v of jitter, a source that is %v late counts as %v late", jitter, late, l.by)
+			}
 		}
 	}
 }

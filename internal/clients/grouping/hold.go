@@ -3,6 +3,7 @@ package grouping
 import (
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
@@ -53,12 +54,12 @@ func (g *gains) take(reached time.Duration, now time.Time) {
 	}
 }
 
-// opensWithBacklog reports whether the input has gained on the clock ever since it began. Until that ends, nothing shows how old it is.
-func (l *timeline) opensWithBacklog(now time.Time) bool {
+// opensWithBacklog reports whether the input has gained on the clock ever since it began. Until that ends, only a partner shows how old it is.
+func (l *timeline) opensWithBacklog(channel client.Timeline, now time.Time) bool {
 	if l.keptPace {
 		return false
 	}
-	backlog := now.Before(l.opening.until) && l.opening.total < maxLead && !l.held.full()
+	backlog := !channel.Live && now.Before(l.opening.until) && l.opening.total < maxLead && !l.held.full()
 	l.keptPace = !backlog && now.Sub(l.steps.began) >= calmTime
 	return backlog
 }

@@ -1,9 +1,11 @@
 package grouping
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/client"
+	"github.com/hitless/hitless/internal/format/fmp4"
 	"github.com/hitless/hitless/internal/format/media"
 )
 
@@ -89,15 +91,19 @@ func (l *timeline) rebounding(now time.Time) bool {
 	if r.since.IsZero() {
 		return false
 	}
-	if (now.Sub(r.since) < 2*leastGain || now.Before(r.until)) && !l.held.full() {
+	// One that is slow to catch up is not awaited once its groups would be in time anyway.
+	gains := now.Before(r.until)
+	inTime := gains && r.gained.Sub(r.since) > leastGain && p.paused-r.total < media.DefaultBudget-l.group-standbyLag
+	if (now.Sub(r.since) < 2*leastGain || gains) && !inTime && !l.held.full() {
 		return true
 	}
-	if l.rebound = (rebound{}); r.total < pauseStep {
+	if l.rebound = (rebound{}); r.total < pauseStep && !inTime {
 		return false
 	}
 	by := r.total.Round(pauseStep)
-	if p.paused-r.total < leastLoss {
+	if inTime || p.paused-r.total < leastLoss {
 		by, l.returning = p.paused, returning{} // its shift is then that of a partner which was not held up
+		l.cut = l.cut && (l.spliced || slices.ContainsFunc(slices.Concat(l.held.fragments...), func(s fmp4.Sample) bool { return s.Lost }))
 	}
 	p.correct(-by, l.held.fragments)
 	for i, key := range l.keys {

@@ -82,6 +82,13 @@ func (p *pace) forgive(now time.Time) bool {
 	return true
 }
 
+// ForgivenAt returns the lateness that the date of a group which begins at some time leaves out.
+func (p *pace) ForgivenAt(now time.Time) time.Duration {
+	next := *p
+	next.forgive(now)
+	return next.forgiven
+}
+
 // Pardon forgives, without that wait, some more lateness.
 func (p *pace) Pardon(more time.Duration) { p.grant(p.forgiven+more, p.forgiven+more) }
 

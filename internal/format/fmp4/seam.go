@@ -18,10 +18,12 @@ type Seam struct {
 	Reorder  time.Duration // how long after it is decoded the first picture is shown
 	// Sum is a checksum of its first sample, and Before that of the group before. Both may be 0.
 	Sum, Before uint32
+	// Forgiven is the lateness that the group's date leaves out, since its source has long been that late.
+	Forgiven time.Duration
 }
 
 // WithSeam returns a fragment followed by s, in a "skip" box that goes after the run. The box holds "hsem", a byte of flags
-// (1 for an own clock, 2 for pictures), and then the reordering (µs) and the two sums in 4 bytes each.
+// (1 for an own clock, 2 for pictures), and then the reordering (µs), the two sums and any lateness (ms) in 4 bytes each.
 func WithSeam(fragment []byte, s Seam) []byte {
 	var flags byte
 	if s.OwnClock {
@@ -34,6 +36,9 @@ func WithSeam(fragment []byte, s Seam) []byte {
 	for _, n := range []uint32{uint32(s.Reorder.Microseconds()), s.Sum, s.Before} {
 		body = binary.BigEndian.AppendUint32(body, n)
 	}
+	if late := uint32(s.Forgiven.Milliseconds()); late > 0 {
+		body = binary.BigEndian.AppendUint32(body, late)
+	}
 	return append(fragment, makeBox("skip", body)...)
 }
 
@@ -44,7 +49,11 @@ func SeamOf(frame []byte) Seam {
 		return Seam{}
 	}
 	word := func(i int) uint32 { return binary.BigEndian.Uint32(body[1+4*i:]) }
-	return Seam{body[0]&1 != 0, body[0]&2 != 0, time.Duration(int32(word(0))) * time.Microsecond, word(1), word(2)}
+	s := Seam{OwnClock: body[0]&1 != 0, Picture: body[0]&2 != 0, Reorder: time.Duration(int32(word(0))) * time.Microsecond, Sum: word(1), Before: word(2)}
+	if len(body) >= seamSize+4 {
+		s.Forgiven = time.Duration(word(3)) * time.Millisecond
+	}
+	return s
 }
 
 // continues reports whether the bytes show that one encoder made both groups, and this one next. A still picture or silence shows nothing.
