@@ -80,3 +80,11 @@ In virtual time, `TestRandomBreaks` and `TestRandomLoops` passed 100 seeds each.
 
 That loss of sound was sought again on real processes, with three new relays, a library viewer, and one publisher of c47ae07b in either role. It was upgraded between breaks that came 2 to 8 s apart. None of 14 runs lost any sound.
 In nine, pictures were lost at one to four breaks, up to 1.2 s each, before edges had left the old publisher or when they went back to it. That is its own fault, which no edge can mend. One change of source repeated 0.12 s.
+
+## What has a marked test
+
+| Left open | Test in `test/feeds` | Weighed |
+|---|---|---|
+| A feed with scene cuts loses a group at its first break with no cue | `TestAFeedWithSceneCutsLosesNothingAtItsFirstBreak` | Only a break in a group's last 0.7 s makes it too long. To hold scene cuts there would freeze viewers of early frames at a third of them for good, to save one group once. |
+| The hold freezes those viewers | `TestAFeedsFirstSceneCutFreezesNoViewerOfEarlyFrames` | With no hold, the first break loses pictures. |
+| Numbers go back when everything restarts | `TestALoneSourceWhoseKeyframesHaveMovedRestartsWithAllTheRelays` | Nothing is left that knows the drift, and no relay keeps it on disk. |

@@ -10,4 +10,7 @@
 
 **Tests.** `TestAFirstCueAtAStepBackIsNotPlacedInThePast`.
 
-**What is left.** At a step of a few seconds forward, or back by less than the notice, a receiver that has seen no cue has nothing to go by. `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` is marked for that.
+**At a step forward** a receiver that has seen no cue has nothing to go by, and places it late by the step. Its partner's groups restate that cue meanwhile, and the relay passes those on. So a cue whose side was a guess now moves if the partner has the same section on the other side. The test is `TestAFirstCueAtAStepForwardComesOnce` in `test/feeds`.
+Having edges take one section for one cue within 17 s, in place of 4, was only reasoned through. It would lose every other cue of a short loop.
+
+**What is left.** A lone source, or a pair of which neither has seen a cue, still misplaces it, once. `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` is marked for that. Groups restate only breaks, so other commands can still come twice.

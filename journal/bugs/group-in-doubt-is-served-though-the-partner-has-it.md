@@ -18,4 +18,7 @@ A publisher marks nothing unless a partner with its shift is live. Beside anothe
 
 **Weighed, and not built.** Doubting every gap would have edges fetch both copies of a feed with a variable frame rate for good, and change between two such encoders by chance.
 
-**Still open.** A doubt about video is let pass from the fourth group in a row, and while the frame rate counts as variable. Nor is there a frame to mark if ffmpeg's MP4 leaves a hole at a group's very end. An ingress of an older release ignores the box. A loss that leaves no trace, such as exactly 16 packets within one picture, raises no doubt.
+**A loss in every group** was let pass from the fourth, as the feed's way. Each source now says in its groups whether it has that habit, and its partner hears of it through the relays. It stops doubting only if both have. Beside an older publisher or relay, which never says so, edges fetch both copies of such a feed.
+Going by whether edges had stayed after three doubts needs no new word, but a pair that nobody watches at first would then doubt for ever. The tests are `TestALossInEveryGroupIsNeverServedBesideAWholeCopy` and `TestAGapThatBothSourcesHaveInEveryGroupIsSoonDoubtedByNeither`.
+
+**Still open.** A doubt about video is let pass while the frame rate counts as variable. Nor is there a frame to mark if ffmpeg's MP4 leaves a hole at a group's very end. An ingress of an older release ignores the box. A loss that leaves no trace, such as exactly 16 packets within one picture, raises no doubt.

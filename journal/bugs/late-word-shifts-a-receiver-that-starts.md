@@ -7,10 +7,10 @@
 **Cause.** A relay's word of the channel's clock does not say how long it was on its way. When that was over 1.5 s, the feed seemed to have leapt ahead, and was brought back.
 The edge could not see the repeat, since a shift of a whole group looks like a step in the feed.
 
-**Fix.** A feed that seems ahead keeps its times if its keyframes are on the channel's boundaries, and the channel's own date for its timestamp is now. An edge or Go library also takes a group for a repeat if it has the last one's feed time and first sample.
+**Fix.** A feed that seems ahead keeps its times if its keyframes are on the channel's boundaries, and the channel's own date for its timestamp is now. An edge or library also takes a group for a repeat if it has the last one's feed time and first sample.
 
 **Tried.** The keyframes alone. Leaps of about two groups then passed for late word in the sweep of steps and restarts, and one put the numbers back.
 
 **Tests.** `TestAReceiverThatStartsOnALateWordKeepsTheFeedsTimes` in `test/feeds`, and `TestBytesTellARepeatFromAStepOfAWholeGroup`.
 
-**What is left.** If the publishers' wall clocks differ by over 1.5 s, or the feed has drifted that far from its dates, the shift still happens. The browser library lacks the check of bytes, which matters only if it changes relay just then.
+**What is left.** If the publishers' wall clocks differ by over 1.5 s, or the feed has drifted that far from its dates, the shift still happens.

@@ -15,3 +15,8 @@
 **Cost.** With groups of 2 s, three changes in eight lose a group again, and more of those that follow another closely.
 
 **What is left.** For up to 25 s after a change, the sound is still cut ahead of a source that is on the grid. A failover or a take to that can skip a group of sound, the pair can raise `misaligned`, and a take of the slate can begin a group later. A viewer whose budget is under the default may find that source's sound stale. These follow from the cause, and were not measured again.
+
+## The limit is now a whole group
+
+"A limit of one group leaves nothing for skew" was wrong. Edges already compare two receivers of one feed by their timestamps, and allow the slate a group and a quarter. With that limit 119 of 120 stories passed.
+In the other, a restarted receiver's first block came 5 ms after a boundary that was a whole group later than its last life's, and its ingress took it for late. That now allows a twentieth more. So one change loses nothing, wherever it comes, and the lead lasts for up to 40 s.

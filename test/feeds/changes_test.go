@@ -1,7 +1,6 @@
 package feeds
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -62,18 +61,39 @@ func (st *station) playInto(phase time.Duration) {
 }
 
 func TestAChangeOfTheSoundsFormatEarlyInAGroupLosesNothing(t *testing.T) {
-	showsIn(t, func() (lost bool) {
-		onAir(t, pal, usualStart, func(st *station) {
-			st.playInto(300 * ms)
-			at := st.now()
+	eachSeed(t, func(t *testing.T, d dice) {
+		d.anyFeed(t, nil, func(st *station) {
+			st.playInto(oneOf(d, 40*ms, d.upTo(850*ms)))
+			st.play(st.encoder.soundLag)
+			t.Logf("at %v the format changes", st.now())
 			st.encoder.setChannels(6)
-			st.viewer.excuseTrack("audio", at-300*ms, at+1700*ms)
-			st.play(10 * s)
-			st.viewer.mu.Lock()
-			defer st.viewer.mu.Unlock()
-			lost = !slices.ContainsFunc(st.viewer.got["audio"], func(g group) bool { return g.from < at+s && at+s < g.to })
 		})
-		return lost
+	})
+}
+
+func TestAChangeOfTheSoundsFormatSoonAfterAnotherLosesNothing(t *testing.T) {
+	shows(t, func(st *station) {
+		st.playInto(300 * ms)
+		st.encoder.setChannels(6)
+		st.play(4500 * ms)
+		st.encoder.setChannels(2)
+		st.viewer.excuseTrack("audio", 14500*ms, 16600*ms)
+	}, lacksSound(16*s))
+}
+
+// The relay has the picture's group already when the short group of sound comes.
+func TestHLSHasNoSoundTwiceAtAChangeOfItsFormat(t *testing.T) {
+	each(t, []time.Duration{300 * ms, 1500 * ms}, func(st *station, into time.Duration) {
+		st.playInto(into)
+		st.encoder.setChannels(6)
+		st.play(8 * s)
+		st.sites[1].playlist("video.list.m3u8")
+		list := st.sites[1].playlist("audio.list.m3u8")
+		for i, segment := range list.Segments[1:] {
+			if before := list.Segments[i]; (segment.DateTime.Sub(*before.DateTime) - before.Duration).Abs() > frame {
+				st.t.Errorf("%s lasts %v, and the next begins after %v", before.URI, before.Duration, segment.DateTime.Sub(*before.DateTime))
+			}
+		}
 	})
 }
 

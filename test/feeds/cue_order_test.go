@@ -74,3 +74,24 @@ func TestACueInABacklogThatBeginsWithAStepComesOnce(t *testing.T) {
 		}
 	})
 }
+
+// Only the main source has seen how much notice the feed gives, so the standby takes the cue to have the old times.
+func TestAFirstCueAtAStepForwardComesOnce(t *testing.T) {
+	each(t, []time.Duration{2 * s, 4 * s, 5 * s, 9 * s}, func(st *station, by time.Duration) {
+		st.announce(1, 3*s)
+		cues := st.viewer.collect("tv", catalog.CueTrack)
+		st.backup.kill()
+		st.play(4 * s)
+		st.backup.start()
+		st.play(8*s + by/5)
+		ticks, picture := st.encoder.picture.Track.Ticks, st.encoder.next()
+		for _, r := range []*receiver{st.main, st.backup} {
+			r.cue(2, ticks(picture+by+3*s), ticks(picture-40*ms))
+		}
+		st.encoder.step(by)
+		st.play(15 * s)
+		if got := cues(); len(got) != 2 || got[1].Frames[0].Timestamp != ticks(picture+3*s) {
+			st.t.Errorf("%d cues came, of 2; the last is at %d, for %d", len(got), got[len(got)-1].Frames[0].Timestamp, ticks(picture+3*s))
+		}
+	})
+}

@@ -56,6 +56,17 @@ func TestDatesRiseThroughAPauseOverAStep(t *testing.T) {
 	})
 }
 
+// watchAlso starts another viewer of a track. What it returns ends that, and gives its groups.
+func (st *station) watchAlso(track string) func() []*client.Group {
+	w, err := client.NewWatcher(client.WatcherConfig{Mesh: st.sites[2].mesh("other")})
+	st.must(err)
+	groups := (&viewer{st: st, watcher: w}).collect("tv", track)
+	return func() []*client.Group {
+		w.Close()
+		return groups()
+	}
+}
+
 func TestLockedEncodersOnRTMPGiveAPictureOneDate(t *testing.T) {
 	each(t, []time.Duration{-400 * ms, 400 * ms}, func(st *station, lag time.Duration) {
 		st.drift(lag)
@@ -63,12 +74,7 @@ func TestLockedEncodersOnRTMPGiveAPictureOneDate(t *testing.T) {
 		st.play(3 * s)
 		pairings[0].start(st)
 		st.play(8 * s)
-		other := &viewer{st: st}
-		var err error
-		other.watcher, err = client.NewWatcher(client.WatcherConfig{Mesh: st.sites[2].mesh("player")})
-		st.must(err)
-		defer other.watcher.Close()
-		groups := other.collect("tv", "video")
+		groups := st.watchAlso("video")
 		st.play(4 * s)
 		st.main.kill()
 		st.play(6 * s)

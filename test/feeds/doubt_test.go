@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
@@ -110,5 +111,34 @@ func TestAGroupInDoubtIsServedIfThePartnersCopyIsDropped(t *testing.T) {
 			r[1].strike(st.now()+5*s, func(s *fmp4.Sample) bool { s.Lost = true; return false })
 			st.play(10 * s)
 		}
+	})
+}
+
+func losesOneInEachGroup(sample *fmp4.Sample) bool {
+	return sample.Track.Codec.IsVideo() && sample.PTS()%(2*s) == 400*ms
+}
+
+func TestALossInEveryGroupIsNeverServedBesideAWholeCopy(t *testing.T) {
+	each(t, []time.Duration{-400 * ms, 400 * ms}, func(st *station, lag time.Duration) {
+		st.drift(lag)
+		st.main.loses = losesOneInEachGroup
+		st.play(80 * s)
+		st.viewer.wantNoHoles()
+	})
+}
+
+func TestAGapThatBothSourcesHaveInEveryGroupIsSoonDoubtedByNeither(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) {
+		st.main.loses, st.backup.loses = losesOneInEachGroup, losesOneInEachGroup
+		st.play(14 * s)
+		groups := st.watchAlso("video")
+		st.play(6 * s)
+		for _, g := range groups() {
+			if slices.ContainsFunc(g.Frames, func(f client.Frame) bool { return fmp4.Doubted(f.Payload) }) {
+				t.Errorf("group %d is in doubt", g.Seq)
+			}
+		}
+		st.viewer.wantOnly("main", 0)
 	})
 }

@@ -175,7 +175,8 @@ type receiver struct {
 	loses   func(*fmp4.Sample) bool // optional; it may also change a sample
 	coming  []arrival
 	kept    []fmp4.Sample
-	rung    *rung // optional
+	rung    *rung             // optional
+	carried func(fmp4.Sample) // takes them while it has no source; optional
 
 	source *grouping.Source // nil while it is down
 	sound  *fmp4.Track      // as it was last described
@@ -215,6 +216,8 @@ func (r *receiver) receive() {
 	for ; len(r.coming) > 0 && r.coming[0].at <= r.st.now(); r.coming = r.coming[1:] {
 		if r.source != nil {
 			r.take(r.coming[0].Sample)
+		} else if r.carried != nil {
+			r.carried(r.coming[0].Sample)
 		}
 	}
 	r.rung.receive(r)

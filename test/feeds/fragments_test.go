@@ -69,3 +69,25 @@ func TestOnlyTheFirstKeyframeThatIsPutOffCostsPicturesInFragmentsOfAPicture(t *t
 		st.failOver()
 	})
 }
+
+func TestAWaitingViewerGetsTheFirstGroupOfFragmentsOfAGOP(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		fromTheStart(t, oneOf(d, pal, ntsc), oneOf(d, fromStart, usualStart+d.upTo(2*s)), func(st *station) {
+			st.main.byGOP, st.encoder.reorders = true, d.IntN(2) == 0
+			st.backup.kill()
+			clear(st.viewer.excused)
+		})
+	})
+}
+
+// Alone, such a fragment is a whole group: an encoder that restarts its interval there sends the same.
+func TestAFragmentThatEndsAtAFirstSceneCutGivesWayToAFullerCopy(t *testing.T) {
+	each(t, []time.Duration{-400 * ms, 400 * ms}, func(st *station, lag time.Duration) {
+		st.drift(lag)
+		st.main.byGOP, st.backup.byGOP = true, true
+		st.sceneCutAfter(9 * s)
+		st.play(600 * ms)
+		st.main.deaf = true
+		st.viewer.excuseTrack("audio", 29*s, 30*s) // see TestAShortGroupOfSoundGivesWayToAFullerCopy
+	})
+}

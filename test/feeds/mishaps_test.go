@@ -105,3 +105,26 @@ func (r *receiver) hearAgain() {
 		return false
 	}
 }
+
+func TestAStepJustAfterALossGetsNoPause(t *testing.T) {
+	eachSeed(t, func(t *testing.T, d dice) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.play(d.upTo(2 * s))
+			lost, lasts := st.now(), 800*ms+d.upTo(2*s)
+			st.main.loses = func(*fmp4.Sample) bool { return true }
+			st.play(lasts)
+			st.main.hearAgain()
+			st.play(120*ms + d.upTo(400*ms))
+			t.Logf("the feed is lost for %v, and steps at %v", lasts, st.now())
+			st.encoder.step(-100 * s)
+			st.viewer.excuse(lost-2*s, st.now()+2*s)
+			st.play(10 * s)
+			st.viewer.mu.Lock()
+			defer st.viewer.mu.Unlock()
+			if got := st.viewer.got["video"]; (got[len(got)-1].shift - got[0].shift).Abs() > frame {
+				t.Errorf("the timestamps have gained %v", got[len(got)-1].shift-got[0].shift)
+			}
+		})
+	})
+}

@@ -1,11 +1,12 @@
 package feeds
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/check/knownbug"
-	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // These show bugs that journal/known-issues.md lists. Each excuses only what its bug costs, and says so only if nothing else is wrong.
@@ -39,6 +40,12 @@ func lacksPicture(at time.Duration) func(*viewer) bool {
 	}
 }
 
+func lacksSound(at time.Duration) func(*viewer) bool {
+	return func(v *viewer) bool {
+		return !slices.ContainsFunc(v.got["audio"], func(g group) bool { return g.from < at && at < g.to })
+	}
+}
+
 func TestAFeedWithSceneCutsLosesNothingAtItsFirstBreak(t *testing.T) {
 	shows(t, func(st *station) {
 		st.drift(-400 * ms) // which leaves its long group no room in the budget
@@ -52,16 +59,6 @@ func TestAFeedWithSceneCutsLosesNothingAtItsFirstBreak(t *testing.T) {
 	}, lacksPicture(27*s))
 }
 
-func TestALossInEveryGroupIsNeverServedBesideAWholeCopy(t *testing.T) {
-	const last = 90*s + 400*ms
-	shows(t, func(st *station) {
-		st.main.loses = func(sample *fmp4.Sample) bool {
-			return sample.Track.Codec.IsVideo() && sample.PTS()%(2*s) == 400*ms
-		}
-		st.play(last - st.now())
-	}, lacksPicture(last))
-}
-
 func TestAnEncoderThatRestartsJustAfterItsLastTimestampIsLive(t *testing.T) {
 	shows(t, func(st *station) {
 		st.play(s)
@@ -69,17 +66,6 @@ func TestAnEncoderThatRestartsJustAfterItsLastTimestampIsLive(t *testing.T) {
 		st.viewer.excuse(st.now(), st.now()+24*s)
 		st.play(20 * s)
 	}, lacksPicture(24*s))
-}
-
-func TestAFragmentThatEndsAtAFirstSceneCutIsNoWholeGroup(t *testing.T) {
-	shows(t, func(st *station) {
-		st.backup.kill()
-		st.main.byGOP = true
-		st.sceneCutAfter(9 * s)
-		st.play(200 * ms)
-		st.encoder.stop()
-		st.viewer.excuse(18*s, time.Hour)
-	}, func(v *viewer) bool { return !lacksPicture(18 * s)(v) })
 }
 
 func TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound(t *testing.T) {
@@ -101,4 +87,82 @@ func TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound(t *testing.T) {
 		}
 		return false
 	})
+}
+
+// The new receiver cuts its sound on the grid, and the old one is still ahead of that.
+func TestAFailoverToAReceiverThatStartedAfterAChangeOfFormatSkipsNoSound(t *testing.T) {
+	shows(t, func(st *station) {
+		st.playInto(900 * ms)
+		st.encoder.setChannels(6)
+		st.backup.kill()
+		st.backup.start()
+		st.play(18*s - st.now())
+		st.main.kill()
+		st.viewer.excuseTrack("audio", 17*s, 18*s)
+	}, lacksSound(17600*ms))
+}
+
+// Each turn of the loop has a short group, so the numbers have got ahead of the timestamps.
+func TestALoneSourceWhoseKeyframesHaveMovedRestartsWithAllTheRelays(t *testing.T) {
+	shows(t, func(st *station) {
+		st.backup.kill()
+		st.encoder.loops, st.encoder.sinceKey = 75, 0
+		st.play(42 * s)
+		st.encoder.loops = 0
+		st.viewer.excuse(st.now()-2*s, st.now()+20*s)
+		st.main.kill()
+		for _, restart := range []func(*site){(*site).kill, (*site).start} {
+			for _, site := range st.sites {
+				restart(site)
+			}
+		}
+		st.main.start()
+		st.play(12 * s)
+	}, lacksPicture(62*s))
+}
+
+// Only the boundary shows that the keyframe was a scene cut.
+func TestAFeedsFirstSceneCutFreezesNoViewerOfEarlyFrames(t *testing.T) {
+	showsIn(t, func() (froze bool) {
+		onAir(t, pal, usualStart, func(st *station) {
+			w, err := client.NewWatcher(client.WatcherConfig{Mesh: st.sites[2].mesh("early"), Delivery: client.DeliveryStream})
+			st.must(err)
+			sub, err := w.Subscribe("tv", "video", client.SubscribeOptions{Early: true})
+			st.must(err)
+			longest := make(chan time.Duration)
+			go func() {
+				most, last := time.Duration(0), time.Now()
+				for _, err := sub.Next(st.t.Context()); err == nil; _, err = sub.Next(st.t.Context()) {
+					most, last = max(most, time.Since(last)), time.Now()
+				}
+				longest <- most
+			}()
+			st.sceneCutAfter(4500 * ms)
+			st.play(4 * s)
+			w.Close()
+			froze = <-longest > s
+		})
+		return froze
+	})
+}
+
+func TestAGroupThatIsLeftOutCostsNoOther(t *testing.T) {
+	shows(t, func(st *station) {
+		st.backup.kill()
+		st.encoder.lookahead, st.encoder.keyBy = 1, byClock
+		st.encoder.skips = func(at time.Duration) bool { return at >= 16*s && at < 18*s }
+		st.viewer.excuse(14*s, 18*s)
+		st.play(10 * s)
+	}, lacksPicture(15*s))
+}
+
+func TestAShortGroupOfSoundGivesWayToAFullerCopy(t *testing.T) {
+	shows(t, func(st *station) {
+		st.drift(400 * ms)
+		st.main.byGOP, st.backup.byGOP = true, true
+		st.sceneCutAfter(9 * s)
+		st.play(600 * ms)
+		st.main.deaf = true
+		st.viewer.excuseTrack("audio", 29*s, 30*s)
+	}, lacksSound(29500*ms))
 }

@@ -38,21 +38,6 @@ func TestALoneSourcesSlowOpeningBacklogIsNotServedAsLive(t *testing.T) {
 	})
 }
 
-func TestAWaitingViewerGetsTheFirstGroupOfFragmentsOfAGOP(t *testing.T) {
-	showsIn(t, func() (lost bool) {
-		fromTheStart(t, pal, usualStart, func(st *station) {
-			st.backup.kill()
-			st.main.byGOP = true
-			st.viewer.excuse(0, 2*s)
-			st.play(10 * s)
-			st.viewer.mu.Lock()
-			defer st.viewer.mu.Unlock()
-			lost = lacksPicture(s)(st.viewer)
-		})
-		return lost
-	})
-}
-
 func TestASlateThatRestartsInAnOutageKeepsEveryRendition(t *testing.T) {
 	showsIn(t, func() (dark bool) {
 		fromTheStart(t, pal, usualStart, func(st *station) {
@@ -100,6 +85,20 @@ func TestARelayThatRestartsKeepsTheSegmentsOfItsLoneSource(t *testing.T) {
 			for _, segment := range edge.playlist("video.list.m3u8").Segments {
 				lost = lost || !segment.Gap && ingress.getHLS(segment.URI).Code == http.StatusNotFound
 			}
+		})
+		return lost
+	})
+}
+
+// The wait for a backlog's next fragment leaves no time for the pair's skew, which is not yet measured.
+func TestAWaitingViewerGetsTheFirstGroupOfAPairsFragmentsOfAGOP(t *testing.T) {
+	showsIn(t, func() (lost bool) {
+		fromTheStart(t, pal, usualStart, func(st *station) {
+			st.main.byGOP, st.backup.byGOP = true, true
+			st.play(10 * s)
+			st.viewer.mu.Lock()
+			defer st.viewer.mu.Unlock()
+			lost = lacksPicture(s)(st.viewer)
 		})
 		return lost
 	})

@@ -66,7 +66,8 @@ export function repeats(next: Stretch | undefined, last: Stretch | undefined, mo
   const later = Math.max((next.seam?.forgiven ?? 0) - (last.seam?.forgiven ?? 0), 0);
   if (moved && onlyClockCompares(next.seam, last.seam) && next.born - later - last.born <= last.reach + maxSkew) return true;
   const after = next.at - last.at;
-  return sameFeed(next, last) && after > -longestRepeat && after < Math.max(last.reach - mayOverlap(next, last), 1);
+  const sameBytes = Math.abs(after) < 0.001 && !!next.seam?.sum && next.seam.sum === last.seam?.sum; // though a shift of a whole group may look like a step
+  return (sameFeed(next, last) || sameBytes) && after > -longestRepeat && after < Math.max(last.reach - mayOverlap(next, last), 1);
 }
 
 /** Whether the encoders share no clock, and the bytes don't show that one made both groups in turn. */

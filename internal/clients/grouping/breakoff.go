@@ -60,10 +60,16 @@ func (s *Source) awaitInput(now time.Time) {
 		s.stopped = time.AfterFunc(time.Hour, func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			_ = cmp.Or(s.cutter.endShortGOP(), s.cutter.BreakOff()) // the next Write meets any error too
+			if s.cutter.hasFirstGOP() && len(s.times.held.fragments) == 0 {
+				_ = cmp.Or(s.list(), s.cutter.endFirstGOP())
+			} else {
+				_ = cmp.Or(s.cutter.endShortGOP(), s.cutter.BreakOff()) // the next Write meets any error too
+			}
 		})
 	}
 	switch c := s.cutter; {
+	case c.hasFirstGOP() && len(s.times.held.fragments) == 0: // a backlog's next fragment would have come by then
+		s.stopped.Reset(min(wait+delivery/2, s.Group*7/10) - time.Since(now))
 	case c.hasShortGOP(): // the next fragment is due at the boundary, or else a whole group later
 		due := s.times.steps.lead.pace.zero.Add(c.grid.boundary(c.lead.seq+1) - s.times.total())
 		s.stopped.Reset(time.Until(due) + Overdue)

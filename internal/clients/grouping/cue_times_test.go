@@ -22,7 +22,7 @@ type cueFeed struct {
 
 func (f *cueFeed) connect() {
 	log := slog.New(slog.DiscardHandler)
-	f.source = &Source{Config: Config{Counts: new(Counts), Log: log, Cues: f.memory.Of("main")}, times: &timeline{steps: steps{log: log}}}
+	f.source = &Source{Config: Config{Counts: new(Counts), Log: log, Cues: f.memory.Of("main")}, times: &timeline{mesh: new(word), steps: steps{log: log}}}
 	f.source.cues = f.source.newCues(&f.sent)
 }
 

@@ -1,8 +1,11 @@
 package grouping
 
 import (
+	"bytes"
 	"slices"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/fmp4"
 )
 
 // A cue that comes between the two sides of a step may have the times of either.
@@ -41,7 +44,11 @@ func (q *cues) follow(p *steps, latest time.Duration) {
 	for _, h := range q.heard[:due] {
 		at := side{shown, toTicks(t.shift)}
 		if h.shift != nil {
-			at = q.choose(h.cue, side{h.picture, *h.shift}, at, t)
+			chosen, sure := q.choose(h.cue, side{h.picture, *h.shift}, at, t)
+			if !sure {
+				h.otherwise = at.shift - chosen.shift
+			}
+			at = chosen
 		}
 		if h.Timed {
 			q.notices = append(q.notices[max(len(q.notices)+1-recentNotices, 0):], h.at-at.picture)
@@ -73,9 +80,9 @@ type side struct{ picture, shift int64 }
 
 // choose returns the side whose times a cue has. The first sign that only one of them shows decides.
 // Without any it is the earlier, as MPEG-TS has it.
-func (q *cues) choose(c cue, before, after side, t *stepping) side {
+func (q *cues) choose(c cue, before, after side, t *stepping) (_ side, sure bool) {
 	if before.shift == after.shift {
-		return before
+		return before, true
 	}
 	fits := func(s side) bool { return c.fits(s.picture) }
 	repeated := func(s side) bool {
@@ -92,12 +99,27 @@ func (q *cues) choose(c cue, before, after side, t *stepping) side {
 	for _, sign := range []func(side) bool{fits, repeated, onAPicture, toCome, usualNotice} { // only the last depends on when a receiver started
 		switch early, late := sign(before), sign(after); {
 		case early && !late:
-			return before
+			return before, true
 		case late && !early:
-			return after
+			return after, true
 		}
 	}
-	return before
+	return before, false
+}
+
+// askPartner moves a cue whose side was a guess, if the partner has published it on the other. offset turns its time into the channel's.
+func (q *cues) askPartner(m mesh, offset int64) {
+	for i, c := range q.waiting {
+		if c.otherwise == 0 {
+			continue
+		}
+		partner, _ := m.Timeline()
+		for at, section := range fmp4.Cues(partner.Breaks).All {
+			if bytes.Equal(section, c.section) && ticksApart(toTicks(at), c.at+c.otherwise+offset) <= rounding {
+				q.waiting[i].at, q.waiting[i].otherwise = c.at+c.otherwise, 0
+			}
+		}
+	}
 }
 
 // fits reports whether an encoder would announce the cue beside a picture.

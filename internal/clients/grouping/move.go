@@ -174,7 +174,7 @@ func (s *Source) restartCutter() {
 		s.cutter.spliced = s.times.spliced
 		s.cutter.earlier = func() count { return before }
 	}
-	s.cutter.rival = s.times.rival
+	s.cutter.rival, s.cutter.partnerHasGaps = s.times.rival, s.times.partnerHasGaps
 	for _, t := range s.tracks {
 		s.cutter.AddTrack(t.input, t.out.name, t.nextTurn())
 		now, was := s.cutter.tracks[t.input.ID], old.tracks[t.input.ID]

@@ -1,6 +1,8 @@
 package grouping
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -138,12 +140,12 @@ func (c *Cutter) takeGOP(samples []fmp4.Sample) bool {
 		end = max(end, s.PTS()+length)
 	}
 	if pictures > 1 {
-		c.gops++
+		c.gops, c.gopEnd = c.gops+1, end
 	}
 	if pictures < 2 || c.gops < gopProof {
 		return false
 	}
-	switch c.gopEnd = end; {
+	switch {
 	case !c.locked || !t.open || t.spoilt:
 	case t.inner.ran, t.inner.guessed && end-c.due(t) > tolerance(t.frame, c.length):
 		c.move(t, grid{t.seq + 1, end, c.length})
@@ -181,6 +183,25 @@ func (c *Cutter) endShortGOP() error {
 		}
 	}
 	return nil
+}
+
+// hasFirstGOP reports whether the first search holds one fragment of pictures, which may be a whole group.
+func (c *Cutter) hasFirstGOP() bool {
+	return !c.locked && c.gops == 1 && c.lead.seq < 0 && len(c.keys) == 1 && c.lead.even() && (c.gopEnd-c.keys[0]-c.length).Abs() <= tolerance(c.lead.frame, c.length) &&
+		c.lead.dts < c.gopEnd
+}
+
+// endFirstGOP takes that fragment's end for the next keyframe, which would come too late for viewers.
+func (c *Cutter) endFirstGOP() error {
+	held := c.held
+	key := held[slices.IndexFunc(held, func(s fmp4.Sample) bool { return s.Key && c.tracks[s.Track.ID] == c.lead })]
+	c.keys = append(c.keys, c.gopEnd)
+	g, ok := c.find(key)
+	if !ok {
+		c.keys = c.keys[:1]
+		return nil
+	}
+	return cmp.Or(c.lock(g), c.finishWhole(held, false))
 }
 
 // hold takes a picture that follows a keyframe which is held.

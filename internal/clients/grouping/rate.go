@@ -91,15 +91,18 @@ func (r *rate) add(at, group time.Duration) {
 }
 
 // suspects reports whether something may be lost beside the latest picture, so that a partner's copy of its group is better.
-// Edges fetch that copy, so what comes in every group is let pass as the feed's way.
-func (r *rate) suspects(s fmp4.Sample) bool {
+// Edges fetch that copy, so what comes in every group is let pass as the feed's way, unless the partner's has no such habit.
+func (r *rate) suspects(s fmp4.Sample, partnerHasGaps func() bool) bool {
 	steady := r.declared == AutoRate && !r.varies
 	if r.suspect || !s.Break && (!steady || !r.pause && s.Length() <= r.usual*7/4) {
 		return false
 	}
 	r.suspect = true
-	return r.suspected < habit
+	return !r.hasGaps() || !partnerHasGaps()
 }
+
+// hasGaps reports whether every group has lately had one.
+func (r *rate) hasGaps() bool { return r.suspected >= habit }
 
 // spoilt takes the end of a group, and reports whether it has lost pictures.
 func (r *rate) spoilt() bool {

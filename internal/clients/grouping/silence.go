@@ -12,6 +12,9 @@ import (
 // leastLoss is the least time that a sender's timestamps are found to have lost over a restart. Less fits in a viewer's budget.
 const leastLoss = 750 * time.Millisecond
 
+// standbyLag is the part of a viewer's budget that is kept for a pair's skew and the way through the mesh.
+const standbyLag = 750 * time.Millisecond
+
 // silence follows the input's return after it has brought nothing at all, as when a sender restarts on the same port.
 type silence struct {
 	heard  time.Time // the latest fragment

@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
-	"github.com/hitless/hitless/internal/format/media"
 )
 
 // Sound is cut by the grid too. It keeps the next boundary when the keyframes move, and takes an early one when its format changes.
 
 // A group of sound outlasts its length by one part in soundStretch while it returns to the grid. An ingress allows that of any period.
 const soundStretch = 20
-
-// standbyLag is the part of a viewer's budget that is kept for a pair's skew and the way through the mesh.
-const standbyLag = 750 * time.Millisecond
 
 func (c *Cutter) audio(t *track, s fmp4.Sample) error {
 	if was := t.input; was != s.Track {
@@ -52,21 +48,15 @@ func (c *Cutter) audio(t *track, s fmp4.Sample) error {
 }
 
 // changeFormat ends the open group before a block in another format, since a group has only one. The next begins early,
-// and those that follow are a little long until they are back on the grid. If that would be too early, the group is lost.
-// See journal/bugs/change-of-sound-format-loses-a-group.md.
+// and those that follow are a little long until they are back on the grid. Relays take a source that is on the grid for
+// late if another is over a group ahead of it, so a change that would need that loses its group. See journal/bugs/change-of-sound-format-loses-a-group.md.
 func (c *Cutter) changeFormat(t *track, s fmp4.Sample) error {
-	if c.grid.boundary(t.seq+1)-s.PTS() > c.mostLead() {
+	if c.grid.boundary(t.seq+1)-s.PTS() > c.length {
 		t.abort()
 		return nil
 	}
 	t.sooner = grid{t.seq + 1, s.PTS(), c.length + c.length/soundStretch}
 	return t.finish()
-}
-
-// mostLead is how far ahead of the grid sound may be cut. Relays date a number by the first source to begin it, so a
-// source that is on the grid, as the slate or a new receiver is, seems that much older, and must still fit the budget.
-func (c *Cutter) mostLead() time.Duration {
-	return min(c.length, media.DefaultBudget-c.length-standbyLag)
 }
 
 // soundBoundary returns when a track's group of sound begins.

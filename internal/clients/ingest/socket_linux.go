@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"reflect"
@@ -19,6 +20,24 @@ func onlyJoinedGroups(network, _ string, raw syscall.RawConn) (err error) {
 	}
 	failed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), level, option, 0) })
 	return errors.Join(failed, err)
+}
+
+// countDrops has each datagram say how many the socket has dropped.
+func countDrops(conn *net.UDPConn) error {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
+	failed := raw.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1) })
+	return errors.Join(failed, err)
+}
+
+// dropsIn returns that count, or 0. It is the only control message that is asked for.
+func dropsIn(control []byte) uint32 {
+	if len(control) < unix.CmsgLen(4) {
+		return 0
+	}
+	return binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])
 }
 
 // srtSockets is how many share SRT's port. The library reads each on one goroutine, and the kernel keeps each sender to one.

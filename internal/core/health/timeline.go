@@ -18,7 +18,7 @@ func TimelineOf(encoded string, age time.Duration) media.Timeline {
 	if t, ok := record.Timekeeper(); ok {
 		m := t.Mark
 		since := time.Duration((t.Count.After(age).At - float64(m.Seq)) * float64(t.Count.Period))
-		return media.Timeline{Reached: max(0, m.Timestamp+since), Shift: m.Shift, At: m.Timestamp, Seq: m.Seq, Reorder: m.Reorder, Period: t.Count.Period, Origin: m.Origin, Rank: m.Rank, Breaks: m.Breaks, OwnClock: m.OwnClock}
+		return media.Timeline{Reached: max(0, m.Timestamp+since), Shift: m.Shift, At: m.Timestamp, Seq: m.Seq, Reorder: m.Reorder, Period: t.Count.Period, Origin: m.Origin, Rank: m.Rank, Breaks: m.Breaks, OwnClock: m.OwnClock, Gaps: m.Gaps}
 	}
 	stopped := record.Stopped
 	if stopped.Reached > 0 {

@@ -64,7 +64,7 @@ func (k *track) setMark(c *feed.Copy) {
 	if run := fmp4.RunOf(payload); run.ID != 0 {
 		k.mark.Shift, k.mark.Origin, k.mark.Rank = run.Shift, run.Origin.UnixMilli(), fmp4.RankOf(payload)
 		seam := fmp4.SeamOf(payload)
-		k.mark.Reorder, k.mark.OwnClock = seam.Reorder, seam.OwnClock
+		k.mark.Reorder, k.mark.OwnClock, k.mark.Gaps = seam.Reorder, seam.OwnClock, seam.Gaps
 		if run.Cues != k.cues {
 			k.cues, k.breaks = run.Cues, breaksOf(run.Cues)
 		}

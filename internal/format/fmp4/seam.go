@@ -15,6 +15,7 @@ type Seam struct {
 	// OwnClock says that its encoder shares no clock with its partner's, so their timestamps can't be compared.
 	OwnClock bool
 	Picture  bool
+	Gaps     bool          // every group has lately lacked pictures, which may be the feed's way
 	Reorder  time.Duration // how long after it is decoded the first picture is shown
 	// Sum is a checksum of its first sample, and Before that of the group before. Both may be 0.
 	Sum, Before uint32
@@ -23,7 +24,7 @@ type Seam struct {
 }
 
 // WithSeam returns a fragment followed by s, in a "skip" box that goes after the run. The box holds "hsem", a byte of flags
-// (1 for an own clock, 2 for pictures), and then the reordering (µs), the two sums and any lateness (ms) in 4 bytes each.
+// (1 for an own clock, 2 for pictures, 4 for gaps), and then the reordering (µs), the two sums and any lateness (ms) in 4 bytes each.
 func WithSeam(fragment []byte, s Seam) []byte {
 	var flags byte
 	if s.OwnClock {
@@ -31,6 +32,9 @@ func WithSeam(fragment []byte, s Seam) []byte {
 	}
 	if s.Picture {
 		flags |= 2
+	}
+	if s.Gaps {
+		flags |= 4
 	}
 	body := append([]byte(seamTag), flags)
 	for _, n := range []uint32{uint32(s.Reorder.Microseconds()), s.Sum, s.Before} {
@@ -49,7 +53,7 @@ func SeamOf(frame []byte) Seam {
 		return Seam{}
 	}
 	word := func(i int) uint32 { return binary.BigEndian.Uint32(body[1+4*i:]) }
-	s := Seam{OwnClock: body[0]&1 != 0, Picture: body[0]&2 != 0, Reorder: time.Duration(int32(word(0))) * time.Microsecond, Sum: word(1), Before: word(2)}
+	s := Seam{OwnClock: body[0]&1 != 0, Picture: body[0]&2 != 0, Gaps: body[0]&4 != 0, Reorder: time.Duration(int32(word(0))) * time.Microsecond, Sum: word(1), Before: word(2)}
 	if len(body) >= seamSize+4 {
 		s.Forgiven = time.Duration(word(3)) * time.Millisecond
 	}

@@ -13,7 +13,7 @@ func TimelineNotice(path string, t media.Timeline) Notice {
 	shift := t.Shift.Microseconds()
 	n := Notice{Kind: NoticeTimeline, Path: path, Age: t.Reached, Seq: media.Seq(shift<<1 ^ shift>>63), Frames: uint64(max(0, t.Origin)), Period: t.Idle}
 	// The fields for which a notice has no place, and which older publishers ignore.
-	more, _ := json.Marshal(media.Timeline{Last: t.Last, At: t.At, Seq: t.Seq, Reorder: t.Reorder, Period: t.Period, Rank: t.Rank, Breaks: t.Breaks, Encoders: t.Encoders, Slate: t.Slate, Spare: t.Spare, OwnClock: t.OwnClock, Own: t.Own})
+	more, _ := json.Marshal(media.Timeline{Last: t.Last, At: t.At, Seq: t.Seq, Reorder: t.Reorder, Period: t.Period, Rank: t.Rank, Breaks: t.Breaks, Encoders: t.Encoders, Slate: t.Slate, Spare: t.Spare, OwnClock: t.OwnClock, Gaps: t.Gaps, Own: t.Own})
 	if n.Text = string(more); t.Live {
 		n.Code = 1
 	}

@@ -208,7 +208,7 @@ func (t *track) pad(s *segment) {
 		return
 	}
 	t.padStart(s, t.newest())
-	if peer := t.peer(s); peer != nil && s.duration < t.period*9/10 {
+	if peer := t.peer(s); peer != nil && s.duration < t.period*9/10 && s.run.ID == 0 { // a hitless publisher's next group follows on
 		if quiet := s.silence(s.end(), min(peer.end(), s.start+t.period)); quiet != nil {
 			quiet.prepend(s)
 			*s = *quiet
