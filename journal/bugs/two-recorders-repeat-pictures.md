@@ -14,7 +14,7 @@
 |---|---|
 | Keep that group | It is the repeat again. |
 | Cut the end of the last listed group | Every group would be listed 4 s later, in case its recorder dies. Not built. |
-| **Hand back to the earlier encoder while both run** | The waiting recorder leaves a bid with the time at which its copy came. The other cuts that much from the end of its next group, holds the last picture and silences the sound, and marks the file `_cut`. Nothing is lost or repeated, and the later recorder can then stop at no cost. |
+| **Hand back to the earlier encoder while both run** | The waiting recorder leaves a bid with the time at which its copy came. The other cuts that much from the end of its next group, holds the last picture and silences the sound, and marks the file `_cut`. It cuts a frame or two more, since the exact time repeated one picture in two of three runs. No other is lost, and the later recorder can then stop at no cost. |
 
 **Tests.** `TestTwoRecordersOfSeparateEncodersRepeatNoPictureAndLeaveNoGap`, in `internal/clients/record`.
 

@@ -67,7 +67,7 @@ func (c *channel) bidKey(number media.Seq, track string) string {
 	return pageKey(c.name, number, escape(track), fmt.Sprint(number, bidSuffix))
 }
 
-// handOver cuts from a group what the next one of an earlier encoder has too, if that one's recorder has bid. The group keeps its
+// handOver cuts from a group what the next one of an earlier encoder may have too, if that one's recorder has bid. The group keeps its
 // length: its last picture is held, and its sound falls silent.
 func (c *channel) handOver(ctx context.Context, a *arrival) error {
 	bid, err := c.getDate(ctx, c.bidKey(a.number-1, a.track))
@@ -77,7 +77,7 @@ func (c *channel) handOver(ctx context.Context, a *arrival) error {
 	}
 	track := a.head.mp4
 	samples, err := fmp4.ParseFragments(a.data, track)
-	kept := slices.IndexFunc(samples, func(s fmp4.Sample) bool { return track.Time(s.DTS) > a.start+a.duration-overlap })
+	kept := slices.IndexFunc(samples, func(s fmp4.Sample) bool { return track.Time(s.DTS) > a.start+a.duration-overlap-jitter/2 })
 	if err != nil || kept < 1 {
 		return nil //nolint:nilerr // it is saved as it came
 	}

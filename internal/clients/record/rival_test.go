@@ -38,7 +38,7 @@ func (s *source) film(t *testing.T, d time.Duration, to ...*rig) {
 	}
 }
 
-// steps returns by how much each frame of a playlist misses following the one before, where it does. Silence is no frame.
+// steps returns by how much each frame of a playlist misses following the one before, where it does by more than a frame or repeats any. Silence is no frame.
 func (r *rig) steps(items []item) (steps []time.Duration) {
 	var next time.Time
 	for _, it := range slices.DeleteFunc(items, func(it item) bool { return it.gap }) {
@@ -46,7 +46,7 @@ func (r *rig) steps(items []item) (steps []time.Duration) {
 		for _, sample := range r.samples(it) {
 			if length += sample.Length(); string(sample.Data[:4]) == "made" {
 				made := time.UnixMilli(int64(binary.BigEndian.Uint64(sample.Data[4:])))
-				if !next.IsZero() && !within(made, next, frameTime) {
+				if !next.IsZero() && (made.Before(next) || made.Sub(next) > frameTime) {
 					steps = append(steps, made.Sub(next))
 				}
 				next = made.Add(frameTime)
