@@ -51,7 +51,7 @@ Shaka 5.3 lays groups out by their dates, except across a discontinuity. It stop
 
 **When a gap is sure.** It was 10 s after the group's date, which a late feed or a backlog outlasts. It is now 10 s after a later group was saved, by the store's clock, or else 32 s after the date, when no relay would send it.
 Both count only up to the oldest group that this recorder has yet to save. Listing no gap until media follows would be simpler, but a playlist that stands still for long ends some players.
-A wait of 10 s for an outage can't be had back: a feed that stalls for 15 or 26 s looks the same until it resumes, and would get gaps for groups that then come.
+A wait of 10 s for an outage was tried again. A feed that stalls for 15 or 26 s looks the same until it resumes, so all 12 such tests and all four random stories failed. A relay's `ended` would allow it after a clean finish, but a next programme whose dates begin late would then fill listed gaps. That was not built.
 A feed that resumes after its numbers may have been listed as gaps gets new ones.
 
 **Random stories** (`-stories N`) have two recorders, restarts, pauses, stalls, catch-ups, new counts and formats, lost groups and a full store, with gohlslib's parser holding five playlists to the rules from one reload to the next.

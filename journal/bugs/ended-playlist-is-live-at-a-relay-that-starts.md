@@ -13,4 +13,6 @@ A player that has seen the end does not ask again. One that missed it goes on in
 
 The routes know when a channel finished, which is how a library's viewer learns of an end that it missed. But that is gone as soon as a source is back. To keep it would take a new field in every route, and a mesh that had all restarted would still lack it.
 
+**Not built.** The next publisher could learn of the end from its relay, and repeat that in its groups. But a URL from an unknown run may also be from that programme's other source, so a bare "there was an end" would give false ends beside any publisher that does not say it. Only the ids of the runs that ended are proof. They would have to go through the health record, the timeline and a new box, and the relay would still have to make up the ended playlist's last segments.
+
 **Test.** `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` is marked as expected to fail.

@@ -22,3 +22,5 @@ A second splicer alone had listed one segment, since it shares the viewers' feed
 **Cost.** Up to 12 s of the track cross the links once more, and the first player of such a track waits about 0.35 s, as at a cold relay. On a link of 1.3 times the track's rate, other viewers' worst lateness rose from 0.23 to 0.46 s, and on one of 4 times from 0.01 to 0.05 s. Nobody froze.
 
 **Open.** A past that takes over 0.35 s to come is given up for the live groups. And a lone source has nothing from before its ingress restarted. [A pair's other source now supplies that](starting-relay-lacks-the-other-sources-past.md).
+
+A publisher keeps only 4 s. So on real processes a lone relay that was down for 1 s listed two segments, and Shaka played on with no stop. After 5 s it lacked two groups, and Shaka stood for 6 s and went on.
