@@ -80,3 +80,64 @@ func TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour(t *tes
 		}
 	}
 }
+
+func TestAnEdgeThatMissedASourcesEarlierStallsFailsBackWithItsNeighbour(t *testing.T) {
+	knownbug.Always(t, `groups differ`)
+	m := newMesh(t, "edge", "in1", "in2", "late")
+	m.link("edge", "in1")
+	m.link("edge", "in2")
+	m.run(22 * time.Second)
+	first, second := heldUp(60*time.Second, 64*time.Second), heldUp(140*time.Second, 144*time.Second)
+	m.airVideo("in1", "main", 0, programme{declared: byLibrary, sent: func(at time.Duration) time.Duration { return second(first(at)) }})
+	m.airVideo("in2", "backup", 100, programme{declared: byLibrary})
+	here := m.watch("edge", "news", "video")
+	m.run(100 * time.Second)
+	there := m.joinLate()
+	m.run(4 * time.Minute)
+	apart := 0
+	for i, g := range here.groups[len(here.groups)-len(there.groups):] {
+		if g.Source != there.groups[i].Source {
+			apart++
+		}
+	}
+	if apart > 0 {
+		t.Errorf("%d groups differ", apart)
+	}
+}
+
+func TestViewersFailBackSoonToASourceThatTrailsThoughTheFeedOfBothComesInLongBatches(t *testing.T) {
+	knownbug.Always(t, `has seen "main backup",`)
+	feed := func(delay time.Duration) programme {
+		const batch = 900 * time.Millisecond
+		return programme{declared: byLibrary, sent: func(at time.Duration) time.Duration {
+			if at < time.Minute {
+				return at + delay
+			}
+			return at.Truncate(batch) + batch + delay
+		}}
+	}
+	m := pair(t)
+	m.airVideo("in1", "main", 0, feed(100*time.Millisecond))
+	m.airVideo("in2", "backup", 100, feed(0))
+	m.run(5 * time.Second)
+	viewer := m.watch("edge", "news", "video")
+	m.run(50*time.Second - m.clock())
+	m.take("in1", "backup")
+	viewer.mustSee(20*time.Second, "main backup")
+	m.take("in1", "")
+	viewer.mustSee(20*time.Second, "main backup main")
+}
+
+func TestAnEdgesOwnFailoverUnderManualFailbackOutlastsItsRestart(t *testing.T) {
+	knownbug.Always(t, `has seen "main",`)
+	m, _, _, viewer := onAir(t, manual)
+	m.unlink("edge", "in1")
+	m.run(6 * time.Second)
+	m.link("edge", "in1")
+	viewer.mustSee(30*time.Second, "main backup")
+	saved := m.at("edge").Routes.Choices()
+
+	m, _, _, _ = onAir(t, manual)
+	m.at("late").Routes.Restore(m.now, saved)
+	m.joinLate().mustSee(30*time.Second, "backup")
+}

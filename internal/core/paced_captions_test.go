@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,4 +77,27 @@ func TestASourceThatHasNotAnsweredLeavesATracksKindAlone(t *testing.T) {
 	m.connectMain()
 	m.run(4 * time.Second)
 	s.wantOwnNumbers(t)
+}
+
+// The pair declares the track differently. The main source's events take numbers that the standby has yet to reach.
+func TestACaptionIsNotLostWhenItsTrackGoesBackFromEventsToAPeriod(t *testing.T) {
+	for _, lasts := range []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second, 5 * time.Second} {
+		m, s := pacedCaptions(t)
+		main := m.connectMain()
+		m.run(2500 * time.Millisecond)
+		main.describeCaptions(0)
+		m.run(lasts)
+		for n := range 2 {
+			main.say("captions", s.groups[len(s.groups)-1].Seq+2, int64(n), fmt.Append(nil, "main", n))
+			m.run(900 * time.Millisecond)
+		}
+		main.leave(false)
+		left := m.clock()
+		m.run(12 * time.Second)
+		for at := left.Truncate(2*time.Second) + 2*time.Second; at < m.clock()-4*time.Second; at += 2 * time.Second {
+			if text := fmt.Sprint("backup", at); !strings.Contains(s.story(), text) {
+				t.Errorf("%s never came: %s", text, s.story())
+			}
+		}
+	}
 }

@@ -9,4 +9,4 @@ The ledger of events does not see what is delivered meanwhile, and made up for t
 
 **Tests.** `TestACaptionComesOnceThoughItsTrackChangesKind` and `TestASourceThatHasNotAnsweredLeavesATracksKindAlone` in `internal/core`. Eighteen runs of `bench/capacity` then had no breach of P1.
 
-**Not covered.** By the code, a number that was rightly raised still costs a caption if the track then goes back to a period. That needs a pair that declares it differently, and was not tried.
+**Going back to a period.** If events had taken numbers that the paced source had yet to reach, it lost that many captions once the track was its own again: three in a test. A track other than pictures or sound now stays one of events while that source's numbers are behind. Both routes then go on carrying it. While the other source leads, its events still stand in for the captions of their time. Test: `TestACaptionIsNotLostWhenItsTrackGoesBackFromEventsToAPeriod`.

@@ -20,3 +20,6 @@ The test is `TestAnEdgeWithANewPathToAFailingSourceFailsBackWithItsNeighbour`.
 | Edges pass on that they have failed back | That is a conclusion, and such word once let one edge's trouble move the whole mesh. |
 | Only routing's count of a source's flaps sets the hold | It is the same everywhere, but misses stalls that only an edge sees. |
 | A library declines a planned move to an edge with another source | It learns the source only from that edge's first group, and a drain can't wait. |
+
+**Built, and not adopted: the ingress states its source's losses.** Each health record has the ages of the last five, which the next ingress inherits, and an edge that sees a failure starts from the penalty that those add up to ([the patch](../one-penalty/stated-losses.patch), 63 lines). The marked test passes with it.
+But it covers only disconnections. After two stalls, of which one edge saw only the second, the edges still differ for 54 groups (`TestAnEdgeThatMissedASourcesEarlierStallsFailsBackWithItsNeighbour`, marked), and those are the long holds. Whether a stall cost a failover is known only at each edge. It also decodes every watched channel's records at each update.

@@ -18,8 +18,11 @@ func (e *Edge) Events() bool { return e.events }
 
 // Sort takes the feeds' latest word for that. A new connection's ingress may not know yet, so only a steady pace undoes it.
 func (e *Edge) Sort() {
-	e.events = slices.ContainsFunc(e.Feeds, e.saysEvents) ||
-		e.events && !slices.ContainsFunc(e.Feeds, func(c *Feed) bool { return c.Report.Steady })
+	// Events may have been given higher numbers. A source whose own have been passed would lose its next groups.
+	goesOn := func(c *Feed) bool {
+		return c.Report.Steady && (c.InProgress() >= e.position.Next || e.track.Kind().Media())
+	}
+	e.events = slices.ContainsFunc(e.Feeds, e.saysEvents) || e.events && !slices.ContainsFunc(e.Feeds, goesOn)
 }
 
 // saysEvents discounts an ingress that has only guessed, as it does for any name until its source has answered.
