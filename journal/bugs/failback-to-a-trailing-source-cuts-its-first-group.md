@@ -27,17 +27,17 @@ A new route's delay is taken to be 150 ms until it has been measured. The source
 
 The same guess cut groups later on, as sweeps with `-budget 2600ms` showed. A source that trailed by 0.37 s was failed back to, since its measured delay met the budget, and lost its second group, since the guess did not.
 
-**Fix.** Both rules go by the measured delay, and by none until there is one.
+**Fix.** Both rules go by the measured delay, and by none until there is one. A source of whole groups, which has no open copy to show, has the same excuse.
 
 | Seeds that broke P5 | Before | After |
 |---|---|---|
 | 300 near the first scenario | 213 | 0 |
 | 100 near the second | 100 | 0 |
-| 600 of `-budget 2600ms`, from 741000 | 9 | 1 |
-| 400 of `-budget 2400ms`, from 743000 | 10 | 2 |
+| 600 of `-budget 2600ms`, from 741000 | 9 | 0 |
+| 400 of `-budget 2400ms`, from 743000 | 10 | 1 |
 
-No other kind of failure rose. In the three that are left, the trailing source sends batches of 0.5 s or more.
+No other kind of failure rose. The one that is left, seed 743357, has a trailing source of batches beside a standby that has been slow, and was not traced.
 
 **Cost.** If such a source does miss the budget, by under 150 ms, a cold edge's first viewer loses one more group before the track leaves it.
 
-**Tests.** `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` and `TestAShortBudgetKeepsATrailingSourceThatItHasFailedBackTo` in `internal/check/sim`.
+**Tests.** `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` and the two of `TestAShortBudgetKeepsATrailingSource…` in `internal/check/sim`.

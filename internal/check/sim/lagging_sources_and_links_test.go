@@ -123,3 +123,25 @@ channels:
 viewers:
   - {at: [r0], join: 585ms, budget: 2.6s}`)
 }
+
+func TestAShortBudgetKeepsATrailingSourceOfWholeGroups(t *testing.T) {
+	t.Parallel()
+	keepsThePromises(t, `
+mesh:
+  links:
+    - {between: [r1, r0], rtt: 10ms}
+    - {between: [r3, r1], rtt: 8ms}
+    - {between: [r4, r0], rtt: 8ms}
+channels:
+  - path: news/one
+    bitrate: 4.096kbit
+    group: 2s
+    frames: 4
+    keyframe: 1
+    sources:
+      - {name: main, at: [r1], skew: 219ms, batch: 4}
+      - {name: spare, at: [r4]}
+viewers:
+  - {at: [r4], join: 505ms}
+  - {at: [r3], join: 7.906s, budget: 2.6s}`)
+}
