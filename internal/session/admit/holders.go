@@ -30,6 +30,7 @@ type holders struct {
 	mu        sync.Mutex
 	at        map[netip.Prefix]*holder
 	rate      float64
+	players   int64 // among the tenants
 	biggest   *holder
 	scannedAt time.Time
 	gaveWay   netip.Prefix
@@ -43,9 +44,11 @@ type holder struct {
 	parties list.List // of *tenant, the newest last
 }
 
-// tenant is a session's part of a holder.
+// tenant is a session's part of a holder, or an HLS player's.
 type tenant struct {
-	*Party
+	*Party // nil for a player
+	from   netip.Addr
+	gone   bool // it is a player that has had to give way
 	holder *holder
 	place  *list.Element
 	rate   float64
@@ -60,7 +63,20 @@ func (p *Party) address() netip.Addr {
 func (hs *holders) hold(p *Party, rate float64) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
+	if !p.tenant.from.IsValid() {
+		p.tenant.from = p.address()
+	}
 	hs.set(&p.tenant, rate)
+}
+
+// holdPlayer is hold for a player's seat. It reports false if that is wanted back.
+func (hs *holders) holdPlayer(t *tenant, rate float64) bool {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	if !t.gone {
+		hs.set(t, rate)
+	}
+	return !t.gone
 }
 
 func (hs *holders) set(t *tenant, rate float64) {
@@ -68,18 +84,22 @@ func (hs *holders) set(t *tenant, rate float64) {
 		if rate == 0 {
 			return
 		}
-		address := t.address()
+		address := t.from
 		from := socket.Subscriber(address)
 		if hs.at[from] == nil {
 			hs.at[from] = &holder{from: from, listed: slices.ContainsFunc(hs.listed, func(l netip.Prefix) bool { return l.Contains(address) })}
 		}
 		t.holder = hs.at[from]
-		t.place = t.holder.parties.PushBack(t)
+		if t.place = t.holder.parties.PushBack(t); t.Party == nil {
+			hs.players++
+		}
 	}
 	h := t.holder
 	h.rate, hs.rate, t.rate = h.rate+rate-t.rate, hs.rate+rate-t.rate, rate
 	if hs.rank(h); rate == 0 {
-		h.parties.Remove(t.place)
+		if h.parties.Remove(t.place); t.Party == nil {
+			hs.players--
+		}
 		if t.holder = nil; h.parties.Len() == 0 {
 			h.rate = 0
 			delete(hs.at, h.from)
@@ -116,23 +136,26 @@ func (g *Gate) MayMakeWay(asker netip.Addr) bool {
 	hs := &g.holders
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	return hs.hog(asker, hs.rate/float64(max(g.sends.Subscriptions(), 1))) != nil
+	return hs.hog(asker, hs.rate/float64(max(g.sends.Subscriptions()+hs.players, 1))) != nil
 }
 
-// makeWay dismisses sessions of so many bit/s for p's sake, and reports false if nobody has to give way.
-func (g *Gate) makeWay(p *Party, rate float64) bool {
+// makeWay dismisses viewers of so many bit/s for the sake of one at an address, and reports false if nobody has to give way.
+func (g *Gate) makeWay(asker netip.Addr, rate float64) bool {
 	hs := &g.holders
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	h := hs.hog(p.address(), rate)
+	h := hs.hog(asker, rate)
 	if h == nil {
 		return false
 	}
 	for hs.gaveWay, hs.gaveWayAt = h.from, time.Now(); rate > 0 && h.parties.Len() > 0; {
 		newest, _ := h.parties.Back().Value.(*tenant)
 		rate -= newest.rate
-		hs.set(newest, 0)
-		newest.dismissedAt.Store(new(time.Now()))
+		if hs.set(newest, 0); newest.Party == nil {
+			newest.gone = true
+		} else {
+			newest.dismissedAt.Store(new(time.Now()))
+		}
 	}
 	g.sends.WakeDismissed()
 	return true
@@ -147,9 +170,11 @@ func (g *Gate) Yielding() (from netip.Prefix, lately bool) {
 }
 
 // yields reports whether the session is at that address.
-func (p *Party) yields() bool {
-	from, lately := p.gate.Yielding()
-	return lately && from.Contains(p.address())
+func (p *Party) yields() bool { return p.gate.yields(p.address()) }
+
+func (g *Gate) yields(address netip.Addr) bool {
+	from, lately := g.Yielding()
+	return lately && from.Contains(address)
 }
 
 // bystander returns a session from elsewhere, if one address has most of the seats. The valve would otherwise hear only that.
@@ -160,7 +185,7 @@ func (hs *holders) bystander() transport.Session {
 		return nil
 	}
 	for _, h := range hs.at {
-		if t, _ := h.parties.Front().Value.(*tenant); h != hs.biggest {
+		if t, _ := h.parties.Front().Value.(*tenant); h != hs.biggest && t.Party != nil {
 			return t.Session
 		}
 	}

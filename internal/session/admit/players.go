@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hitless/hitless/internal/core/room"
@@ -46,6 +47,8 @@ type Reload struct {
 }
 
 type players struct {
+	fullAt atomic.Pointer[time.Time] // when a newcomer was last refused with the valve open
+
 	mu      sync.Mutex
 	clients map[netip.Prefix]*client
 	seats   map[seatKey]*playerSeat
@@ -84,6 +87,7 @@ type seatKey struct {
 type playerSeat struct {
 	seatKey
 	*client
+	tenant         tenant // guarded by holders.mu
 	serial         uint64
 	picture, sound float64 // bit/s
 	expected       float64
@@ -137,16 +141,24 @@ func (g *Gate) seat(p Player, rate float64, mover bool) *playerSeat {
 	if b := ps.biggest; b != nil {
 		claims -= max(b.claim()-c.claim()-rate, 0)
 	}
-	fits := len(ps.seats) < maxPlayerSeats
+	from, fits := p.From.Addr().Unmap(), len(ps.seats) < maxPlayerSeats
+	mover = mover && !g.yields(from)
 	g.Meter.Locked(func(r *room.Room, now time.Time) { fits = fits && r.FitsPlayer(rate, claims, mover, now) })
-	if !fits {
+	if !fits && !g.makeWay(from, rate) {
 		return nil
 	}
 	ps.serial++
-	s := &playerSeat{seatKey: p.key(), client: c, serial: ps.serial}
+	s := &playerSeat{seatKey: p.key(), client: c, tenant: tenant{from: from}, serial: ps.serial}
 	ps.seats[s.seatKey] = s
 	ps.count(s, 1)
 	return s
+}
+
+// unseat needs players.mu.
+func (g *Gate) unseat(s *playerSeat) {
+	g.holders.holdPlayer(&s.tenant, 0)
+	g.players.count(s, -1)
+	delete(g.players.seats, s.seatKey)
 }
 
 // bookPlayers needs players.mu.
@@ -174,13 +186,20 @@ func (g *Gate) AdmitPlayer(p Player, rate float64) bool {
 	return true
 }
 
-// TakesPlayers reports whether any new player might be admitted, and counts a refusal if not.
-func (g *Gate) TakesPlayers() bool {
-	busy := g.Busy(false)
-	if busy {
+// TakesPlayers reports whether a new player at an address might be admitted, and counts a refusal if not. lacksFile says that its
+// connection has one that is not for newcomers. A relay that was full before some trouble keeps its room for those who were watching.
+func (g *Gate) TakesPlayers(from netip.Addr, lacksFile bool) bool {
+	const lately = time.Minute
+	full := lacksFile || g.Busy(false) && !g.MayMakeWay(from)
+	if at := g.players.fullAt.Load(); g.door.limiting.Load() {
+		full = full || at != nil && time.Since(*at) < lately
+	} else if full {
+		g.players.fullAt.Store(new(time.Now()))
+	}
+	if full {
 		g.CountRefusal()
 	}
-	return !busy
+	return !full
 }
 
 // KeepPlayer renews a player's seat, or gives it one as a mover. It reports false if the player should go to another relay.
@@ -190,6 +209,11 @@ func (g *Gate) KeepPlayer(p Player, l Reload) bool {
 	defer ps.mu.Unlock()
 	rate := l.Rate + 8*float64(max(l.Parts, 1)*(l.Size+2*headers))/l.Target.Seconds()
 	s := ps.seats[p.key()]
+	if s != nil && !g.holders.holdPlayer(&s.tenant, s.rate()) {
+		g.unseat(s)
+		g.bookPlayers()
+		s = nil
+	}
 	if s == nil && !l.Passing {
 		s = g.seat(p, rate, true)
 	}
@@ -211,6 +235,7 @@ func (g *Gate) KeepPlayer(p Player, l Reload) bool {
 		s.expected /= 2
 	}
 	if ps.count(s, 1); first {
+		g.holders.holdPlayer(&s.tenant, s.rate())
 		g.bookPlayers()
 	}
 	return true
@@ -248,8 +273,9 @@ func (g *Gate) SentToPlayer(p Player, bytes, awaited int, loose bool) {
 	}
 }
 
-// read ages the seats, and fills in a reading.
-func (ps *players) read(m *room.Reading) {
+// readPlayers ages the seats, and fills in a reading.
+func (g *Gate) readPlayers(m *room.Reading) {
+	ps := &g.players
 	ps.total, ps.loose, ps.biggest = room.Players{}, 0, nil
 	for from, c := range ps.clients {
 		if c.seats == 0 && time.Since(c.chargedAt) > ahead {
@@ -261,26 +287,25 @@ func (ps *players) read(m *room.Reading) {
 		ps.loose += c.loose
 		ps.rank(c)
 	}
-	for key, s := range ps.seats {
-		if s.age, s.left = s.age+1, s.left-1; s.left < 0 {
-			delete(ps.seats, key)
-		} else {
-			ps.count(s, 1)
+	for _, s := range ps.seats {
+		s.age, s.left = s.age+1, s.left-1
+		if ps.count(s, 1); s.left < 0 {
+			g.unseat(s)
 		}
 	}
 	m.ToPlayers, m.PlayersLoad, m.Players = ps.sent, ps.load, ps.total
 	ps.sent, ps.load = 0, 0
 }
 
-// shed takes back so many bit/s of steered players' seats: the newest, of the addresses that hold most.
+// shedPlayers takes back so many bit/s of steered players' seats: the newest, of the addresses that hold most.
 // Each is then a mover for whom there is no room.
-func (ps *players) shed(bits float64) {
+func (g *Gate) shedPlayers(bits float64) {
 	type place struct {
 		*playerSeat
 		nth int // at its address
 	}
 	var all []place
-	for _, s := range ps.seats {
+	for _, s := range g.players.seats {
 		if s.id != 0 {
 			all = append(all, place{playerSeat: s})
 		}
@@ -294,8 +319,7 @@ func (ps *players) shed(bits float64) {
 	slices.SortStableFunc(all, func(a, b place) int { return cmp.Compare(a.nth, b.nth) })
 	for i := len(all) - 1; i >= 0 && bits > 0; i-- {
 		bits -= all[i].rate()
-		ps.count(all[i].playerSeat, -1)
-		delete(ps.seats, all[i].seatKey)
+		g.unseat(all[i].playerSeat)
 	}
 }
 
@@ -304,20 +328,23 @@ func (g *Gate) takeReading(m room.Reading) {
 	ps := &g.players
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.read(&m)
+	g.readPlayers(&m)
 	var beyond float64
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
 		r.Read(m, now)
 		beyond = r.PlayersBeyond()
 	})
 	if beyond > 0 {
-		ps.shed(beyond)
+		g.shedPlayers(beyond)
 		g.bookPlayers()
 	}
 }
 
-// Unlisted returns the address that takes most beyond its seats, if that is more than the room that is left.
+// Unlisted returns the address that has lately given way, or else the one that takes most beyond its seats, if that is more than the room that is left.
 func (g *Gate) Unlisted() (from netip.Prefix, short bool) {
+	if from, short = g.Yielding(); short {
+		return from, true
+	}
 	ps := &g.players
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

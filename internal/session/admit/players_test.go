@@ -19,7 +19,7 @@ func balancer() admit.Player {
 }
 
 func admitted(r *hubtest.Rig, rate float64) bool {
-	return r.Hub.TakesPlayers() && r.Hub.AdmitPlayer(balancer(), rate)
+	return r.Hub.TakesPlayers(balancer().From.Addr(), false) && r.Hub.AdmitPlayer(balancer(), rate)
 }
 
 // playersAsk has so many HLS players ask each second, for a minute, at a relay whose limit is 20 of them. It returns how many got in.

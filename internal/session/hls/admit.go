@@ -15,7 +15,7 @@ import (
 
 // Gate has the relay's room; see viewer.Hub.
 type Gate interface {
-	TakesPlayers() bool
+	TakesPlayers(from netip.Addr, lacksFile bool) bool
 	AdmitPlayer(p admit.Player, rate float64) bool
 	KeepPlayer(admit.Player, admit.Reload) bool
 	ChargePlayer(p admit.Player, bytes int) (loose bool)

@@ -191,11 +191,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""
 	newcomer := n.kind == indexFile && (!cached || !player.Listed) && p.source == ""
 	if newcomer {
-		if transport.HasNoNewcomersFile(r) {
-			w.Header().Set("Connection", "close")
-			return errOverloaded
-		}
-		if !h.gate.TakesPlayers() {
+		if lacksFile := transport.HasNoNewcomersFile(r); !h.gate.TakesPlayers(player.From.Addr().Unmap(), lacksFile) {
+			if lacksFile {
+				w.Header().Set("Connection", "close")
+			}
 			return errOverloaded
 		}
 		if !cached {

@@ -110,9 +110,12 @@ func TestOneClientKeepsNoPlayerOut(t *testing.T) {
 	var alone int
 	withSeats(t, func(_ *testing.T, s *seating) { alone = s.newcomers() })
 	for name, ask := range map[string]func(s *seating, i int){
-		"segment":   func(s *seating, _ int) { s.from(looper, s.segment()) },
-		"playlist":  func(s *seating, _ int) { s.from(looper, "video"+listSuffix) },
-		"index":     func(s *seating, _ int) { s.from(looper, indexFile) },
+		"segment":  func(s *seating, _ int) { s.from(looper, s.segment()) },
+		"playlist": func(s *seating, _ int) { s.from(looper, "video"+listSuffix) },
+		"index":    func(s *seating, _ int) { s.from(looper, indexFile) },
+		"seats": func(s *seating, i int) {
+			s.from(looper, fmt.Sprintf("video%s?wait=never&player=%d", listSuffix, 1+i%1000))
+		},
 		"reconnect": func(s *seating, i int) { s.from(fmt.Sprint("192.0.2.1:", 2000+i), indexFile) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -123,7 +126,11 @@ func TestOneClientKeepsNoPlayerOut(t *testing.T) {
 					}
 					s.next()
 				}
-				if in := s.newcomers(); alone < 10 || alone == 500 || in < alone*9/10 {
+				least := alone * 9 / 10
+				if name == "seats" { // it gives up one of its 60 for each, down to a few
+					least = 50
+				}
+				if in := s.newcomers(); alone < 10 || alone == 500 || in < least {
 					t.Errorf("%d players got in beside it, and %d without it", in, alone)
 				}
 			})
