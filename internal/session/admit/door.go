@@ -60,6 +60,9 @@ func (d *door) wanted() bool {
 // OnPressure has f told how short the relay is of packets, at each tick of the valve.
 func (g *Gate) OnPressure(f func(transport.Pressure)) { g.door.onPressure.Store(&f) }
 
+// Rationing reports whether handshakes need turns.
+func (g *Gate) Rationing() bool { return g.door.limiting.Load() }
+
 // TurnsAway reports whether the valve has a library refused at once. That stops the repeats of its hello, and tells it when to come back.
 // A few always get in, whose answers show when the jam is over.
 func (g *Gate) TurnsAway(p transport.Purpose) bool {

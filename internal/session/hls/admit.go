@@ -16,6 +16,7 @@ import (
 // Gate has the relay's room; see viewer.Hub.
 type Gate interface {
 	TakesPlayers(from netip.Addr, lacksFile bool) bool
+	Rationing() bool
 	AdmitPlayer(p admit.Player, rate float64) bool
 	KeepPlayer(admit.Player, admit.Reload) bool
 	ChargePlayer(p admit.Player, bytes int) (loose bool)

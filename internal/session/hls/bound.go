@@ -11,6 +11,8 @@ import (
 type bound struct {
 	request context.Context
 	by      time.Time
+	// hurried rules out a wait that would only make a playlist fresher. Its player would dial for its segments meanwhile.
+	hurried bool
 }
 
 func (b bound) until(t time.Time) bound {

@@ -206,7 +206,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		player = h.playerOf(r, p.player)
 	}
 
-	b := bound{r.Context(), asked.Add(patience)}
+	b := bound{r.Context(), asked.Add(patience), h.gate.Rationing()}
 	var f file
 	if n.kind == listSuffix {
 		p.language, p.waits = query.Get(languageParam), parseWaiting(query.Get(waitParam))

@@ -86,7 +86,7 @@ func (h *Handler) steer(b bound, n name, l links) error {
 	var had *segment
 	answerable := func() bool {
 		t := e.track(n.track)
-		if t == nil || t.empty() || t.stopped() || !t.newest().own() || t.catchingUp(time.Now()) { // which has a wait of its own
+		if t == nil || t.empty() || t.stopped() || !t.newest().own() || t.catchingUp(b, time.Now()) { // which has a wait of its own
 			return true
 		}
 		if had == nil && time.Since(transport.ServedSince(b.request)) < t.period*3/4 {
@@ -95,7 +95,7 @@ func (h *Handler) steer(b bound, n name, l links) error {
 		had = cmp.Or(had, t.newest())
 		return had != t.newest() || time.Since(had.finished()) < t.period
 	}
-	for b, held := b.within(longestBlock), e != nil && !l.low; l.waits != never || !h.newlyAlone(n.channel); {
+	for b, held := b.within(longestBlock), e != nil && !l.low && !b.hurried; l.waits != never || !h.newlyAlone(n.channel); {
 		if !held {
 			return nil
 		}
