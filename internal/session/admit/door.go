@@ -14,6 +14,7 @@ import (
 // door holds clients' hellos while the valve limits handshakes. Sources and peers say so in theirs, and never wait here.
 type door struct {
 	limiting, shut, backlogged atomic.Bool
+	libraries                  atomic.Int64 // among those who wait
 	onPressure                 atomic.Pointer[func(transport.Pressure)]
 
 	mu      sync.Mutex
@@ -32,7 +33,7 @@ func (d *door) follow(v *valve.Valve) {
 	for d.waiting.Len() > v.MayStay() {
 		d.answer(d.waiting.Front(), false)
 	}
-	d.backlogged.Store(v.Backlogged(d.waiting.Len()))
+	d.backlogged.Store(v.Backlogged(int(d.libraries.Load())))
 	switch tell := d.onPressure.Load(); {
 	case tell == nil:
 	case v.State() == valve.Jammed || d.waiting.Len() >= v.MayWait():
@@ -87,6 +88,10 @@ func (g *Gate) AwaitTurn(ctx context.Context, p transport.Purpose) bool {
 	}
 	if g.TurnsAway(p) {
 		return false
+	}
+	if p == transport.Join || p == transport.Move {
+		d.libraries.Add(1)
+		defer d.libraries.Add(-1)
 	}
 	turn := make(chan bool, 1)
 	d.mu.Lock()
