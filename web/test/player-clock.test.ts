@@ -1,8 +1,7 @@
 // The player's clock, when its tracks or its sources are not equally prompt. Each seed draws the skews and the moment of the fault.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertBetween, assertInStep, assertUnbroken, delay, draws, finish, longestGap, longestSkip, modes, runsOf, seeds, since, withLadder } from "./audience.ts";
-import { knownBug } from "./known-bug.ts";
+import { assertBetween, assertUnbroken, delay, draws, finish, longestGap, longestSkip, modes, runsOf, seeds, since, withLadder } from "./audience.ts";
 import { Theatre } from "./theatre.ts";
 
 const sources = (record: Theatre["shown"], from: number): string => runsOf(since(record, from).map(({ source }) => source));
@@ -127,8 +126,33 @@ test("the bridge hides a source that fails between two groups", async () => {
   finish(theatre);
 });
 
-test("sound that is multiplexed 3 s behind its picture is in step", knownBug(/the sound's lag behind the picture is (29|30)\d\d/, "always", async () => {
-  const theatre = Object.assign(new Theatre(), { trail: { audio: 3000 } }).open();
-  await theatre.run(20_000);
-  assertInStep(theatre);
-}));
+for (const seed of seeds(12)) {
+  const draw = draws(seed);
+  const [track, apart, joined, leap] = [seed % 2 ? "audio" : "video", 2400 + 250 * seed + draw(0, 249), 100_000 + 4 * draw(0, 499), seed % 4 < 2 ? 3_600_000 : 0];
+  for (const [mode, early] of modes) {
+    test(`${mode} are in step with the ${track} multiplexed ${apart} ms behind, and at a source whose times are ${leap} ms on`, async () => {
+      const theatre = Object.assign(new Theatre(), { now: joined, trail: { [track]: apart }, offset: { b: leap } }).open(early);
+      await theatre.run(30_000);
+      assertUnbroken(theatre, joined + 10_000);
+      await theatre.failOver(740);
+      await theatre.run(30_000);
+      assertUnbroken(theatre, theatre.now - 18_000);
+      finish(theatre);
+    });
+  }
+
+  const [budget, buffer] = seed % 3 ? [1000 + 7000 * (seed % 3), 1000] : [4000, 100];
+  const [phase, stall] = [4 * draw(0, 499), budget - 2200 - draw(0, 400)];
+  test(`every group is shown whole after a stall of ${stall} ms, with a budget of ${budget} ms and a buffer of ${buffer} ms`, async () => {
+    const theatre = Object.assign(new Theatre(), { budget, buffer }).open();
+    await theatre.run(10_000 + phase);
+    theatre.silent.add("a");
+    await theatre.run(stall);
+    theatre.silent.clear();
+    await theatre.run(30_000);
+    assert.deepEqual([longestSkip(since(theatre.shown, 108_000)), longestSkip(since(theatre.heard, 108_000))], [40, 20]);
+    assertUnbroken(theatre, theatre.now - 28_000);
+    assertBetween(delay(theatre, theatre.shown), 2000, budget, "the delay");
+    finish(theatre);
+  });
+}

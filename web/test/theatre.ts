@@ -8,7 +8,7 @@ import type { Decoder, DecoderListener, Devices } from "../src/player/core/lane.
 import { Player, type Status } from "../src/player/core/player.ts";
 import type { WatchOptions } from "../src/watch.ts";
 
-const [period, step, budget] = [2000, 4, 4000];
+const [period, step] = [2000, 4];
 
 /** What a frame's payload says of itself. `time` is on the camera's clock. */
 interface Mark {
@@ -53,6 +53,9 @@ type Entries = Record<string, { codec: string; bitrate: number; language?: strin
 
 export class Theatre {
   now = 100_000;
+  budget = 4000;
+  /** In place of the usual one. */
+  buffer: number | undefined;
   video: Entries = { video: { codec: "avc1", bitrate: 1e6 } };
   audio: Entries = { audio: { codec: "opus", bitrate: 64e3, language: "eng" } };
   main: { track: string; language?: string } | undefined;
@@ -118,7 +121,7 @@ export class Theatre {
       this.status = status;
     };
     const counts = { pictures: 0, bridged: 0, sound: 0 };
-    this.#player = new Player("news", { early, buffer: early ? 300 : 1000, budget }, network, this.#devices(), counts, { status, group: () => undefined });
+    this.#player = new Player("news", { early, buffer: this.buffer ?? (early ? 300 : 1000), budget: this.budget }, network, this.#devices(), counts, { status, group: () => undefined });
     return this;
   }
 
@@ -181,7 +184,7 @@ export class Theatre {
   #connect(relay: string, early: boolean): Mesh {
     this.held++;
     const watch: Mesh["watch"] = (_, track, options) => {
-      const inbox = new Inbox(() => this.now, budget, () => undefined);
+      const inbox = new Inbox(() => this.now, this.budget, () => undefined);
       const subscription = { track, relay, options, inbox, source: this.source, sequence: options.from ?? Math.floor(this.#edge(track) / period) - Number(!early || this.cold), frames: [], sent: 0, born: -Infinity, starts: this.now + this.subscribing };
       this.subscriptions.add(subscription);
       if (track === "catalog.json") this.publishCatalog();
@@ -223,7 +226,7 @@ export class Theatre {
     const { track, relay, options } = sub;
     const source = options.standbyOf === undefined ? (this.strays[track] ?? this.source) : (["a", "b"].find((name) => name !== options.standbyOf && !this.silent.has(name)) ?? this.source);
     if (this.now < sub.starts || !(track in this.video || track in this.audio) || [relay, source, track].some((name) => this.silent.has(name))) return undefined;
-    const stale = this.#edge(track) - this.#born(sub) > budget;
+    const stale = this.#edge(track) - this.#born(sub) > this.budget;
     if (stale || source !== sub.source) {
       const changes = source !== sub.source && this.keyframes && !this.twins;
       if (sub.frames.length > 0) options.onEarly?.({ sequence: sub.sequence, frames: sub.frames, age: 0, withdrawn: true });

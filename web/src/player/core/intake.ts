@@ -172,7 +172,7 @@ export class Intake {
     const [{ playback, pace }, { kind }, { copy }] = [this.#context, this.rendition, reading];
     if (!samples[0]) return;
     const isNew = copy.samples.length === 0;
-    if (isNew) reading.shift = playback.timeline.shift(samples[0].at, born);
+    if (isNew) reading.shift = playback.timeline.shift(kind, reading.run, samples[0].at, born);
     const began = isNew ? samples[0].at : copy.start - reading.shift;
     if (samples.some(({ at }) => Math.abs(at - began) > pace.budget)) throw new Error("its timestamps leap within a group");
     let first = Infinity;

@@ -107,7 +107,8 @@ export class Playhead {
     const wanted = Math.min(Math.max(needed, ...tracks.map((seen) => punctual(seen) + buffer)), longest);
     this.#target = Math.min(wanted, freshest);
     const short = this.#target - this.#lag;
-    const tolerated = !early ? buffer : now - this.jumped < settling ? 10 : buffer / 2;
+    // Whole groups are cut only for the budget's sake.
+    const tolerated = !early ? Infinity : now - this.jumped < settling ? 10 : buffer / 2;
     const tooShort = fresh ? short > (early ? 10 : buffer / 2) : Math.min(short, needed - this.#lag) > headroom / 2;
     const tooLong = this.#lag - wanted > tolerated || this.#lag > (known ? longest : freshest) + dating;
     if (tooShort || tooLong) this.#jump(now, this.#target);
