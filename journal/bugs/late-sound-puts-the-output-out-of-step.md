@@ -8,6 +8,6 @@
 
 **Fix.** The programme begins once every track has had a group, or the first can wait no longer, with a delay that gives each the budget. Sound that is late all the same loses its first blocks, and only a second late group in a row makes a step.
 
-**Cost.** Sound that trails by over 0.35 s adds the rest to the delay, up to 1.5 s. The first datagram can leave up to a budget later, though no picture does.
+**Cost.** Sound that trails by over 0.35 s adds the rest to the delay. The first datagram can leave up to a budget later, though no picture does.
 
 **Test.** `TestSoundThatTrailsItsPictureHasTheWholeBudget` and `TestSoundThatIsLateForOnceStaysInStep`.

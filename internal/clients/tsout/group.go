@@ -79,21 +79,19 @@ func (p *Programme) begin() {
 		return
 	}
 	p.paced = time.Now()
-	startFor := func(a arrival) int64 { return a.units[0].dts - p.wanted(time.Since(a.born)) }
-	first := startFor(p.opening[0])
+	first := -p.asked(p.opening[0])
 	now := first
 	for _, a := range p.opening[1:] {
-		start := startFor(a)
-		if a.track != p.picture {
-			start += pictureLead / 2 // which sound does not need
-		}
-		if start > first-2*astray { // or else the channel's times have stepped between them
-			now = min(now, max(start, first-astray*3/4))
+		if start := -p.asked(a); start > first-maxApart { // or else the channel's times have stepped between them
+			now = min(now, start)
 		}
 	}
 	p.mux.begin(now)
 	p.times.use(0)
 	p.times.end = now
+	for _, a := range p.opening {
+		a.track.arrived(now, p.asked(a))
+	}
 	for _, a := range p.opening {
 		p.take(a)
 	}
@@ -106,7 +104,9 @@ func (p *Programme) place(a arrival) (reason string, err error) {
 	t, units := a.track, a.units
 	// A group needs time to be sent. Pictures must also follow the last, where sound gives up what overlaps.
 	now := p.catchUp()
-	ideal, least := p.wanted(time.Since(a.born))-units[0].dts, now+pictureLead/2-units[0].dts
+	t.arrived(now, p.asked(a))
+	p.allowForOthers(t, now)
+	ideal, least := t.asks+t.ahead, now+pictureLead/2-units[0].dts
 	if p.lost() > 0 { // the queues must not grow while a write is held up
 		p.dropLate(p.mux.now + p.lost())
 	}
@@ -147,7 +147,7 @@ func (p *Programme) place(a arrival) (reason string, err error) {
 		t.lastDTS, t.lastPTS, p.times.end = u.dts, max(t.lastPTS, u.pts), max(p.times.end, u.pts)
 	}
 	if t.queue = append(t.queue, units...); t.stream == p.mux.streams[0] {
-		p.times.steer(now, shift-ideal)
+		p.times.steer(now, shift-t.asks)
 	}
 	if t == p.picture {
 		p.subtitles.place(a.group, shift, units[0].pts, t.lastPTS)

@@ -21,6 +21,7 @@ type track struct {
 	*stream
 	listed catalog.Rendition // by the latest catalog that had it
 	label  catalog.Label
+	timing
 
 	lastDTS, lastPTS int64 // the latest that have been placed
 	reorder          int64 // how far the channel's decode times have been after its presentation times

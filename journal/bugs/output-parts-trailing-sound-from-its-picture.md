@@ -1,0 +1,19 @@
+# MPEG-TS out plays sound seconds out of step when the feed multiplexes it over 2 s from its picture
+
+**Found by** an independent test of the clients.
+
+**How it showed.** With no fault and true timestamps, six of eight outputs were out of step by 2 to 3 s, for good.
+
+**Cause.** Each group looked for a shift within 2 s of the one that its own age asked for. Tracks that came further apart than that took one each.
+
+**Fix.** Each track measures how far it comes ahead of the last one, and adds that to what it asks for (`tsout/apart.go`). All then ask for the same shift, so a wrong start mends itself too.
+The measure stands for 16 s after a step in the channel's times, since the tracks come to it one by one. The cap of 1.5 s on the opening delay is gone.
+
+**Test.** `TestTracksThatAFeedSendsSecondsApartPlayInStep`: from 5.3 s ahead to 4 s behind, with steps in the times, and outputs that start within one.
+
+**Cost.** The whole distance, less 0.35 s for sound, is added to the delay.
+An output that is waiting when such a feed begins starts on the first track, and pauses once when the other comes. One that starts while only some tracks have come to a step of 2 to 8 s takes that for distance, and is out of step for up to 20 s.
+
+**Not chosen.** A wider range than 2 s would take a real step forward for lateness, and keep it as delay. Group numbers would tie the tracks exactly, but only for our own publishers.
+
+**Left.** Tracks more than 8 s apart pass for two clocks, and play by their arrival.
