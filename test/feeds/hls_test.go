@@ -118,7 +118,11 @@ func TestARelayThatNeverHadTheChannelListsTheGapsOfItsOutage(t *testing.T) {
 			stopped := st.now()
 			st.play(10 * s)
 			for _, list := range lists {
+				asked := st.now()
 				got, want := cold.playlist(list), warm.playlist(list)
+				if took := st.now() - asked; took > s {
+					t.Errorf("the two answers took %v", took)
+				}
 				end := func(m playlist.Media) int { return m.MediaSequence + len(m.Segments) }
 				if got.MediaSequence < want.MediaSequence || end(got) > end(want) || end(got) < end(want)-1 || got.TargetDuration != want.TargetDuration {
 					t.Fatalf("it lists %d to %d, and a relay that saw the outage %d to %d", got.MediaSequence, end(got), want.MediaSequence, end(want))

@@ -178,9 +178,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	n.channel = media.Preview(n.channel, p.source)
 	if n.kind == indexFile {
-		p.ffmpeg, p.lacksAC3 = isFFmpeg(r), isChromeOrFirefox(r.UserAgent())
-		p.native, p.gstreamer = isNative(r), isGStreamer(r)
-		vary(w.Header(), "User-Agent")
+		p.recognise(w, r)
 		if n.delay == "" && h.table.edge.OwnEntry(media.ChannelOf(n.channel)).LowDelay {
 			n.delay = low
 		}
@@ -273,6 +271,14 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 // vary keeps to one field, since nginx before 1.23 reads only the last.
 func vary(h http.Header, name string) {
 	h.Set("Vary", strings.Join(append(h.Values("Vary"), name), ", "))
+}
+
+// recognise notes which player asks for an index.
+func (l *links) recognise(w http.ResponseWriter, r *http.Request) {
+	l.ffmpeg, l.gstreamer, l.native, l.lacksAC3 = isFFmpeg(r), isGStreamer(r), isNative(r), isChromeOrFirefox(r.UserAgent())
+	// Without TLS a browser names no element, but only its own player refuses compression.
+	l.lacksMPEG = strings.Contains(r.UserAgent(), "Chrome/") && (l.native || strings.HasPrefix(r.Header.Get("Accept-Encoding"), "identity;"))
+	vary(w.Header(), "User-Agent, Sec-Fetch-Dest")
 }
 
 func isFFmpeg(r *http.Request) bool {

@@ -72,7 +72,7 @@ video.104.m4s
 
 func TestPlaylistsAreCompressedForThoseWhoAsk(t *testing.T) {
 	onAir(t, func(t *testing.T, r *relay) {
-		for file, vary := range map[string]string{indexFile: "User-Agent, Accept-Encoding", "video.list.m3u8": "Accept-Encoding"} {
+		for file, vary := range map[string]string{indexFile: "User-Agent, Sec-Fetch-Dest, Accept-Encoding", "video.list.m3u8": "Accept-Encoding"} {
 			w := r.get(file, "Accept-Encoding", "br, gzip;q=0.5")
 			expect(t, w, http.StatusOK, "Content-Encoding", "gzip", "Vary", vary)
 			plain := r.get(file, "Accept-Encoding", "gzip;q=0")

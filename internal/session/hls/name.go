@@ -228,6 +228,7 @@ type links struct {
 	ffmpeg          bool   // the index is for that player,
 	gstreamer       bool   // or for that one,
 	lacksAC3        bool   // or for a browser with no such decoder,
+	lacksMPEG       bool   // or for Chromium's own player, which reads neither form of MP2 or MP3,
 	native          bool   // or for a device's own player
 }
 

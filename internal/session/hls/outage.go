@@ -129,16 +129,22 @@ func unknownOutage(n name, l links) file {
 	return f
 }
 
-// outageOf is the playlist of a relay that knows a channel only from its sources' last words: the gaps that one which had it lists.
-func outageOf(t media.Timeline, n name, l links) (f file, known bool) {
-	quiet, err := n.absentHeader() // whose links are those of the player's codec
-	if err != nil || t.Period < minPeriod || n.period == 0 || otherPeriod(t.Period, n.period) {
-		return f, false
+// gapsOf returns the numbers that an outage has taken so far, if the player that asks for n is on that timeline.
+func gapsOf(t media.Timeline, n name) (stop, end media.Seq, known bool) {
+	if t.Period < minPeriod || n.period == 0 || otherPeriod(t.Period, n.period) {
+		return 0, 0, false
 	}
 	numberAt := func(at time.Duration) media.Seq { return t.Seq + media.Seq(max(0, at-t.At)/t.Period) }
 	// The latest gap is one that no source can still bring.
-	stop, end := numberAt(cmp.Or(t.Last, t.Reached-t.Idle)), numberAt(t.Reached-time.Second)
-	if end <= stop || stop < max(n.floor, runUp) || (count{start: t.At}).inUnixTime() != n.count().inUnixTime() {
+	stop, end = numberAt(cmp.Or(t.Last, t.Reached-t.Idle)), numberAt(t.Reached-time.Second)
+	return stop, end, end > stop && stop >= max(n.floor, runUp) && (count{start: t.At}).inUnixTime() == n.count().inUnixTime()
+}
+
+// outageOf is the playlist of a relay that knows a channel only from its sources' last words: the gaps that one which had it lists.
+func outageOf(t media.Timeline, n name, l links) (f file, known bool) {
+	stop, end, known := gapsOf(t, n)
+	quiet, err := n.absentHeader() // whose links are those of the player's codec
+	if err != nil || !known {
 		return f, false
 	}
 	origin := time.UnixMilli(t.Origin)

@@ -55,3 +55,25 @@ func TestSilenceInMPEGAudioDecodes(t *testing.T) {
 		equal(t, ffmpegtest.Decode(t, must((&segment{header: h}).silence(period, 2*period).packed()))[0], frames)
 	}
 }
+
+func TestChromiumsOwnPlayerGetsThePictureWithoutMPEGAudio(t *testing.T) {
+	const chrome = "Mozilla/5.0 (X11; Linux x86_64) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/142.0.0.0 Safari/537.36"
+	const safari = "Mozilla/5.0 (Macintosh) AppleWebKit/605.1.15 (KHTML, like Gecko) Version/17.0 Safari/605.1.15"
+	synctest.Test(t, func(t *testing.T) {
+		r := newRelay()
+		r.catalog.Audio.Renditions["audio"] = mpegHeader(48000, 2).Rendition
+		play(100, 102, "ab", r)
+		for request, sound := range map[[3]string]bool{
+			{chrome, "Sec-Fetch-Dest", "video"}:                false,
+			{chrome + " Edg/142.0", "Sec-Fetch-Dest", "video"}: false,
+			{chrome, "Accept-Encoding", "identity;q=1, *;q=0"}: false,
+			{chrome, "Sec-Fetch-Dest", "empty"}:                true,
+			{safari, "Sec-Fetch-Dest", "video"}:                true,
+		} {
+			index := r.get(indexFile, "User-Agent", request[0], request[1], request[2]).Body.String()
+			if strings.Contains(index, "audio") != sound || !strings.Contains(index, "video.list") {
+				t.Errorf("for %v:\n%s", request, index)
+			}
+		}
+	})
+}

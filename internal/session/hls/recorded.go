@@ -161,8 +161,7 @@ func (h *recorded) serve(w http.ResponseWriter, r *http.Request) error {
 	var f reply
 	switch n.kind {
 	case indexFile:
-		p.ffmpeg, p.gstreamer, p.lacksAC3 = isFFmpeg(r), isGStreamer(r), isChromeOrFirefox(r.UserAgent())
-		vary(w.Header(), "User-Agent")
+		p.recognise(w, r)
 		fallthrough
 	case listSuffix:
 		f, err = h.playlist(ctx, client, n, query, p.links, strings.HasPrefix(r.UserAgent(), "Mozilla/") || p.gstreamer)

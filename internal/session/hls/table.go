@@ -76,9 +76,12 @@ type tap struct {
 }
 
 // channel returns an entry with its catalog watched. A name that leads nowhere takes no place.
-func (t *table) channel(b bound, n name, a attempt) (*entry, error) {
+func (t *table) channel(b bound, n name, l links, a attempt) (*entry, error) {
 	if e, err := t.enter(n, a); !errors.Is(err, errUnknown) {
 		return e, err
+	}
+	if _, _, known := gapsOf(t.edge.Interrupted(n.channel), n); known && n.kind == listSuffix && l.waits == "" { // they can be listed at once
+		return nil, errUnknown
 	}
 	defer t.early.Add(-1)
 	if t.early.Add(1) > maxEarly {
