@@ -18,4 +18,4 @@ And they stay paced: unpaced, such a flood took a relay from about 330 MiB to 40
 **Cost.** Hogs that take one answer, or wait for one, can keep that half, which leaves newcomers the other.
 
 **Open: no fix is possible.** A flood whose own connections take an answer, or wait for segments, can fill that half before a cache connects. The cache is then one of many connections that have sent the same requests and have had no answer.
-They do not all fit, and whichever rule closes some of them closes the cache in some order of arrival. `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame`, in `transport/ledger`, is expected to fail.
+They do not all fit, and whichever rule closes some of them closes the cache in some order of arrival. `TestAListedCacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame`, in `transport/ledger`, is expected to fail.

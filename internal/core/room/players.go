@@ -77,9 +77,9 @@ func (r *Room) FitsPlayer(rate, claims float64, mover bool, now time.Time) bool 
 
 // PlayersBeyond returns the bit/s of the seats that players must give up: their part of what has not fitted at two readings
 // in a row, even with no fault. Call it after each.
-func (r *Room) PlayersBeyond() float64 {
+func (r *Room) PlayersBeyond(now time.Time) float64 {
 	p := &r.players
 	before := p.overfull
-	p.overfull = p.Seated * (1 - 1/max(r.sums(asIs), 1))
+	p.overfull = p.Seated * (1 - 1/max(min(r.sums(asIs), r.used(asIs, now)), 1))
 	return min(before, p.overfull)
 }

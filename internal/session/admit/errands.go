@@ -20,6 +20,8 @@ func (g *Gate) BookHandshake(p transport.Purpose) time.Duration {
 	g.begun.Add(1)
 	rank := room.Mover
 	switch p { //nolint:exhaustive // the rest are movers, or may be sources
+	case transport.Player: // no session will count it
+		g.Meter.arrived(joinCost / 2)
 	case transport.Join:
 		rank = room.Newcomer
 	case transport.Spare:

@@ -18,7 +18,9 @@ import (
 
 const (
 	// A seat lapses after so many readings, which a pause does not use up, or after three target durations if that is longer.
-	seatLasts      = 3
+	seatLasts = 3
+	// While handshakes are rationed its player may be waiting for one, and can have it back untested for so many more.
+	seatWaits      = 15
 	maxPlayerSeats = 1 << 17
 	// An address may take slack times its seats' bitrates, and be ahead of that by a playlist's worth.
 	// Its first few answers need no seat, since a player that moves may ask for its segments first.
@@ -48,6 +50,7 @@ type Reload struct {
 
 type players struct {
 	fullAt atomic.Pointer[time.Time] // when a newcomer was last refused with the valve open
+	away   atomic.Bool               // many of the steered have stopped reloading
 
 	mu      sync.Mutex
 	clients map[netip.Prefix]*client
@@ -192,7 +195,7 @@ func (g *Gate) TakesPlayers(from netip.Addr, lacksFile bool) bool {
 	const lately = time.Minute
 	full := lacksFile || g.Busy(false) && !g.MayMakeWay(from)
 	if at := g.players.fullAt.Load(); g.door.limiting.Load() {
-		full = full || at != nil && time.Since(*at) < lately
+		full = full || at != nil && time.Since(*at) < lately && g.players.away.Load()
 	} else if full {
 		g.players.fullAt.Store(new(time.Now()))
 	}
@@ -287,12 +290,20 @@ func (g *Gate) readPlayers(m *room.Reading) {
 		ps.loose += c.loose
 		ps.rank(c)
 	}
+	var steered, away int
 	for _, s := range ps.seats {
-		s.age, s.left = s.age+1, s.left-1
-		if ps.count(s, 1); s.left < 0 {
+		if s.age, s.left = s.age+1, s.left-1; s.id != 0 {
+			steered, away = steered+1, away+min(max(seatLasts-1-s.left, 0), 1)
+		}
+		if s.left < 0 {
+			s.picture, s.sound = 0, 0
+			g.holders.holdPlayer(&s.tenant, 0)
+		}
+		if ps.count(s, 1); s.left < 0 && (!g.Rationing() || s.left < -seatWaits) {
 			g.unseat(s)
 		}
 	}
+	ps.away.Store(10*away > steered)
 	m.ToPlayers, m.PlayersLoad, m.Players = ps.sent, ps.load, ps.total
 	ps.sent, ps.load = 0, 0
 }
@@ -332,7 +343,7 @@ func (g *Gate) takeReading(m room.Reading) {
 	var beyond float64
 	g.Meter.Locked(func(r *room.Room, now time.Time) {
 		r.Read(m, now)
-		beyond = r.PlayersBeyond()
+		beyond = r.PlayersBeyond(now)
 	})
 	if beyond > 0 {
 		g.shedPlayers(beyond)

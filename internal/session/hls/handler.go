@@ -168,6 +168,10 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	player := h.playerOf(r, query.Get(playerParam))
+	if player.Listed {
+		transport.Listed(r)
+	}
 	transport.Allow(r)
 	asked := time.Now()
 	h.asked.Store(&asked)
@@ -185,7 +189,6 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 	}
 	p.low, n.wantsGaps = n.delay == low, n.kind == segmentSuffix && isGStreamer(r)
 	// Only a new player asks for the index. One behind a listed cache costs this relay nothing.
-	player := h.playerOf(r, query.Get(playerParam))
 	cached := r.Header.Get("Via") != "" || r.Header.Get("CDN-Loop") != ""
 	newcomer := n.kind == indexFile && (!cached || !player.Listed) && p.source == ""
 	if newcomer {

@@ -119,6 +119,13 @@ func (a *Account) Served() {
 	}
 }
 
+// Listed says that the operator vouches for the connection, which puts it before them all.
+func (a *Account) Listed() {
+	if a != nil {
+		a.served.Store(1)
+	}
+}
+
 // unanswered puts a place behind those of all who have been served.
 const unanswered = 1 << 62
 

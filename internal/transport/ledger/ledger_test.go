@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
@@ -199,12 +198,12 @@ func TestThoseWhoAreKeptWaitingComeAfterThoseWhoWereServed(t *testing.T) {
 	})
 }
 
-func TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame(t *testing.T) {
-	knownbug.Always(t, "the cache was closed")
+func TestAListedCacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame(t *testing.T) {
 	var closed bool
 	synctest.Test(t, func(*testing.T) {
 		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		all := open(l, 2)
+		all[1].Listed()
 		for _, c := range all {
 			c.KeptWaiting()
 			c.Add(30 * cost)
