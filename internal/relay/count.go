@@ -79,6 +79,11 @@ func (e *engine) Sourced(channel string) bool {
 	})
 }
 
+// Finished implements hls.Mesh.
+func (e *engine) Finished(channel string) bool {
+	return readRouter(e.router, func(c *core.Router) bool { return !c.Routes.FinishedAt(channel).IsZero() })
+}
+
 // Sources implements hls.Mesh.
 func (e *engine) Sources(channel string) []string {
 	return readRouter(e.router, func(c *core.Router) (names []string) {

@@ -34,7 +34,7 @@ type channel struct {
 
 	finished time.Time // when the edge last said that a track had ended, before the programme was closed
 
-	sourceless bool      // the mesh had no source,
+	sourceless bool      // the mesh had lost every source,
 	looked     time.Time // when an overdue group last raised that question
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -94,6 +95,44 @@ func TestAPlaylistOfPartsEndsOnlyOnceItsLastPartHasBeenFetched(t *testing.T) {
 		listed := time.Now()
 		equal(t, r.parsed(t, blocked(10, 0)).Endlist, true)
 		equal(t, time.Since(listed), time.Second)
+	})
+}
+
+// The end comes after the last part, when a hint has already named the next.
+func TestAHintedPartThatAnEndCallsOffIsEmpty(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := pacing("main")
+		time.Sleep(period)
+		hint := r.parsed(t, blocked(9, 3))
+		time.AfterFunc(time.Second, func() { r.signal(contract.Ended) })
+		w := r.get(hint.PreloadHint.URI)
+		expect(t, w, http.StatusOK, "X-Accel-Expires", "0")
+		equal(t, w.Body.Len(), 0)
+		expect(t, r.get("video.11-1.m4s"), http.StatusNotFound)
+	})
+}
+
+// A publisher that is stopped with its encoder waits 3 s for the group's end, and the edge says that it has ended 0.4 s later.
+func TestNoGapIsListedBetweenAFinishAndTheEnd(t *testing.T) {
+	onAir(t, func(t *testing.T, r *relay) {
+		time.Sleep(3500 * time.Millisecond)
+		r.gone, r.finished = true, true
+		r.outline(t)
+		time.Sleep(400 * time.Millisecond)
+		r.signal(contract.Ended)
+		equal(t, r.outline(t), "100 101 102 end")
+	})
+}
+
+// hls.js and Shaka stand at the last picture, and never say that they have ended. See journal/bugs/players-miss-an-end-after-an-outage.md.
+func TestAPlaylistThatEndsInAnOutageHasALastSegmentToPlay(t *testing.T) {
+	knownbug.Always(t, "the playlist is .* gap end")
+	onAir(t, func(t *testing.T, r *relay) {
+		time.Sleep(4 * period)
+		r.outline(t)
+		if r.signal(contract.Ended); strings.HasSuffix(r.outline(t), "gap end") {
+			t.Errorf("the playlist is %s", r.outline(t))
+		}
 	})
 }
 

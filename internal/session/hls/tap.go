@@ -38,6 +38,8 @@ type Mesh interface {
 	OwnEntry(channel string) lineup.Entry
 	// Sourced reports whether any source is in reach just now.
 	Sourced(channel string) bool
+	// Finished reports whether all that it had have left cleanly.
+	Finished(channel string) bool
 	// Sources returns the names of those sources, the best first, without the slate.
 	Sources(channel string) []string
 	// LastLost returns the source that has gone most lately, if any has.
