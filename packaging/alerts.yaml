@@ -123,6 +123,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} finds its port much slower than its egress setting"
+      - alert: HitlessClientGivesWay
+        expr: hitless_client_gives_way == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of room, and one address has to give way"
       - alert: HitlessViewersRefused
         expr: increase(hitless_viewers_refused_total[5m]) > 0
         labels: {severity: critical}

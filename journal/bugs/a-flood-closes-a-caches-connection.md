@@ -2,8 +2,6 @@
 
 **Found by** a tester who read the fix for [HLS players that hold much](hls-players-and-viewers-that-hold-much-run-a-relay-out-of-memory.md).
 
-**Partly open.**
-
 **How it showed.** A cache waited for 200 segments at a time on one HTTP/2 connection. While sessions for a public prefix flooded the relay, all 800 of its requests failed.
 
 **Cause.** Whoever has held the most for the longest gives way, and a cache that waits for the next segments holds more than any one hog.
@@ -17,5 +15,4 @@ And they stay paced: unpaced, such a flood took a relay from about 330 MiB to 40
 
 **Cost.** Hogs that take one answer, or wait for one, can keep that half, which leaves newcomers the other.
 
-**Open: no fix is possible.** A flood whose own connections take an answer, or wait for segments, can fill that half before a cache connects. The cache is then one of many connections that have sent the same requests and have had no answer.
-They do not all fit, and whichever rule closes some of them closes the cache in some order of arrival. `TestAListedCacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame`, in `transport/ledger`, is expected to fail.
+**A flood that does as a cache does** can fill that half first, and nothing in their requests tells them apart. A cache that is listed in `caches` now comes before them all: `TestAListedCacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame`, in `transport/ledger`.

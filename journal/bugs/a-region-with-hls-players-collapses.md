@@ -1,4 +1,4 @@
-# A region with HLS players collapses (open)
+# A region with HLS players collapses
 
 **How it showed.** `scenarios/scale/region-hls.yaml` has 12 edges, each with 8,300 HLS players and 16,700 other viewers. In [run AW](../region.md#runs) all 300,000 were seated, with hardly any harm until 54 s.
 Harm then grew with no fault, and after an edge's crash at 82 s about 100,000 played for the rest of the run. The same machines had just carried `region.yaml` with 156 frozen.
@@ -14,8 +14,4 @@ Harm then grew with no fault, and after an edge's crash at 82 s about 100,000 pl
 
 **The likely cause, not shown.** The machines' tunnel carries only so many packets. Players' requests and handshakes are small packets, which admission doesn't count, and each request that times out brings another handshake. So lateness alone starts handshakes, which the libraries' rules forbid. The losses were beyond the relay's device, and its brake hardly acted.
 
-**Not known.** Whether [keeping players' files](newcomers-take-players-open-files.md) made this better or worse: the only earlier run had other groups. Why the libraries on QUIC did not return.
-
-**To try next.** Count a player's requests as packets, and hand over players as well as libraries. Run it first on a site of six, with more open files, to tell the two limits apart.
-
-**Test.** None. No fix was tried, and it has not been run in virtual time.
+**Since then** it has been traced and fixed on a site: see [the valve](../valve.md), [seats](../hls-seats.md) and [players' return](hls-players-return-late-after-a-pause.md). The region has not been run again.

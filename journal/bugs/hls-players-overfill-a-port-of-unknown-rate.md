@@ -24,6 +24,6 @@ Players on slow and lossy lines of their own, behind a large port, were not refu
 - The guess that held reloads or the players' queue of handshakes had made it worse. With enough files, c38dba24 has neither and collapses alike: 828 and 770 froze.
 - The guess that refused newcomers' handshakes fill the port. With `egress` set, the same crowd harmed nobody.
 
-**What stays.** Players can't be refused when steering moves them. Without `egress` nothing keeps room for them, so the crash of one of two full edges made 1,014 freezes and 707 skips in the next 24 s. The marked test's smaller crowd has 83 viewers skip, and none with `egress`. No rate under 5 Mbit/s is believed, so a port of 3 Mbit/s collapses as before, and holds with `egress`. When a trial raises the rate too far, dozens who were waiting start at once, and a few of them freeze.
+**What stays.** Steered movers are [refused](../hls-seats.md) once the rate that was found is full. Without `egress` nothing keeps room for them, so those skip when one of two full edges crashes, and all suffer if the rate was found too high. No rate under 5 Mbit/s is believed, so a port of 3 Mbit/s collapses as before, and holds with `egress`. When a trial raises the rate too far, dozens who were waiting start at once, and a few of them freeze.
 
 **Tests.** `TestHLSPlayersDoNotOverfillAPortOfUnknownRate` and `TestTheHeadersOfSmallAnswersTakeRoom`. `TestHLSPlayersNeedNoEgress` is marked.

@@ -2,8 +2,6 @@
 
 **Found by** an independent test of the relay's guards and the operator's tools.
 
-This is fixed for a client that reads nothing, and open for one that fetches in a loop.
-
 **How it shows.** An edge has `egress: 1Gbit/s` and a channel of 3 Mbit/s. One client, whose token has one seat, asks for a segment 200 times a second, reads nothing and hangs up. The edge's headroom falls to 0, and it refuses every new viewer and player. When its neighbour crashes, that one's viewers stay dark (P2). Its own viewers play on.
 With 100 Mbit/s, 30 requests a second are enough. So is one connection that fetches a segment in a loop, on a fast line. dcde4000 admits everybody beside the client that hangs up.
 
@@ -17,5 +15,7 @@ With 100 Mbit/s, 30 requests a second are enough. So is one connection that fetc
 
 **Tried, and undone.** Counting a token as no more players than it has `seats` [let ordinary players overfill the relay](seats-let-hls-players-overfill-a-relay.md). [Pacing segments](hls-bursts-harm-other-viewers.md) let one client delay everybody's.
 
-**Open.** A connection that fetches a segment 300 times is also what a balancer sends for 300 players who share a token. Their load must count, or [it starves other viewers](hls-players-count-against-no-limit.md). On 16 connections, such a loop also cost the relay's own viewers groups.
-`TestASegmentThatIsFetchedInALoopTakesLittleRoom` is expected to fail.
+**A client that fetches in a loop** sends what a balancer does for 300 players, so that stayed open until the operator could list those. What an unlisted address takes beyond [its seats](../hls-seats.md) now goes last, and is no load.
+`TestOneClientKeepsNoPlayerOut` and `TestWhatAClientTakesBeyondItsSeatsGoesLastUnlessItIsListed`, in `internal/session/hls`, show it.
+
+**Open.** Before a relay without `egress` has found its port's rate, nothing paces such a loop.

@@ -13,4 +13,6 @@ With no outage nobody loses a group.
 
 **Tests.** `TestHLSPlayersKeepTheirRoomThroughAnOutage`, in `internal/session/admit`, and `TestThoseWhoPlayedAreAwaitedForAsLongAsTheyReload`, in `internal/session/hls`.
 
-**Left.** A player that joins or changes relay during the outage has fetched nothing there, and counts only once it does.
+**Steered players** now hold [seats](../hls-seats.md), which their reloads keep or take in an outage too: `TestSteeredPlayersHoldSeats`.
+
+**Left.** Any other player that joins during the outage counts for 14 s, and then only once it fetches.

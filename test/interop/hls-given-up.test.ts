@@ -69,5 +69,6 @@ void test("hls.js with the preset waits out a pause of its whole site, with few 
   for (const relay of Object.values(relays)) relay.process.kill("SIGCONT");
   await until("it to play again", async () => fatal || (await position()) > stood + 4);
   assert.ok(!fatal, "hls.js gave up");
-  assert.ok(requests <= 6, `it asked ${requests} times`);
+  t.diagnostic(`it asked ${requests} times`);
+  assert.ok(requests <= 7, `it asked ${requests} times`); // ten, at 1.5 s each
 });

@@ -199,3 +199,17 @@ func TestAnOverfullRelayHandsOverItsNewestPlayers(t *testing.T) {
 		}
 	})
 }
+
+// A player of the presets gives up after 1.5 s, and one that is kept waiting dials again for its segments.
+func TestAReloadAfterAPauseIsHeldOnceAtMostAndNotWhileHandshakesAreRationed(t *testing.T) {
+	for rationing, most := range map[bool]time.Duration{false: longestBlock, true: 0} {
+		watched(t, func(t *testing.T, r *relay) {
+			list := r.steered("video")[0]
+			time.Sleep(3 * period)
+			r.woke, r.rationing = time.Now(), rationing
+			if expect(t, r.get(list), http.StatusOK); time.Since(r.woke) > most {
+				t.Errorf("it was held for %v", time.Since(r.woke))
+			}
+		})
+	}
+}
