@@ -40,6 +40,8 @@ A third test still had the programme in 10 of 23 such starts. And a source that 
 
 **Fix.** Under a take the slate's feeds are primary, and the programme's give way while it is kept off.
 
+An independent test found the same leak at one HLS player's join, whose past filled a link of three times the bitrate. It also saw two groups go out after such a link had gone down. The time for which an edge is cut off no longer counts as the slate's silence, so it has its 2 s after a heal.
+
 ## After a restart
 
 A relay that started just after a take's end didn't know when that was, so a long budget there could get what had been kept off. It now goes by the release's stamp, but no later than its own start. That is the operator's clock. A slow one leaves the old fault, and a fast one costs a long budget its past for the relay's first 30 s.

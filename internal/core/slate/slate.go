@@ -152,7 +152,7 @@ func (f *Filler) Step(facts Facts) (wanted bool, due time.Time) {
 		c.heard, c.failed = facts.SlateHeard, time.Time{}
 	}
 	taken := f.channel.taken && f.kind == Programme
-	if !taken || facts.Finished || facts.Lacks {
+	if !taken || facts.Finished || facts.Lacks || f.real.condition == contract.CutOff { // a cut says nothing of the slate
 		f.asked = f.now
 	}
 	if taken && !f.withholds() && !facts.Lacks {

@@ -345,3 +345,33 @@ func TestATakenSlateThatNeverFollowsItsChannelPlaysOnItsOwnCount(t *testing.T) {
 		}
 	})
 }
+
+// Links come back one by one, and the source's first brings the group that it has just finished.
+func TestAnEdgeThatWasCutOffGivesATakenSlateTimeToReturn(t *testing.T) {
+	sweep(t, func(e *edge, upTo func(time.Duration) time.Duration) {
+		signal := func(c contract.Condition) {
+			for _, k := range e.tracks {
+				k.real.sink.Signal(c, "")
+			}
+		}
+		e.take(true)
+		e.play(6 * s)
+		signal(contract.CutOff)
+		for end := e.now + 2*s + upTo(period); e.now < end; e.now += 10 * ms {
+			for _, k := range e.tracks {
+				k.Begin(e.time())
+				k.Step(Facts{SlateHeard: epoch.Add(k.slate.heard)})
+			}
+		}
+		signal(contract.Flowing)
+		for end := e.now + upTo(1800*ms); e.now < end; e.now += 10 * ms {
+			e.step(false)
+		}
+		e.play(6 * s)
+		for _, k := range e.tracks {
+			if _, after, _ := strings.Cut(k.story(), "slate"); strings.Contains(after, "main") {
+				e.t.Errorf("viewers had %q", k.story())
+			}
+		}
+	})
+}
