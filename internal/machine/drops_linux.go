@@ -35,10 +35,13 @@ func (f promptFile) Read(p []byte) (int, error) {
 	return int(n), nil
 }
 
+// bytesPerPacket cost a virtual machine's network about as much as a packet does.
+const bytesPerPacket = 2000
+
 // Transmitted returns how many bytes the machine's network devices have sent, how many outgoing packets they
-// have dropped, and how many packets all but its loopback have sent and got. All are 0 where that is not known.
+// have dropped, and how many packets all but its loopback have sent and got, with one more for each bytesPerPacket. All are 0 where that is not known.
 func Transmitted() (sent, dropped, packets uint64) {
-	const inColumn, sentColumn, outColumn, droppedColumn = 1, 8, 9, 11
+	const gotColumn, inColumn, sentColumn, outColumn, droppedColumn = 0, 1, 8, 9, 11
 	file, err := openDevices()
 	if err != nil {
 		return 0, 0, 0
@@ -56,7 +59,7 @@ func Transmitted() (sent, dropped, packets uint64) {
 				return n
 			}
 			if sent, dropped = sent+column(sentColumn), dropped+column(droppedColumn); string(bytes.TrimSpace(name)) != "lo" {
-				packets += column(inColumn) + column(outColumn)
+				packets += column(inColumn) + column(outColumn) + (column(gotColumn)+column(sentColumn))/bytesPerPacket
 			}
 		}
 	}

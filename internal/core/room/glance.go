@@ -11,12 +11,12 @@ const GlanceEvery = 20 * time.Millisecond
 
 // Glance is what has happened at the port since the last one.
 type Glance struct {
-	Forwarded float64 // bits that went to other relays
-	Carried   float64 // bits that left the machine
-	Dropped   bool    // the machine's own transmit queue overflowed
-	Packets   float64 // that left it or reached it
-	Queue     Queue   // beyond it
-	Heard     bool    // answers have come through that queue, so it is no audience that has vanished
+	Forwarded float64       // bits that went to other relays
+	Carried   float64       // bits that left the machine
+	Dropped   bool          // the machine's own transmit queue overflowed
+	Packets   float64       // that left it or reached it; see machine.Transmitted
+	Queue     Queue         // beyond it
+	Delay     time.Duration // of the latest answers that have come through it; 0 if none has, as when an audience has vanished
 }
 
 // Queue is how long one is, by package valve's measure.
@@ -46,6 +46,8 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	const less, more, least = 0.7, 1.2, 0.1
 	// Drops with no lull between them are one run. A run of several is an overflow, and one that outlasts longest is not cured by braking.
 	const lull, several, longest = 200 * time.Millisecond, 3, 5 * time.Second
+	// A queue that outlasts drains, at a machine that has not slowed, is not the groups' alone. To hold them back would bring requests and dials, which cost more.
+	const drains = 300 * time.Millisecond
 	b, p := &r.brake, r.port()
 	if r.packets.glance(g, now); g.Dropped || g.Queue != NoQueue {
 		r.blameHost()
@@ -71,7 +73,7 @@ func (r *Room) Glance(g Glance, now time.Time) {
 	}
 	b.dropping = 1 - share
 	needed := max(r.mean.bits/fullest, pace/4) // any slower, and the viewers fall behind
-	if b.droppedAt.Sub(b.runBegan) < longest {
+	if run := b.droppedAt.Sub(b.runBegan); run < drains || run < longest && (r.slowing > 0 || now.Sub(r.packets.droppedAt) < lull) {
 		// They must for a moment. No pace holds the repairs of what is dropped, and those would keep the port full.
 		needed = min(needed, share*pace)
 	}

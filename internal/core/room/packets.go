@@ -13,8 +13,8 @@ import (
 const (
 	// A queue is known to have begun, or ended, about queueLag after it did.
 	queueLag = 200 * time.Millisecond
-	// The limit sets the pace for pacedFor after the last queue. It keeps viewers out for refusedFor, and only once
-	// queues have stood for tellingQueue in all: a hiccup of the network looks like a limit at whatever was being sent.
+	// The limit sets the pace for pacedFor after the last queue. It keeps viewers out for refusedFor once queues have stood for
+	// tellingQueue in all, and until then only for a cycle: a hiccup of the network looks like a limit at whatever was being sent.
 	pacedFor, refusedFor, tellingQueue = 15 * time.Minute, 2 * time.Minute, time.Second
 )
 
@@ -22,10 +22,6 @@ const (
 type count struct {
 	at      time.Time
 	packets float64
-}
-
-func (c count) rateUntil(later count) float64 {
-	return (later.packets - c.packets) / later.at.Sub(c.at).Seconds()
 }
 
 // packets is what is known of them, both ways together.
@@ -64,9 +60,10 @@ func (p *packets) glance(g Glance, now time.Time) {
 		p.spell = first
 	}
 	span := lagging.at.Sub(p.spell.at)
-	rate := p.spell.rateUntil(lagging)
+	// What leaves is counted before the queue, of which it is most.
+	rate := (lagging.packets - p.spell.packets) / (span + g.Delay*2/3).Seconds()
 	p.disturbed = p.disturbed || span > cycle/3
-	if !g.Heard && !dropping || span < queueLag || rate < leastPackets { // its viewers have gone, or are on this machine
+	if g.Delay == 0 && !dropping || span < queueLag || rate < leastPackets { // its viewers have gone, or are on this machine
 		return
 	}
 	if now.Sub(p.queuedAt) > refusedFor {
@@ -86,7 +83,7 @@ func (r *Room) readPackets(now time.Time) {
 		perBit := max(latest.packets-p.read.packets-p.ofErrands, 0) / bits
 		p.perBit, p.last = min(perBit, p.last), perBit
 		p.carried = max(p.carried*math.Exp(-span.Seconds()/pacedFor.Seconds()), min(r.mean.bits, r.pastBits[1]))
-		p.limit = max(p.limit, p.read.rateUntil(latest))
+		p.limit = max(p.limit, (latest.packets-p.read.packets)/span.Seconds())
 	}
 	if now.Sub(p.queuedAt) > pacedFor {
 		p.limit = 0
@@ -107,7 +104,7 @@ func (r *Room) packetsUsed(t trial, now time.Time) float64 {
 	// The rest is for the handshakes and requests that any fault brings.
 	const fullestOfPackets = 0.85
 	p := &r.packets
-	if p.rate() == 0 || p.stood < tellingQueue || now.Sub(p.queuedAt) > refusedFor {
+	if since := now.Sub(p.queuedAt); p.rate() == 0 || since > refusedFor || since > cycle && p.stood < tellingQueue {
 		return 0
 	}
 	if t == asIs {

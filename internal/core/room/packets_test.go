@@ -30,10 +30,10 @@ func TestAPortThatHasShownItsPacketsTakesOnlyThoseWhoFitThem(t *testing.T) {
 		queue       room.Glance
 		least, most int
 	}{
-		"a queue at twice the load": {2 * time.Second, room.Glance{Packets: 2 * quiet.Packets, Queue: room.LongQueue, Heard: true}, 55, 70},
+		"a queue at twice the load": {2 * time.Second, room.Glance{Packets: 2 * quiet.Packets, Queue: room.LongQueue, Delay: ms}, 55, 70},
 		"drops at twice the load":   {2 * time.Second, room.Glance{Packets: 2 * quiet.Packets, Dropped: true}, 55, 70},
-		"a queue at the load":       {2 * time.Second, room.Glance{Packets: quiet.Packets, Queue: room.LongQueue, Heard: true}, 0, 1},
-		"a hiccup":                  {500 * ms, room.Glance{Packets: quiet.Packets, Queue: room.ShortQueue, Heard: true}, 150, 150},
+		"a queue at the load":       {2 * time.Second, room.Glance{Packets: quiet.Packets, Queue: room.LongQueue, Delay: ms}, 0, 1},
+		"a hiccup":                  {500 * ms, room.Glance{Packets: quiet.Packets, Queue: room.ShortQueue, Delay: ms}, 150, 150},
 		"an audience that has gone": {2 * time.Second, room.Glance{Packets: quiet.Packets, Queue: room.LongQueue}, 150, 150},
 	} {
 		e := newEdge(viewers)
@@ -62,7 +62,7 @@ func TestThoseWhoFittedBeforeAQueueFitAgain(t *testing.T) {
 	for i := range seats {
 		e.Leave(&seats[i])
 	}
-	e.carry(4*time.Second, 0, room.Glance{Packets: 60 * packetsEach, Queue: room.LongQueue, Heard: true})
+	e.carry(4*time.Second, 0, room.Glance{Packets: 60 * packetsEach, Queue: room.LongQueue, Delay: ms})
 	if seated := e.seat(120); seated < 99 || seated > 100 {
 		t.Errorf("it took %d", seated)
 	}
@@ -79,7 +79,7 @@ func TestARelayWithNoRateSetPacesItsBurstsOnceOneHasQueued(t *testing.T) {
 	if e.carry(10*time.Second, 100, room.Glance{Packets: 100 * packetsEach}); waits() != 0 {
 		t.Fatal("it paces with no queue")
 	}
-	e.carry(600*ms, 100, room.Glance{Packets: 400 * packetsEach, Queue: room.ShortQueue, Heard: true})
+	e.carry(600*ms, 100, room.Glance{Packets: 400 * packetsEach, Queue: room.ShortQueue, Delay: ms})
 	e.carry(time.Minute, 100, room.Glance{Packets: 100 * packetsEach})
 	if wait := waits(); wait < period/5 || wait > period/2 {
 		t.Errorf("a period's groups take %v", wait)
@@ -90,7 +90,7 @@ func TestAQueueAtARelayThatIsNearlyEmptyLeavesItAPaceForItsHandshakes(t *testing
 	e := &edge{now: time.Unix(0, 0)}
 	e.Room = room.New(room.Config{Cores: 1}, e.now)
 	e.Admit(&e.class, room.Price{Period: period, Size: 20_000, AtEnd: 20_000, Weight: 1}, true, e.now)
-	e.carry(2*time.Second, 0, room.Glance{Packets: 4000, Queue: room.ShortQueue, Heard: true})
+	e.carry(2*time.Second, 0, room.Glance{Packets: 4000, Queue: room.ShortQueue, Delay: ms})
 	e.carry(time.Second, 0, room.Glance{})
 	for range 100 {
 		e.Handshake(room.Mover, 0, e.now)

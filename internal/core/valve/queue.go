@@ -45,6 +45,7 @@ type gauge struct {
 
 	quickest time.Duration    // of this tick's answers, or 0
 	longest  [2]time.Duration // of those, since turned and before
+	delay    time.Duration    // see Delay
 	turned   time.Time
 }
 
@@ -123,7 +124,9 @@ func (g *gauge) judge(r Reading, doubting bool, now time.Time) {
 		g.longest, g.turned = [2]time.Duration{0, g.longest[0]}, now
 	}
 	if g.state != Clear && g.quickest > Quick {
-		g.longest[0] = max(g.longest[0], g.quickest)
+		g.longest[0], g.delay = max(g.longest[0], g.quickest), g.quickest-Quick
+	} else if g.state == Clear {
+		g.delay = 0
 	}
 	g.quickest = 0
 }
@@ -141,3 +144,6 @@ func (g *gauge) Forming() bool { return len(g.tardy.missed) >= formingWrites || 
 
 // Queue is the longest that all answers have been delayed together, in the last few seconds. It is 0 if there was no queue.
 func (g *gauge) Queue() time.Duration { return max(g.longest[0], g.longest[1]) }
+
+// Delay is by how much the queue that stands is now longer than Quick, or 0 if no answer has come through one.
+func (g *gauge) Delay() time.Duration { return g.delay }

@@ -23,7 +23,7 @@ func (g *Gate) glance(ctx context.Context, cfg Config) {
 		var seen room.Glance
 		if wait == room.GlanceEvery {
 			seen = room.Glance{Forwarded: bitsBetween(forwardedBefore, forwarded), Carried: bitsBetween(carriedBefore, carried), Dropped: dropped > droppedBefore}
-			seen.Packets, seen.Queue, seen.Heard = float64(packets-min(packets, packetsBefore)), room.Queue(g.state.Load()), g.Queue() > 0
+			seen.Packets, seen.Queue, seen.Delay = float64(packets-min(packets, packetsBefore)), room.Queue(g.state.Load()), time.Duration(g.delay.Load())
 		}
 		var braking bool
 		g.Meter.ForSend(func(r *room.Room, now time.Time) {

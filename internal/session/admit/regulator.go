@@ -53,6 +53,7 @@ func (r *regulator) tick(now time.Time) time.Duration {
 	v.Tick(valve.Reading{Crowded: crowded, Following: len(d.followed) > 0 || asked > 0, Fed: r.fed.Swap(false), Begun: int(r.begun.Swap(0)), Returning: int(r.returning.Swap(0))}, now)
 	r.door.follow(v)
 	r.hush.follow(v, now)
+	r.delay.Store(int64(v.Delay()))
 	r.state.Store(uint32(lengthOf(v)))
 	if d.ping(v.Witnesses(now), now); d.waits(now) {
 		if s := r.holders.bystander(); s != nil {

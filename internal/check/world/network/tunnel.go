@@ -17,7 +17,7 @@ type Tunnel struct {
 	Drops uint64
 	// Sent counts the bytes that did.
 	Sent float64
-	// Counted is the packets that the host has seen: those that it sent before they queue, and those that it got after.
+	// Counted is the packets that the host has seen, as machine.Transmitted has them: those that it sent before they queue, and those that it got after.
 	Counted float64
 
 	n    *Network
@@ -71,12 +71,13 @@ func (t *Tunnel) enter(q *TunnelQueue, p *packet, now time.Duration) {
 		}
 	} else {
 		work := t.timeFor(p)
+		if outgoing {
+			t.Counted += work.Seconds() * t.Packets
+		}
 		q.packets, q.Waiting = append(q.packets, queued{p, work, outgoing}), q.Waiting+work
 	}
 	if !p.inRun {
-		if *count += p.weight; outgoing && !q.full {
-			t.Counted += p.weight
-		}
+		*count += p.weight
 	}
 	if t.next.due == 0 {
 		t.n, t.next.ring, t.free = p.from.n, t.carry, max(t.free, now)
@@ -101,9 +102,7 @@ func (t *Tunnel) carry(now time.Duration) {
 			t.Sent += float64(len(p.data)) * p.weight
 			p.cross(now)
 		} else {
-			if !p.inRun {
-				t.Counted += p.weight
-			}
+			t.Counted += t.timeFor(p.packet).Seconds() * t.Packets
 			p.arrive(now)
 		}
 	}
