@@ -280,7 +280,7 @@ func vary(h http.Header, name string) {
 func (l *links) recognise(w http.ResponseWriter, r *http.Request) {
 	l.ffmpeg, l.gstreamer, l.native, l.lacksAC3 = isFFmpeg(r), isGStreamer(r), isNative(r), isChromeOrFirefox(r.UserAgent())
 	// Without TLS a browser names no element, but only its own player refuses compression.
-	l.lacksMPEG = strings.Contains(r.UserAgent(), "Chrome/") && (l.native || strings.HasPrefix(r.Header.Get("Accept-Encoding"), "identity;"))
+	l.lacksMPEG = (l.lacksAC3 || strings.Contains(r.UserAgent(), " Edg/")) && (l.native || strings.HasPrefix(r.Header.Get("Accept-Encoding"), "identity;"))
 	vary(w.Header(), "User-Agent, Sec-Fetch-Dest")
 }
 

@@ -68,6 +68,7 @@ func TestChromiumsOwnPlayerGetsThePictureWithoutMPEGAudio(t *testing.T) {
 			{chrome + " Edg/142.0", "Sec-Fetch-Dest", "video"}: false,
 			{chrome, "Accept-Encoding", "identity;q=1, *;q=0"}: false,
 			{chrome, "Sec-Fetch-Dest", "empty"}:                true,
+			{chrome + " SmartTV", "Sec-Fetch-Dest", "video"}:   true,
 			{safari, "Sec-Fetch-Dest", "video"}:                true,
 		} {
 			index := r.get(indexFile, "User-Agent", request[0], request[1], request[2]).Body.String()
@@ -76,4 +77,18 @@ func TestChromiumsOwnPlayerGetsThePictureWithoutMPEGAudio(t *testing.T) {
 			}
 		}
 	})
+}
+
+// withMPEGFirst returns the index of a channel whose main sound is English in MP2, beside AAC in some language.
+func withMPEGFirst(language string, l links) string {
+	return string(indexPlaylist([]rendition{{Rendition: catalog.Rendition{Codec: "avc1"}, track: "video"}}, []rendition{
+		{Rendition: catalog.Rendition{Codec: "mp4a.6B", Language: "eng"}, track: "mp2", packed: true},
+		{Rendition: catalog.Rendition{Codec: aacLC, Language: language}, track: "aac", common: true, hasSilence: true},
+	}, l))
+}
+
+func TestChromiumsOwnPlayerGetsNoOtherLanguageInPlaceOfMPEGAudio(t *testing.T) {
+	for language, offered := range map[string]bool{"eng": true, "deu": false} {
+		equal(t, strings.Contains(withMPEGFirst(language, links{lacksMPEG: true}), "aac.list"), offered)
+	}
 }
