@@ -10,4 +10,6 @@
 
 GStreamer 1.22's `playbin` then had 19 s of sound in 20. Its `playbin3` takes the new map too, but keeps the old stream of a PID ("Stream already present"), and a fixed `gst-launch` pipeline links no new one.
 
-**Test.** `TestAReceiverThatStaysTunedTakesTheMapOfAnOutputThatRestarts`.
+**Tried for `playbin3`.** An opening map with the picture alone would have it drop the old sound. It then played no sound even at its first start. A PID for each codec would break the manual's fixed PIDs.
+
+**Tests.** `TestAReceiverThatStaysTunedTakesTheMapOfAnOutputThatRestarts`. `TestPlaybin3HasTheSoundOfAnOutputThatRestarts` is expected to fail, where GStreamer is installed.

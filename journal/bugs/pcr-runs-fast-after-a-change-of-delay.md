@@ -10,6 +10,7 @@
 
 **Rejected,** by reasoning. A lower bound for steps would bias the drift wherever ages are noisy. A dead zone fails for an encoder whose own drift sits at its edge.
 
-**What is left.** It follows an encoder's pace after about 16 minutes, and within some more. The standard's 0.003 ppm a second would take hours, and more delay than there is in hand.
+**The change of rate.** It took up an encoder's pace a hundred times faster than the standard's 0.003 ppm a second. At that limit an encoder that is 30 ppm out takes three hours to follow, and moves the delay by under 0.25 s, which is in hand.
+So the clock keeps to the limit until it is 0.25 s out. Only an encoder that is further from the machine's clock than the standard allows takes it there, or several small steps in the feed's delay.
 
-**Test.** `TestAFeedThatBeginsToComeSoonerLeavesTheClocksRateAlone`.
+**Tests.** `TestAFeedThatBeginsToComeSoonerLeavesTheClocksRateAlone` and `TestTheClockFollowsAStandardEncoderNoFasterThanTheStandardAllows`.

@@ -39,7 +39,8 @@ type stream struct {
 	entry
 	pid   uint16
 	queue []unit
-	rate  int64 // the most bits a second that it is sent at
+	rate  int64 // the most bits a second that it is sent at,
+	extra int64 // and more for a picture, which must make up for its waits behind the sound
 
 	packer   *packer
 	packets  []byte // the rest of the first unit, once that has begun
@@ -162,7 +163,7 @@ func (m *multiplex) payload(b []byte) []byte {
 }
 
 func (s *stream) allowed(now int64) float64 {
-	return min(s.credit+float64(now-s.sent)*float64(s.rate)/second, burstBits)
+	return min(s.credit+float64(now-s.sent)*float64(s.rate+s.extra)/second, burstBits)
 }
 
 func (s *stream) ready(now int64) bool {

@@ -367,3 +367,35 @@ func TestAReceiverThatStaysTunedTakesTheMapOfAnOutputThatRestarts(t *testing.T) 
 		t.Errorf("the versions were %v, and are %v: want two, and the last new even to a receiver that misses the first", before, after)
 	}
 }
+
+// ISO 13818-1 allows an encoder 30 ppm, and a change of 0.075 Hz a second.
+func TestTheClockFollowsAStandardEncoderNoFasterThanTheStandardAllows(t *testing.T) {
+	for _, fast := range []float64{-30e-6, -4e-6, 0, 17e-6, 30e-6} {
+		var l timeline
+		behind := 0.0
+		for n := range 43_200 {
+			behind += 2 * second * (fast - l.haste)
+			was := l.haste
+			l.steer(int64(n)*2*second, int64(behind)+int64(n*7919%21-10)*ms)
+			if hertz := math.Abs(l.haste-was) * 27e6 / 2; hertz > 0.075 || math.Abs(behind) > 250*ms {
+				t.Fatalf("with an encoder %v fast, the clock changes by %.3f Hz a second at group %d, and is %.0f ms behind", fast, hertz, n, behind/ms)
+			}
+		}
+		if math.Abs(behind) > 20*ms || math.Abs(l.haste-fast) > 2e-6 {
+			t.Errorf("with an encoder %v fast, the clock is %v fast and %.0f ms behind", fast, l.haste, behind/ms)
+		}
+	}
+}
+
+func TestAThinPictureIsNotLateBesideDenseSound(t *testing.T) {
+	for _, options := range []string{"-c:a eac3 -b:a 1536k", "-c:a:0 eac3 -b:a:0 1536k -c:a:1 aac", "-c:a:0 eac3 -b:a:0 1024k -c:a:1 ac3 -b:a:1 640k"} {
+		c := encode(t, "8", x264+"-ac 6 "+options)
+		one := *c
+		one.names = c.names[:2]
+		for _, c := range []*clip{c, &one} {
+			s := broadcast(t, Config{}, func(s *studio) { s.list(c); s.play(c, epoch, 0, 8) })
+			want(t, fmt.Sprint("late frames with ", options, c.names), s.mux.late, 0)
+			want(t, "dropped", s.dropped, nil)
+		}
+	}
+}

@@ -45,7 +45,7 @@ func (p *Programme) makeRoom(t *track, units []unit) error {
 	}
 	total := others
 	if p.picture != nil && p.picture.lastPTS != never || t == p.picture {
-		total += p.picture.rate
+		total, p.picture.extra = total+p.picture.rate, others-overhead
 	}
 	if p.cfg.Rate == 0 && total > p.mux.nextRate {
 		p.mux.nextRate = min((total+others/4)/rateStep*rateStep+rateStep, MaxRate)

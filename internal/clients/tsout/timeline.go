@@ -9,6 +9,8 @@ const (
 	stretch, stretches, maxHaste = 240 * second, 5, 100e-6
 	// It makes up for what it has fallen behind over this long, and by little of the 30 ppm that the standard allows.
 	settleOver, maxSettling = 4000 * second, 5e-6
+	// Its rate changes by no more than the standard's 0.075 Hz a second, of 27 MHz, unless it is further out than a standard encoder can put it.
+	maxSlew, maxDrift = 0.07 / 27e6 / second, 250 * ms
 	// maxWander is the most that two groups' ages differ by without a step.
 	maxWander = 100 * ms
 	maxShifts = 4
@@ -63,7 +65,8 @@ func (l *timeline) steer(now, behind int64) {
 	if change := behind - l.behind; max(change, -change) < maxWander {
 		l.drift += change
 	}
-	l.gained += l.haste * float64(now-l.steered)
+	passed := float64(now - l.steered)
+	l.gained += l.haste * passed
 	l.behind, l.steered = behind, now
 	if o := l.open; now-o.from >= stretch {
 		if l.last.groups > 0 {
@@ -76,5 +79,9 @@ func (l *timeline) steer(now, behind int64) {
 
 	pace := slices.Sorted(slices.Values(l.paces[:]))[stretches/2]
 	wanted := pace + min(max(float64(l.drift)/settleOver, -maxSettling), maxSettling)
-	l.haste += (min(max(wanted, -maxHaste), maxHaste) - l.haste) / 128
+	change := (min(max(wanted, -maxHaste), maxHaste) - l.haste) / 128
+	if max(l.drift, -l.drift) < maxDrift {
+		change = min(max(change, -maxSlew*passed), maxSlew*passed)
+	}
+	l.haste += change
 }
