@@ -17,4 +17,6 @@ With an offset over 1.9 s it always is, since the rest of its moment is not whol
 **Not chosen.** Counting the budget from the later track alone is simpler, and keeps the whole margin. But the picture of any feed with an ordinary offset would be over the budget all the time.
 
 **Further apart.** Tracks more than 2.5 s apart passed for two clocks (`Timeline`), and played out of step. A clock now keeps an offset for each kind, and a track joins one that its own run began, up to 8 s away.
-"are in step with the audio multiplexed ... behind" tests up to 5.4 s, through a failover to other timestamps. A stock source states no run, and keeps the limit of 2.5 s.
+"are in step with the audio multiplexed ... behind" tests up to 5.4 s, through a failover to other timestamps.
+
+**Left.** A stock source states no run, and keeps the limit of 2.5 s: one whose tracks each count from their own start gives the same input, and is right by arrival. "a stock source's sound that is multiplexed 3 s behind its picture is in step" is expected to fail.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
+
+	"github.com/hitless/hitless/internal/check/knownbug"
 )
 
 // getHLS asks the relay for a file of the channel, and follows a redirect. The feed plays meanwhile.
@@ -139,4 +141,27 @@ func TestARelayThatNeverHadTheChannelListsTheGapsOfItsOutage(t *testing.T) {
 			st.viewer.excuse(stopped-2*s, st.now()+4*s)
 		})
 	}
+}
+
+// Shaka resumes only when its playlist slides. See journal/bugs/relay-lists-an-unseen-outage-slowly.md.
+func TestAPlaylistSlidesAtOnceAfterAnOutageThatItsRelayDidNotSee(t *testing.T) {
+	knownbug.Always(t, "its playlist has stood at")
+	onAir(t, pal, 1000*s, func(st *station) {
+		cold, warm := st.sites[1], st.sites[2]
+		list := regexp.MustCompile(`video\.list[^"\n]*`).FindString(warm.getHLS("index.m3u8").Body.String())
+		st.play(4 * s)
+		st.main.kill()
+		st.backup.kill()
+		stopped := st.now()
+		st.play(20 * s)
+		cold.playlist(list)
+		st.main.start()
+		st.backup.start()
+		st.viewer.excuse(stopped-2*s, st.now()+4*s)
+		st.play(5 * s)
+		first := cold.playlist(list).MediaSequence
+		if st.play(4 * s); cold.playlist(list).MediaSequence == first {
+			t.Errorf("its playlist has stood at %d for two groups", first)
+		}
+	})
 }

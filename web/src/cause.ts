@@ -18,7 +18,7 @@ export function causeOf(code: number | undefined): Verdict | Failure {
 }
 
 const words: Partial<Record<Verdict | Failure, string>> = {
-  unavailable: "no source supplies this channel and track; check their names",
+  unavailable: "no source supplies this channel and track: it is off the air, or a name is wrong",
   rejected: "the token does not allow it",
   full: "the relay is full",
   limit: "the request is over one of the relay's limits",

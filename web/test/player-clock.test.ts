@@ -1,7 +1,8 @@
 // The player's clock, when its tracks or its sources are not equally prompt. Each seed draws the skews and the moment of the fault.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertBetween, assertUnbroken, delay, draws, finish, longestGap, longestSkip, modes, runsOf, seeds, since, withLadder } from "./audience.ts";
+import { assertBetween, assertInStep, assertUnbroken, delay, draws, finish, longestGap, longestSkip, modes, runsOf, seeds, since, withLadder } from "./audience.ts";
+import { knownBug } from "./known-bug.ts";
 import { Theatre } from "./theatre.ts";
 
 const sources = (record: Theatre["shown"], from: number): string => runsOf(since(record, from).map(({ source }) => source));
@@ -156,3 +157,9 @@ for (const seed of seeds(12)) {
     finish(theatre);
   });
 }
+
+test("a stock source's sound that is multiplexed 3 s behind its picture is in step", knownBug(/the sound's lag behind the picture is (29|30)\d\d/, "always", async () => {
+  const theatre = Object.assign(new Theatre(), { stock: true, trail: { audio: 3000 } }).open();
+  await theatre.run(20_000);
+  assertInStep(theatre);
+}));

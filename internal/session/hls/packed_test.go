@@ -11,6 +11,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"github.com/hitless/hitless/internal/check/ffmpegtest"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/format/catalog"
 	"github.com/hitless/hitless/internal/format/fmp4"
 )
@@ -90,5 +91,13 @@ func withMPEGFirst(language string, l links) string {
 func TestChromiumsOwnPlayerGetsNoOtherLanguageInPlaceOfMPEGAudio(t *testing.T) {
 	for language, offered := range map[string]bool{"eng": true, "deu": false} {
 		equal(t, strings.Contains(withMPEGFirst(language, links{lacksMPEG: true}), "aac.list"), offered)
+	}
+}
+
+// hls.js starts in a variant whose codecs it knows, if there is one. See journal/bugs/hls-js-is-silent-beside-another-language-in-aac.md.
+func TestHLSJSStartsWithMainSoundInMP2BesideAnotherLanguageInAAC(t *testing.T) {
+	knownbug.Always(t, "hls.js would start with silence")
+	if index := withMPEGFirst("deu", links{lacksAC3: true}); strings.Contains(index, `CODECS="avc1,`+aacLC+`"`) && strings.Contains(index, `NAME="silence"`) {
+		t.Errorf("hls.js would start with silence:\n%s", index)
 	}
 }

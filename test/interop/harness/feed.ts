@@ -5,7 +5,8 @@ import { start } from "./process.ts";
 
 export const frameRate = 25;
 export const tone = 1000;
-export const codecs = { aac: "aac", mp2: "mp2", opus: "libopus", ac3: "ac3" };
+/** With SIBLINGS=1, MP3 and E-AC-3 take the places of the codecs that they are served like. */
+export const codecs = { aac: "aac", mp2: process.env.SIBLINGS ? "libmp3lame" : "mp2", opus: "libopus", ac3: process.env.SIBLINGS ? "eac3" : "ac3" };
 export type Codec = keyof typeof codecs;
 
 /** The left half of a picture tells its second, modulo this. The right half is light, and the slate's is dark. */
