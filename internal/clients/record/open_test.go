@@ -2,6 +2,7 @@ package record
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
@@ -56,5 +57,35 @@ func TestABackupThatIsUnpackedOverANewRecordingHidesNoneOfIt(t *testing.T) {
 		if shape := r.shape(parse(r.get("video.list.m3u8?first=0&" + all))); shape != "mmm" {
 			t.Errorf("the new disk's groups are listed as %q", shape)
 		}
+	})
+}
+
+// The recorder that serves can't reach a relay, and the other can't reach the store.
+func TestAGapStaysWhenAPartnersBacklogDrains(t *testing.T) {
+	knownbug.Always(t, `gap:true part:0} became \S+ \S+ \S+ \S+ \S+ gap:false`)
+	story(t, 0, func(t *testing.T, m *memory, serving *rig, src *source, began time.Time) {
+		partner := start(t, m, 0)
+		src.play(t, 6*s, serving, partner)
+		p := serving.player("video", since(began))
+		synctest.Wait()
+		m.full.Store(true)
+		src.play(t, time.Minute, partner)
+		p.reload(serving)
+		m.full.Store(false)
+		src.play(t, 10*s, partner)
+		p.reload(serving)
+	})
+}
+
+func TestATargetDurationOutlastsALongerPeriod(t *testing.T) {
+	knownbug.Always(t, `(?s)TargetDuration:3 .*TARGETDURATION:6`)
+	story(t, 0, func(t *testing.T, _ *memory, r *rig, src *source, began time.Time) {
+		src.play(t, 6*s, r)
+		p := r.player("video", since(began))
+		p.reload(r)
+		src = newSource(t, 0)
+		src.period = 6 * s
+		src.play(t, 18*s, r)
+		p.reload(r)
 	})
 }
