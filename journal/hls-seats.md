@@ -10,7 +10,8 @@ It is in `session/admit/players.go`.
 - **A steered player has an id,** in the URLs of its playlists at every relay. Its seat is booked at its tracks' bitrates, and each reload renews it. A reload with an unknown id takes the movers' test.
 - **A refusal moves it.** In its first round of pathways that is 429, at which hls.js leaves at once. Later it is 503, which it retries.
 - **An overfull relay** takes the newest seats back, from the addresses that hold most.
-- **A seat lapses** after three readings, which a pause does not use up. While handshakes are rationed its player can have it back untested. A relay that was full then takes no new players.
+- **A seat lapses** after three readings, which a pause does not use up. While handshakes are rationed, and for 15 s after, its player can have it back untested. A relay that was full takes no newcomers meanwhile, if a tenth of its players are away.
+  On a full site of real machines the valve opened within seconds, and 2,600 newcomers then took the files of Shakas that needed 28 s to return.
 - **Other players** have nowhere to go, so they still count by their bytes. Their connections' seats only say how much their address may take.
 - **What an address takes beyond that is loose.** It is written after everybody's, and is no load. It counts against new players, but the biggest such claim for no more than the asker's own. So a loop keeps out only itself, and an unlisted balancer's crowd is still limited.
 - **An address that holds many seats** gives way as one with many sessions does.

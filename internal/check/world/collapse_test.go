@@ -57,8 +57,8 @@ func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
 		"libraries":                {withEgress, "hls: 0%", sitePauses, 28, 10},
 		"libraries-without-egress": {"", "hls: 0%", sitePauses, 28, 10},
 		"libraries-restart":        {withEgress, "hls: 0%", "do: kill, relays: [r0], for: 4s", 26, 14},
-		"untuned":                  {withEgress, "hls: 33%", sitePauses, 28, 30},
-		"outage":                   {withEgress, thirdOnHLS, sourcesDie, 36, 20},
+		"untuned":                  {withEgress, "hls: 33%", sitePauses, 28, 16},
+		"outage":                   {withEgress, thirdOnHLS, sourcesDie, 36, 14},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -15,6 +15,7 @@ import (
 type door struct {
 	limiting, shut, backlogged atomic.Bool
 	libraries                  atomic.Int64 // among those who wait
+	limitedAt                  atomic.Pointer[time.Time]
 	onPressure                 atomic.Pointer[func(transport.Pressure)]
 
 	mu      sync.Mutex
@@ -25,7 +26,9 @@ type door struct {
 func (d *door) follow(v *valve.Valve) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.limiting.Store(v.Limiting())
+	if d.limiting.Swap(v.Limiting()) {
+		d.limitedAt.Store(new(time.Now()))
+	}
 	d.shut.Store(v.Shut())
 	for d.waiting.Len() > 0 && v.TakeTurn() {
 		d.answer(d.waiting.Back(), true)
@@ -63,6 +66,13 @@ func (g *Gate) OnPressure(f func(transport.Pressure)) { g.door.onPressure.Store(
 
 // Rationing reports whether handshakes need turns.
 func (g *Gate) Rationing() bool { return g.door.limiting.Load() }
+
+// recovering reports whether they do, or did so lately that players may still be on their way back.
+func (g *Gate) recovering() bool {
+	const lasts = 15 * time.Second
+	at := g.door.limitedAt.Load()
+	return g.Rationing() || at != nil && time.Since(*at) < lasts
+}
 
 // TurnsAway reports whether the valve has a library refused at once. That stops the repeats of its hello, and tells it when to come back.
 // A few always get in, whose answers show when the jam is over.

@@ -19,7 +19,7 @@ import (
 const (
 	// A seat lapses after so many readings, which a pause does not use up, or after three target durations if that is longer.
 	seatLasts = 3
-	// While handshakes are rationed its player may be waiting for one, and can have it back untested for so many more.
+	// While the relay is recovering its player may be waiting for a handshake, and can have it back untested for so many more.
 	seatWaits      = 15
 	maxPlayerSeats = 1 << 17
 	// An address may take slack times its seats' bitrates, and be ahead of that by a playlist's worth.
@@ -49,7 +49,7 @@ type Reload struct {
 }
 
 type players struct {
-	fullAt atomic.Pointer[time.Time] // when a newcomer was last refused with the valve open
+	fullAt atomic.Pointer[time.Time] // when a newcomer was last refused, other than in a recovery
 	away   atomic.Bool               // many of the steered have stopped reloading
 
 	mu      sync.Mutex
@@ -189,14 +189,18 @@ func (g *Gate) AdmitPlayer(p Player, rate float64) bool {
 	return true
 }
 
-// TakesPlayers reports whether a new player at an address might be admitted, and counts a refusal if not. lacksFile says that its
-// connection has one that is not for newcomers. A relay that was full before some trouble keeps its room for those who were watching.
-func (g *Gate) TakesPlayers(from netip.Addr, lacksFile bool) bool {
+// awaitsPlayers reports whether the relay was full before some trouble, and many of its players have yet to return. Their room is not for newcomers.
+func (g *Gate) awaitsPlayers() bool {
 	const lately = time.Minute
+	at := g.players.fullAt.Load()
+	return g.players.away.Load() && at != nil && time.Since(*at) < lately && g.recovering()
+}
+
+// TakesPlayers reports whether a new player at an address might be admitted, and counts a refusal if not.
+// lacksFile says that its connection has one that is not for newcomers.
+func (g *Gate) TakesPlayers(from netip.Addr, lacksFile bool) bool {
 	full := lacksFile || g.Busy(false) && !g.MayMakeWay(from)
-	if at := g.players.fullAt.Load(); g.door.limiting.Load() {
-		full = full || at != nil && time.Since(*at) < lately && g.players.away.Load()
-	} else if full {
+	if full && !g.recovering() {
 		g.players.fullAt.Store(new(time.Now()))
 	}
 	if full {
@@ -290,7 +294,7 @@ func (g *Gate) readPlayers(m *room.Reading) {
 		ps.loose += c.loose
 		ps.rank(c)
 	}
-	var steered, away int
+	steered, away, recovering := 0, 0, g.recovering()
 	for _, s := range ps.seats {
 		if s.age, s.left = s.age+1, s.left-1; s.id != 0 {
 			steered, away = steered+1, away+min(max(seatLasts-1-s.left, 0), 1)
@@ -299,7 +303,7 @@ func (g *Gate) readPlayers(m *room.Reading) {
 			s.picture, s.sound = 0, 0
 			g.holders.holdPlayer(&s.tenant, 0)
 		}
-		if ps.count(s, 1); s.left < 0 && (!g.Rationing() || s.left < -seatWaits) {
+		if ps.count(s, 1); s.left < 0 && (!recovering || s.left < -seatWaits) {
 			g.unseat(s)
 		}
 	}

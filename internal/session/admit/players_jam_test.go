@@ -31,8 +31,7 @@ func TestPlayersWhoWaitOutAJamComeBeforeMoversAndNewcomers(t *testing.T) {
 			}
 			return in
 		}
-		pass := func(limiting bool) {
-			g.door.limiting.Store(limiting)
+		pass := func() {
 			for range 6 {
 				time.Sleep(room.ReadEvery)
 				g.takeReading(room.Reading{})
@@ -42,16 +41,17 @@ func TestPlayersWhoWaitOutAJamComeBeforeMoversAndNewcomers(t *testing.T) {
 		if seated := fill(1); seated < 20 || seated == 100 || newcomer() {
 			t.Fatalf("%d got in", seated)
 		}
-		if pass(true); g.Room() < 0.9 || newcomer() {
+		g.door.limitedAt.Store(new(time.Now())) // the valve has only just opened
+		if pass(); g.Room() < 0.9 || newcomer() {
 			t.Errorf("%.2f of the room is free, and a newcomer is taken: %v", g.Room(), newcomer())
 		}
 		if fill(200); !reloads(1) {
 			t.Error("a mover has taken a seat that was waiting")
 		}
-		if pass(false); !newcomer() || fill(400) == 0 || reloads(2) {
+		if pass(); !newcomer() || fill(400) == 0 || reloads(2) {
 			t.Error("the seats are still kept")
 		}
-		pass(false)
+		pass()
 		if g.door.limiting.Store(true); !newcomer() {
 			t.Error("a rush keeps newcomers out, though nobody is waiting")
 		}
