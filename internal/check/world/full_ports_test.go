@@ -10,7 +10,7 @@ import (
 // scenarios/scale/full-ports.yaml at a fifth of its size.
 const fullPorts = `
 duration: 30s
-over_capacity: true # the last viewer is at the site's limit
+over_capacity: true # the reserves leave room for 47, and the last viewer gets in only ahead of a report
 mesh:
   regions: {count: 1, relays: 3, gateways: 3, inside: {rtt: 2ms}}
   public: true
@@ -33,7 +33,7 @@ func TestAPauseInASiteOfThreeFillsTheOtherPorts(t *testing.T) {
 	t.Parallel()
 	run := world.Run{Scenario: saved(t, fullPorts), Flags: []string{"--egress", "100Mbit"}}
 	sweep(t, "full-ports", run, 2, withinKnownHarm, func(t *testing.T, r *judge.Report) {
-		if seated := playingBy(r, 20); seated < 48 || playingBy(r, 30) < seated {
+		if seated := playingBy(r, 20); seated < 47 || playingBy(r, 30) < seated {
 			t.Fatal(r)
 		}
 		harmOf(r).expectNone(t, r, harm{breaches{p2: 16}, 16, 36})
