@@ -26,7 +26,7 @@ Nothing repeated either with the standby 0.45 s slower, at a move, at a failback
 
 ## Cost
 
-A change skips up to 2.5 s, and playback can resume 4.5 s after the fault, which is over P2's 3 s. The first two columns are worse than before. Two encoders that have the same keyframes but neither timestamps nor bytes in common need `encoders: shared`.
+A change skips up to 2.5 s and the pair's skew. No design skips less: a standby that is 0.45 s sooner sends just what one that is 0.5 s later does with keyframes 0.95 s earlier, and that one's group would repeat. Playback can resume 4.5 s after the fault, which is over P2's 3 s. The first two columns are worse than before. Two encoders that have the same keyframes but neither timestamps nor bytes in common need `encoders: shared`.
 
 ## What was tried
 
@@ -43,4 +43,4 @@ A change skips up to 2.5 s, and playback can resume 4.5 s after the fault, which
 ## What no rule can tell
 
 Two MPEG-TS encoders that count from 0 and start within 0.6 s look like two that were started on one input, which the promises cover. They are taken for such, and a change to the earlier one repeats the difference. `encoders: separate` cures it. `TestEncodersThatRestartTogetherRepeatNoPicture` is marked.
-An HLS player that changes relay goes by numbers alone.
+An HLS player that changes relay goes by numbers alone, so [a relay that starts](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md) leaves out what might repeat.
