@@ -25,6 +25,19 @@
 
 **Tried.** The rule for a plain ground alone cured the case that was found, but left 4 wrong switches among the insets. Calling any picture under a hundredth of its keyframe still found 5 more cards in time, of 40, and was left out, since a small inset is such a picture too. Counting ever smaller pictures as refinement gained nothing. The true mean quantiser needs each slice's entropy code to be read.
 
+**A second attempt at the cards.** Of 32 misses in 75 between like encoders, in the first and third sets, 15 are cards that are never found still, since x264 at an average bitrate and x265 at a constant one go on refining them. In most of the rest the partner has bars, and its first block's quantiser is too fine to count. A new set, `bars`, has 780 pairs of grainy stills between bars, aimed at wrong switches. The other two had none under any rule.
+
+| Rule | Cards missed, of 75 | Wrong, of 780 |
+|---|---|---|
+| As it is | 32 | 1 |
+| A picture under a 50th of its keyframe, with little change, is still | 30, and a small inset is found still in 15 groups, not 2 | Not run |
+| So is one under a 25th that is no coarser than its keyframe | 30, and 8 such groups | Not run |
+| A moving picture goes by the quantiser that its parameter set names | 24 | 37 |
+| And so does a still one | 29 | 2 |
+| Only a still one does | 37 | 0 |
+
+None was adopted. The one wrong switch is from x264 at a constant quality of 29 to a constant quantiser of 24, both of one still.
+
 **Tests.** `TestAPlainGroundOrAConstantBitrateMisleadsNobody`.
 
 **What is left.** Four cards in ten are still missed. An inset on a detailed slide with a flat corner may pass for still if its encoder names no quantiser, though no pair has shown that.
