@@ -6,7 +6,7 @@
 
 **Cause.** The group that the viewer asked for was just too old at the main source. The standby's keyframes were later, so its group of that number was still fresh, and the edge changed source to save it.
 
-**Fix.** An encoder with another clock is not sought for a group that is too old at the active one.
+**Fix.** An encoder with another clock is not sought for a group that is too old at the active one, for the shortest budget among the viewers. By the longest, an HLS player that came a moment later brought the fault back.
 
 **Test.** `TestAViewerThatMovesToAColdEdgeStartsOnTheEncoderThatItWillKeep` in `test/feeds`.
 

@@ -70,6 +70,7 @@ func (p *player) want(st *station, mostSkipped time.Duration) {
 func withUnlockedStandby(t *testing.T, story func(*station)) {
 	each(t, []time.Duration{400 * ms, 1200 * ms, 1800 * ms}, func(st *station, phase time.Duration) {
 		st.viewer.excuse(0, time.Hour)
+		st.viewer.watcher.Close() // it would be back at a random moment, and might start the tracks with a shorter past
 		st.state(media.SeparateEncoders)
 		st.backup.kill()
 		st.play(2*s + phase)

@@ -267,6 +267,8 @@ func TestAViewerThatMovesToAColdEdgeStartsOnTheEncoderThatItWillKeep(t *testing.
 		st.play(22*s + phase - st.now())
 		sc := st.newScreenWith(st.sites[3], client.SubscribeOptions{Start: uint64(usualStart/pal.group) + 7})
 		defer sc.close()
+		st.play(20 * ms)
+		defer st.newScreenWith(st.sites[3], client.SubscribeOptions{Budget: 16 * s}).close() // which is no reason to change either
 		st.play(6 * s)
 		sc.want("main")
 	})

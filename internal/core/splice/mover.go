@@ -38,9 +38,10 @@ func (s *Splicer) leavesMoverOut(now time.Time, c *candidate) bool {
 		return false
 	}
 	seq := first.Seq - s.edge.Stride.Step()
+	tooOld := now.Sub(s.reportedBirth(c, seq)) > max(s.least, media.DefaultBudget)-s.edge.Cover-s.lineMargin()
 	return slices.ContainsFunc(s.candidates, func(other *candidate) bool {
 		// An encoder whose keyframes are merely later has it only for now, and the way back from that one skips more.
-		return other.Source != c.Source && s.mayHave(now, other, seq) && (!c.Clock.OwnClock(other.Clock) || s.fresh(now, s.reportedBirth(c, seq)))
+		return other.Source != c.Source && s.mayHave(now, other, seq) && (!tooOld || !c.Clock.OwnClock(other.Clock))
 	})
 }
 
