@@ -40,8 +40,10 @@ func (e *engine) Numbering(channel, source string) (n contract.Numbering) {
 	var own media.Mark
 	var others []health.Track
 	for _, route := range readRouter(e.router, func(c *core.Router) []status.Route {
-		slated, _ := media.CutSlate(channel) // a slate follows the real sources
-		n.Timeline = c.Timeline(time.Now(), slated, source)
+		slated, isSlate := media.CutSlate(channel) // a slate follows the real sources
+		if n.Timeline = c.Timeline(time.Now(), slated, source); isSlate {
+			n.Timeline.Slate = c.Routes.Preceded(channel, source)
+		}
 		return c.RoutesOf(channel)
 	}) {
 		record, ok := health.Decode(route.Record)

@@ -67,6 +67,9 @@ func TestASlateThatStartsInAnOutageIsOnTheAirWithinThreeSeconds(t *testing.T) {
 					}
 					st.play(after)
 					started := st.now()
+					if after > 10*s { // two start together
+						defer st.startSlate(st.sites[0])()
+					}
 					defer st.startSlate(st.sites[1])()
 					st.play(12 * s)
 					for _, track := range tracks {

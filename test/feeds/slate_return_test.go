@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hitless/hitless/internal/check/knownbug"
+	"github.com/hitless/hitless/internal/check/world/network"
 )
 
 // An encoder that restarts has its keyframes wherever it likes, and the slate has kept the old ones.
@@ -107,6 +108,48 @@ func TestViewersReturnToALateSourceWithNoGapOfThreeSeconds(t *testing.T) {
 		for ; i+1 < len(got); i++ {
 			if gap := got[i+1].at - got[i].at; gap > 3*s {
 				t.Errorf("viewers waited %v for %+v", gap, got[i+1])
+			}
+		}
+	})
+}
+
+// The end of a subscription and its last notices then come at once, on different streams.
+func TestViewersWhoseLinesStallAsTheyAreRenumberedPlayOn(t *testing.T) {
+	t.Parallel()
+	fromTheStart(t, pal, usualStart, func(st *station) {
+		st.viewer.watcher.Close()
+		st.viewer.excuse(0, time.Hour)
+		st.main.kill()
+		st.backup.kill()
+		defer st.startSlate(st.sites[1])()
+		st.play(4 * s)
+		lines := map[*screen]*network.Line{}
+		for range 60 {
+			sc, line := st.newScreen(st.sites[2]), &network.Line{}
+			defer sc.close()
+			st.net.Change(func() { st.sites[2].client.Down = line })
+			lines[sc] = line
+		}
+		st.play(6 * s)
+		st.encoder.start(usualStart)
+		st.main.start()
+		cut := func(by int) {
+			st.net.Change(func() {
+				for _, line := range lines {
+					line.Cuts += by
+				}
+			})
+		}
+		st.play(500 * ms)
+		cut(1)
+		st.play(2400 * ms)
+		cut(-1)
+		st.play(16 * s)
+		for sc := range lines {
+			for _, track := range tracks {
+				if got := sc.from("main", track); len(got) < 6 {
+					t.Errorf("%s had only %v", track, sc.sources(track))
+				}
 			}
 		}
 	})

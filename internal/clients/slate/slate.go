@@ -202,7 +202,7 @@ func (o *output) write(now time.Time) (err error) {
 	if o.heard.IsZero() {
 		o.heard = now
 	}
-	alone := timeline.Reached == 0 || !timeline.Live && !timeline.Slate // or else a source or another slate has a catalog to give
+	alone := timeline.Reached == 0 || !timeline.Live && !timeline.Slate // or else a source or an earlier slate has a catalog to give
 	if o.catalog == nil && (o.answered || alone && now.Sub(o.heard) > catalogWithin) {
 		o.catalog, err = o.File.ownCatalog(o.grid.period)
 	}
