@@ -119,6 +119,9 @@ In 20 cuts no listed group was lost. A build that syncs nothing lost all 48 in t
 
 A kill can leave an `.unfinished-` file, 8 in those 45. It stays until `--keep` removes its folder. A file in `runs` that is damaged later makes its whole run a gap.
 
+`test/recorded/run.sh store` has one or two recorders on ext4, through kills, stops, pauses, power cuts, and a volume that is full, frozen or unmounted. Its first lone run [lacked 18 groups](bugs/restart-costs-a-lone-recorder-groups.md).
+After that fix, seeds 1 and 3 to 7 had each of the 1,166 groups that a viewer got, once and dated to within 1 s, and no player's entry changed. It has no S3.
+
 ## `--keep`
 
 It is off by default. A recording can't be had again, and no length suits both rewind and compliance. Without it a store that fills keeps what it has and stops taking more, which the metrics show.

@@ -6,7 +6,7 @@
 
 **Cause.** The target was the longest entry's.
 
-**Fix.** The index's target stands, and a longer group's `EXTINF` is understated. The next segment has its own date, and a new player gets the true length.
+**Fix.** The index's target stands, and a longer group's `EXTINF` is understated. The next segment has its own date, and a new player gets the true length. hls.js and Shaka played through one such group with no stop.
 
 **Tests.** `TestATargetDurationOutlastsAGroupOfTwoPeriods`, in `internal/clients/record`.
 
