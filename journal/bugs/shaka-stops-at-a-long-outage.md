@@ -9,7 +9,7 @@ This is fixed for outages of up to 900 groups.
 **Cause.** It skips gaps only if a segment follows them. At the playlist's end a gap is a critical error, which its default `failureCallback` does not retry.
 
 **Tried.** With playlists that [list no outage](steered-hls-js-ends-on-its-dead-relay.md) it resumed after 7 s. But a relay can't tell it from hls.js, since both have the browser's `User-Agent`, and the gaps are how the manual promises to tell a page of an outage.
-A `failureCallback` that retries also resumed after 7 s, and the manual gives it.
+A `failureCallback` that retries also resumed after 7 s, and the preset has it.
 
 **The rest of the cause.** Its log shows that it does start again, when its playhead leaves the playlist: it seeks, and clears its buffer. If that lands among gaps it fails once more. Its buffer is then empty, so later seeks restart nothing.
 

@@ -18,20 +18,24 @@ async function onAir(t: TestContext, player: string) {
   return { relay, folder, publish, source: publish("a"), join: (options = "") => open(player, `test/interop/pages/${player}.html?url=${folder}/index.m3u8${options}`) };
 }
 
-void test("Shaka that joins in an outage plays after it", knownBug(/Shaka gave up/, "sometimes", async (t) => {
+async function joinInAnOutage(t: TestContext, options: string): Promise<void> {
   const { folder, publish, source, join } = await onAir(t, "shaka");
   const read = async (file: string) => (await fetch(`${folder}/${file}`)).text();
   await until("an index", async () => (await read("index.m3u8")).includes("video.list"));
   source.kill("SIGKILL");
   await until("an outage", async () => (await read("video.list.m3u8")).split("#EXT-X-GAP").length > 6);
-  const page = await join();
+  const page = await join(options);
   let reloads = 0;
   page.on("response", (response) => (reloads += Number(response.url().includes("video.list"))));
   await until("it to follow the outage", async () => reloads >= 4 || (await page.pageErrors()).length > 0);
   assert.equal((await page.pageErrors()).length, 0, "Shaka gave up");
   publish("b");
   await until("a picture", async () => (await sourceOnScreen(page)) === "b");
-}));
+}
+
+void test("Shaka that joins in an outage plays after it", knownBug(/Shaka gave up/, "sometimes", (t) => joinInAnOutage(t, "")));
+
+void test("Shaka with the preset joins in an outage, and plays after it", (t) => joinInAnOutage(t, "&impatient"));
 
 /** Kills a lone relay, and starts it again once hls.js has been refused a playlist so many times, or has given up. */
 async function restartUnder(t: TestContext, options: string, times: number): Promise<void> {

@@ -22,7 +22,7 @@ void test("Shaka plays again after an outage", async (t) => {
   plain.on("response", (response) => (reloads += Number(response.url().includes("video.list"))));
   await until("each track to stop at a gap, and the outage to outlast two playlists", () => errors >= 2 && reloads >= 15);
   publish("b");
-  await until("the player with the manual's setting to go on", async () => (await sourceOnScreen(patient)) === "b");
+  await until("the player that retries to go on", async () => (await sourceOnScreen(patient)) === "b");
   patient.on("request", (request) => (fetched += Number(request.url().includes(".m4s"))));
   await until("it to play on", () => fetched >= 8);
   await until("the player with its defaults to go on", async () => (await sourceOnScreen(plain)) === "b");

@@ -67,15 +67,34 @@ export function hlsJsPreset(delay: Delay): HlsJsPreset {
 
 /** Part of a `shaka.extern.PlayerConfiguration`. */
 export interface ShakaPreset {
-  manifest: { retryParameters: { connectionTimeout: number }; hls: { liveSegmentsDelay: number }; defaultPresentationDelay?: number };
-  streaming: { retryParameters: { connectionTimeout: number } };
+  manifest: {
+    retryParameters: { connectionTimeout: number };
+    hls: { liveSegmentsDelay: number; disableClosedCaptionsDetection?: boolean };
+    defaultPresentationDelay?: number;
+  };
+  streaming: { retryParameters: { connectionTimeout: number }; failureCallback?: (error: { code: number; severity: number }) => void };
 }
 
-/** For `player.configure(...)`. */
-export function shakaPreset(delay: Delay): ShakaPreset {
+/** Part of a `shaka.Player`. */
+export interface ShakaPlayer {
+  retryStreaming(seconds: number): boolean;
+}
+
+/** For `player.configure(...)`. Given the player, it also starts in an outage, and outlasts one of any length. */
+export function shakaPreset(delay: Delay, player?: ShakaPlayer): ShakaPreset {
   const retryParameters = { connectionTimeout: silenceMs };
   const further = delay === "low" ? { defaultPresentationDelay: partHoldBack + 0.5 } : {}; // it counts the part that is only hinted at
-  return { manifest: { retryParameters, hls: { liveSegmentsDelay: 4 }, ...further }, streaming: { retryParameters } };
+  const preset: ShakaPreset = { manifest: { retryParameters, hls: { liveSegmentsDelay: 4 }, ...further }, streaming: { retryParameters } };
+  if (!player) return preset;
+  preset.manifest.hls.disableClosedCaptionsDetection = true; // which would fetch a gap; the index names any captions
+  // It is Shaka's own for live streams, but for a playlist that ends in a gap.
+  preset.streaming.failureCallback = (error) => {
+    const [badStatus, httpError, timeout, gap, recoverable] = [1001, 1002, 1003, 1011, 1];
+    if (![badStatus, httpError, timeout, gap].includes(error.code)) return;
+    error.severity = recoverable;
+    player.retryStreaming(error.code === timeout || (delay === "low" && error.code !== gap) ? 0.1 : 1);
+  };
+  return preset;
 }
 
 /**

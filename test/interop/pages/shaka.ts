@@ -5,7 +5,7 @@ import { shakaPreset, reportFreezes } from "../../../web/src/hls.ts";
 
 const query = new URLSearchParams(location.search);
 const player = new shaka.Player();
-if (query.has("impatient")) player.configure(shakaPreset(query.get("url")?.includes("/low.m3u8") ? "low" : "whole"));
+if (query.has("impatient")) player.configure(shakaPreset(query.get("url")?.includes("/low.m3u8") ? "low" : "whole", player));
 if (query.has("retrying")) player.configure({ streaming: { failureCallback: () => player.retryStreaming(1) } });
 const language = query.get("language");
 if (language) player.configure({ preferredAudio: [{ language }] });
