@@ -14,3 +14,8 @@ The edge could not see the repeat, since a shift of a whole group looks like a s
 **Tests.** `TestAReceiverThatStartsOnALateWordKeepsTheFeedsTimes` in `test/feeds`, and `TestBytesTellARepeatFromAStepOfAWholeGroup`.
 
 **What is left.** If the publishers' wall clocks differ by over 1.5 s, or the feed has drifted that far from its dates, the shift still happens.
+
+## A running RTMP source
+
+The recorded check cut a locked RTMP source's uplink for 3 s. The word that had waited there made its partner's shift, which was a group lower, seem nearer to the clock. It took that shift for good, so the pair was misaligned, and a take of it was not obeyed.
+A source that counts from its connection, and was placed beside its partner by the clock, now never takes that one's shift. The test is `TestALateWordMovesNoRTMPSenderOffItsPartnersNumbers` in `test/feeds`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"net/http"
+	"regexp"
 	"testing"
 	"time"
 
@@ -144,5 +145,20 @@ func TestAnHLSPlayerThatMovesBetweenRelaysOnDifferentEncodersGetsNoPictureTwice(
 			twice = p.got["video"][had].from < p.got["video"][had-1].to
 		})
 		return twice
+	})
+}
+
+func TestANewHLSPlayerAtARelayThatHasRestartedBetweenUnlockedEncodersStartsAtOnce(t *testing.T) {
+	withUnlockedStandby(t, func(st *station) {
+		edge := st.sites[2]
+		st.play(14 * s) // too little for the standby to be idle
+		edge.kill()
+		edge.start()
+		st.play(s)
+		asked := st.now()
+		list := edge.playlist(regexp.MustCompile(`video\.list[^"\n]*`).FindString(edge.getHLS("index.m3u8").Body.String()))
+		if took := st.now() - asked; took > s || len(list.Segments) < 3 {
+			st.t.Errorf("after %v it has %d segments", took, len(list.Segments))
+		}
 	})
 }

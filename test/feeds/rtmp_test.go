@@ -3,6 +3,8 @@ package feeds
 import (
 	"testing"
 	"time"
+
+	"github.com/hitless/hitless/internal/format/media"
 )
 
 // connectByRTMP gives the receiver the same pictures and keyframes as before, with timestamps that count from now.
@@ -40,5 +42,26 @@ func TestRTMPSendersThatReconnectStayAPair(t *testing.T) {
 			st.play(10 * s)
 		}
 		st.failOver()
+	})
+}
+
+// The standby's count begins a group after the main source's. Word that is over a second late makes that seem its shift too.
+func TestALateWordMovesNoRTMPSenderOffItsPartnersNumbers(t *testing.T) {
+	t.Parallel()
+	fromTheStart(t, pal, usualStart, func(st *station) {
+		st.state(media.SharedEncoders)
+		st.backup.kill()
+		st.main.kill()
+		st.backup.otherBytes()
+		st.backup.start()
+		st.main.connectByRTMP()
+		st.play(2 * s)
+		st.backup.connectByRTMP()
+		st.play(10 * s)
+		st.backup.site.slowAnswers(1600 * ms)
+		st.play(6 * s)
+		st.backup.site.slowAnswers(0)
+		st.play(10 * s)
+		st.main.kill()
 	})
 }

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -115,10 +116,12 @@ func (c *channel) deliver(t *track, g *media.Group) {
 	c.mu.Unlock()
 	s, err := newSegment(g, listed)
 	c.update(func() {
-		if t.invalid = err; err != nil || !t.takes(s.header.Label()) || t.doubt.mayRepeat(s) {
+		if t.invalid = err; err != nil || !t.takes(s.header.Label()) {
 			return
 		}
-		t.invalid = t.add(s, time.Now())
+		if t.invalid = t.add(s, time.Now()); t.doubt.mayRepeat(s) {
+			t.doubted = doubted{cmp.Or(t.doubted.first, s.number+1), s.number + 1}
+		}
 		for at, section := range s.run.Cues.All {
 			c.cues.add(at, section)
 		}

@@ -64,6 +64,23 @@ func (d doubt) mayRepeat(s *segment) bool {
 	return false
 }
 
+// doubted is the numbers after the first and the last of a track's segments that may repeat. Only a player that has joined here gets those.
+type doubted struct{ first, last media.Seq }
+
+// listsDoubted reports whether any of those is still listed.
+func (t *track) listsDoubted() bool { return !t.empty() && t.first < t.doubted.last }
+
+// startFor returns what a player's URL should say of its joining, and false if all that is listed may repeat what it has had.
+func (t *track) startFor(joined media.Seq) (media.Seq, bool) {
+	if !t.listsDoubted() || joined+1 >= t.doubted.first && joined > 0 {
+		return joined, true
+	}
+	if safe := t.find(func(s *segment) bool { return s.number >= t.doubted.last && !s.gap() }); safe != nil {
+		return safe.number, true
+	}
+	return 0, false
+}
+
 // wholeOnly returns how many segments are listed with no parts, so that no player joins two copies. They are the first
 // few, since hls.js would pass over one between parts.
 func (d doubt) wholeOnly(listed []*segment) int {

@@ -37,6 +37,7 @@ type listing struct {
 	filled  time.Time // when it got its first segment
 	entries int       // that it has had since
 	served  bool      // a player has had the playlist
+	doubted doubted
 
 	last    *segment  // the latest group, whole, even if it came too late to be listed
 	reached media.Seq // the last number that that group, or a stand-in after it, covers,
