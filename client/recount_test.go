@@ -6,6 +6,7 @@ import (
 
 	"github.com/hitless/hitless/client"
 	"github.com/hitless/hitless/internal/core/contract"
+	"github.com/hitless/hitless/internal/format/lite"
 )
 
 func TestOnlyAbortCountTellsTheRelayThatTheCountIsOver(t *testing.T) {
@@ -45,5 +46,32 @@ func TestRecountEndsTheCountAndGoesOnWithLowerNumbers(t *testing.T) {
 				t.Errorf("the relay has had %d connections, or takes the first one's count to go on", len(r.lives))
 			}
 		})
+	})
+}
+
+// A notice names only its track, and the end of a request can overtake it.
+func TestANoticeLeftFromAHigherCountCostsNoGroup(t *testing.T) {
+	inWorld(t, 1, func(w *world) {
+		watcher, err := client.NewWatcher(client.WatcherConfig{Mesh: w.mesh(), Delivery: client.DeliveryWhole})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer watcher.Close()
+		sub, err := watcher.Subscribe("news", "video", client.SubscribeOptions{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			w.until(500 * time.Millisecond)
+			watcher.Overhear(lite.Notice{Kind: lite.NoticeGroup, Path: "news", Track: "video", Seq: 900_000_000, Age: 2 * time.Second, Next: 2 * time.Second, Frames: 50}, time.Second)
+			w.until(3900 * time.Millisecond) // a notice that comes before its group's stream
+			watcher.Overhear(lite.Notice{Kind: lite.NoticeOpen, Path: "news", Track: "video", Seq: 101, Age: 1900 * time.Millisecond, Next: 2 * time.Second}, 0)
+		}()
+		for want := uint64(100); want < 104; want++ {
+			event, err := sub.Next(w.ctx)
+			if g, ok := event.(*client.Group); !ok || g.Seq != want {
+				t.Errorf("group %d did not come: %T, %v", want, event, err)
+			}
+		}
 	})
 }

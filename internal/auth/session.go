@@ -36,7 +36,11 @@ func (g Grant) Session(channel string) (string, error) {
 	if !until.After(g.Expires) {
 		return "", nil
 	}
-	text, err := g.store.seal(session{channel, g.token.signer, g.token.text},
+	content := session{Channel: channel, Signer: g.token.signer}
+	if (rights{watch: subtrees("", []string{channel})}).contain(g.token.rights) { // whoever has the session can read it
+		content.Token = g.token.text
+	}
+	text, err := g.store.seal(content,
 		jwt.RegisteredClaims{ID: g.token.id, Audience: g.token.claims.Audience, ExpiresAt: jwt.NewNumericDate(until)})
 	if err != nil {
 		return "", err

@@ -115,23 +115,24 @@ func TestARemovedRelaysSessionsLastOnlyAsFarAsTheirTokensBearThemOut(t *testing.
 		o := options(m, "b")
 		o.Relays = []string{"b"}
 		a, b := must(Load(options(m, "a"))), must(Load(o))
-		sign := func(session int) string {
-			return must(Sign(m.Path(SigningKeyFile), Claims{Scope: Scope{Watch: []string{"sport"}}, HLSSession: session,
+		signFor := func(path string, session int) string {
+			return must(Sign(m.Path(SigningKeyFile), Claims{Scope: Scope{Watch: []string{path}}, HLSSession: session,
 				RegisteredClaims: jwt.RegisteredClaims{ID: "ticket", ExpiresAt: jwt.NewNumericDate(time.Now().Add(time.Minute))}}))
 		}
-		token := sign(3600)
+		token := signFor("sport/one", 3600)
 		genuine, signer := sessionAt(a, token), must(a.AuthorizeRequest("sport/one", token)).token.signer
 		forge := func(channel, token, id string, lasts time.Duration) string {
 			return sessionPrefix + must(a.seal(session{channel, signer, token}, jwt.RegisteredClaims{ID: id, ExpiresAt: jwt.NewNumericDate(time.Now().Add(lasts))}))
 		}
 		forged := map[string]string{
-			"with no token":                     forge("sport/one", "", "ticket", time.Hour),
-			"of a token that allows none":       forge("sport/one", sign(0), "ticket", 59*time.Second),
-			"of another mesh's token":           forge("sport/one", shortToken(newMesh(t), time.Hour), "ticket", time.Hour),
-			"for another channel":               forge("news", token, "ticket", time.Hour),
-			"under another id":                  forge("sport/one", token, "other", time.Hour),
-			"for longer than its token allows":  forge("sport/one", token, "ticket", 2*time.Hour),
-			"of a source's, which is not in it": sessionAt(a, shortToken(m, time.Hour)),
+			"with no token":                           forge("sport/one", "", "ticket", time.Hour),
+			"of a token that allows none":             forge("sport/one", signFor("sport/one", 0), "ticket", 59*time.Second),
+			"of another mesh's token":                 forge("sport/one", shortToken(newMesh(t), time.Hour), "ticket", time.Hour),
+			"for another channel":                     forge("news", token, "ticket", time.Hour),
+			"under another id":                        forge("sport/one", token, "other", time.Hour),
+			"for longer than its token allows":        forge("sport/one", token, "ticket", 2*time.Hour),
+			"of a token for more, which is not in it": sessionAt(a, signFor("sport", 3600)),
+			"of a source's, which is not in it":       sessionAt(a, shortToken(m, time.Hour)),
 		}
 		for what, text := range forged {
 			if _, err := b.AuthorizeRequest("", text); err == nil {

@@ -174,7 +174,7 @@ type verified struct {
 	key    string // the material of the key that signed it
 	signer string // and its fingerprint
 	sealer string // the relay that gave it, if it is a session
-	text   string // for its session to hold; none if it is long, or allows more than watching
+	text   string // for its session to hold; none if it is long
 }
 
 func (c *credentials) verify(token string) (*verified, error) { return c.verifyWith(token) }
@@ -200,7 +200,7 @@ func (c *credentials) verifyWith(token string, options ...jwt.ParserOption) (*ve
 	if !key.allows(v.rights) {
 		return nil, errBeyondScope
 	}
-	if v.session > 0 && len(v.publish)+len(v.operate) == 0 && len(token) <= MaxToken/4 {
+	if v.session > 0 && len(token) <= MaxToken/4 {
 		v.text = strings.Clone(token)
 	}
 	return v, c.honours(v)

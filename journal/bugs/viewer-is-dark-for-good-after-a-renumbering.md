@@ -8,6 +8,8 @@
 
 **Fix.** A request ignores notices that the relay wrote before it was made, going by the bound on the relay's clock that the library keeps.
 
-The browser library matches notices in the same way, but keeps groups by their streams. By the code, such a notice there costs a group only if that group's own notice comes over 1 s late. It was not changed.
+The browser library matches notices in the same way, but keeps groups by their streams. Such a notice there put off the end, and cost a group whose own notice came over 1 s late. It has the same fix.
 
-**Test.** `TestViewersWhoseLinesStallAsTheyAreRenumberedPlayOn` in `test/feeds`. It is a race between goroutines, so without the fix it fails only in some runs.
+**Test.** `TestViewersWhoseLinesStallAsTheyAreRenumberedPlayOn` in `test/feeds`. It is a race between goroutines, so without the fix it fails only in some runs. `TestANoticeLeftFromAHigherCountCostsNoGroup` and its twin in `web/test/driver.test.ts` fail in every run.
+
+**Tried.** Dropping a higher group with no stream when a lower one is vouched for. It passed the same cases, but assumes an order of notices that a test of the browser library doesn't keep.

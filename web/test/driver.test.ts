@@ -259,6 +259,15 @@ test("ended waits for the last group that the relay has named, and not for the t
   assert.equal(story(), "7@x 8@x ended");
 });
 
+test("a notice that is left from an earlier request does not put off the end", async (t) => {
+  const { story, send, say } = await scene(t, "x");
+  await say({ kind: Kind.group, sequence: 900_000_000, frames: 1, age: 2000, now: ahead - 1000 });
+  await send("x", 7);
+  await say({ kind: Kind.signal, code: Code.ended });
+  await settle();
+  assert.equal(story(), "7@x ended");
+});
+
 test("a state track is never stale, and only a change is news", async (t) => {
   const { story, send, welcome, notices } = await scene(t, "x y", { kind: "state" });
   await send("x", 5, { age: 1e6, next: 0 });
