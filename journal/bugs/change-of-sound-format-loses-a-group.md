@@ -17,3 +17,5 @@
 **HLS.** A relay filled the short group with silence up to its picture's end, so it overlapped the next by up to 1.1 s. An independent test found that. A hitless publisher's groups are no longer padded there, since it fills its own holes. The test is `TestHLSHasNoSoundTwiceAtAChangeOfItsFormat`.
 
 **What is left.** A change still loses its group if it follows another within 40 s, and the two leads add up to more than a group. [A longer lead silenced other sources](two-changes-of-sound-format-silence-the-next-source.md). `TestAChangeOfTheSoundsFormatSoonAfterAnotherLosesNothing` is marked.
+
+**What got worse.** A failover in those 40 s, to a source that cuts on the grid, leaves a hole in HLS's sound as long as the lead. That was at most 1.25 s, and is now up to a group: hls.js skips it, and Shaka freezes for about as long. Silence can't join the next segment, which would pass the target duration, and the last one is listed already. The old cap would bring back a sure loss to avoid one that needs a failover too. `TestHLSHasNoHoleInItsSoundAtAFailoverAfterAChangeOfFormat` is marked.

@@ -13,3 +13,7 @@
 **Test.** `TestAFailoverToAnEncoderThatHasFallenBehindRepeatsNothing`, seeded, in `test/feeds`.
 
 **Cost.** Such a failover resumes later by that lateness. `Track.Forgiven` is new in the Go library.
+
+**A regression.** Each source first stated all that it had ever been forgiven. A partner that started later stated nothing, so a failover from it was dark for the other's old lateness: 10 s after a stall of 8. A source now states only what has come since the two met. The test is `TestLatenessFromBeforeAPartnerStartedMakesNoFailoverDark`.
+
+**What is left.** If one alone is late and then either restarts, nothing shows that lateness, and a failover can repeat it, as before.

@@ -81,6 +81,30 @@ func TestAChangeOfTheSoundsFormatSoonAfterAnotherLosesNothing(t *testing.T) {
 	}, lacksSound(16*s))
 }
 
+// The standby has started since the change, so its sound is cut on the grid.
+func TestHLSHasNoHoleInItsSoundAtAFailoverAfterAChangeOfFormat(t *testing.T) {
+	showsIn(t, func() (hole bool) {
+		onAir(t, pal, usualStart, func(st *station) {
+			st.backup.kill()
+			st.playInto(300 * ms)
+			st.encoder.setChannels(6)
+			st.play(2 * s)
+			st.backup.start()
+			st.play(7 * s)
+			st.viewer.excuse(st.now()-4*s, st.now()+2*s)
+			st.sites[1].playlist("audio.list.m3u8")
+			st.main.kill()
+			st.play(6 * s)
+			list := st.sites[1].playlist("audio.list.m3u8")
+			for i, segment := range list.Segments[1:] {
+				before := list.Segments[i]
+				hole = hole || segment.DateTime.Sub(*before.DateTime)-before.Duration > s/2
+			}
+		})
+		return hole
+	})
+}
+
 // The relay has the picture's group already when the short group of sound comes.
 func TestHLSHasNoSoundTwiceAtAChangeOfItsFormat(t *testing.T) {
 	each(t, []time.Duration{300 * ms, 1500 * ms}, func(st *station, into time.Duration) {

@@ -292,3 +292,26 @@ func TestAFailoverToAnEncoderThatHasFallenBehindRepeatsNothing(t *testing.T) {
 		})
 	})
 }
+
+func TestLatenessFromBeforeAPartnerStartedMakesNoFailoverDark(t *testing.T) {
+	each(t, []time.Duration{3 * s, 8 * s}, func(st *station, late time.Duration) {
+		st.viewer.excuse(0, time.Hour)
+		st.main.kill()
+		st.state(media.SeparateEncoders)
+		st.play(4 * s)
+		st.congest(late, st.backup)
+		st.play(36 * s)
+		st.main.skew = late
+		st.main.startOwnEncoder(9000 * s)
+		st.play(40 * s)
+		st.viewer.wantOnly("main", st.now()-late-6*s)
+		died := st.now()
+		st.main.kill()
+		st.play(6 * s)
+		st.viewer.mu.Lock()
+		defer st.viewer.mu.Unlock()
+		if last := st.viewer.got["video"][len(st.viewer.got["video"])-1]; last.came < died+s {
+			st.t.Errorf("the main source died at %v, and the last pictures came at %v", died, last.came)
+		}
+	})
+}

@@ -25,6 +25,20 @@ type kinship struct {
 	ownClock bool
 	met      media.Opening // the partner's
 	later    bool          // that one counts from another start, though its times are near
+	pair     [2]media.Rank // this source's and the partner's
+	paired   time.Time     // when either last changed
+}
+
+// forgivenAfter is how long after lateness begins a group may be the first to leave it out.
+const forgivenAfter = 24 * time.Second
+
+// lateSince returns how much of a track's forgiven lateness has come since the two met. A partner that starts falls in with
+// this source as it is, and has been forgiven nothing. before is the rest, as the last call returned it.
+func (k *kinship) lateSince(forgiven, before time.Duration, now time.Time) (since, rest time.Duration) {
+	if now.Sub(k.paired) < forgivenAfter {
+		return 0, forgiven
+	}
+	return max(forgiven-before, 0), min(forgiven, before)
 }
 
 // review takes the relay's word, once l has acted on it.
@@ -33,6 +47,9 @@ func (k *kinship) review(l *timeline, partner client.Timeline, now time.Time) {
 		// Two that restart together have made groups before they hear of each other.
 		k.ownClock = k.ownClock || !l.released && (partner.OwnClock || partner.Own != nil && partner.Own.OwnClock)
 		return
+	}
+	if pair := [2]media.Rank{l.rank, partner.Rank}; pair != k.pair {
+		k.pair, k.paired = pair, now
 	}
 	same, ahead := l.match(partner)
 	if k.met != partner.Rank.Opening { // only the first word can show it, since either may fall behind

@@ -20,6 +20,7 @@ type Seam struct {
 	// Sum is a checksum of its first sample, and Before that of the group before. Both may be 0.
 	Sum, Before uint32
 	// Forgiven is the lateness that the group's date leaves out, since its source has long been that late.
+	// Only what has come since it met its partner counts.
 	Forgiven time.Duration
 }
 
