@@ -8,7 +8,7 @@ One client in a loop took all the room, since it looked like a balancer, and any
 It is in `session/admit/players.go`.
 
 - **A steered player has an id,** in the URLs of its playlists at every relay. Its seat is booked at its tracks' bitrates, and each reload renews it. A reload with an unknown id takes the movers' test.
-- **A refusal moves it.** In its first round of pathways that is 429, at which hls.js leaves at once. Later it is 503, which it retries.
+- **A refusal moves it.** In its first round of pathways that is 429, at which hls.js leaves at once. Later it is 503, which it retries. Given a 429 in Chromium, neither hls.js nor Shaka froze.
 - **An overfull relay** takes the newest seats back, from the addresses that hold most.
 - **A seat lapses** after three readings, which a pause does not use up. While handshakes are rationed, and for 15 s after, its player can have it back untested. A relay that was full takes no newcomers meanwhile, if a tenth of its players are away.
   On a full site of real machines the valve opened within seconds, and 2,600 newcomers then took the files of Shakas that needed 28 s to return.

@@ -16,6 +16,8 @@
 | A refused hello brought another dial at once. [Each returning link sent 8 MB of padding.](a-links-padding-jams-a-small-port.md) | 100 hellos a core may wait, and the padding waits. Most of the gain is the second's. | 8, 8, 8 s | 12, 12, 16 s |
 | A reload was held for up to 2.2 s, so its player dialled for its segments. | It is held once, and not while handshakes are rationed. | 8, 8, 8 s | 10, 8, 8 s |
 
+On real processes it then took 8 s in four runs: two with the presets, one without, and one without `egress`. Four real edges with 80,000 viewers took 8 s, and 10 s without the presets.
+
 **Tests.** `TestPlayersAreBackWithinTenSecondsOfSuchASitesPause`, in `check/world`; `TestDialsThatAPauseHasPiledUpAreResetOnlyInACrowd`; `TestAReloadAfterAPauseIsHeldOnceAtMost…`;
 and in Chromium "hls.js with the preset waits out a pause of its whole site, with few requests".
 
