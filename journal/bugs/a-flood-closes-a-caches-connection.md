@@ -15,4 +15,4 @@ And they stay paced: unpaced, such a flood took a relay from about 330 MiB to 40
 
 **Cost.** Hogs that take one answer, or wait for one, can keep that half, which leaves newcomers the other.
 
-**A flood that does as a cache does** can fill that half first, and nothing in their requests tells them apart. A cache that is listed in `caches` now comes before them all: `TestAListedCacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame`, in `transport/ledger`.
+**A flood that does as a cache does** can fill that half first, and nothing in their requests tells them apart. A cache that is listed in `caches` now comes before them all: `TestAListedCacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame`, in `transport/ledger`. One that is not listed can still be closed: `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame` is marked.

@@ -14,4 +14,4 @@
 
 The silence must cover the end of a group, and the next ones are waited out for half an hour.
 
-**Test.** `TestBriefSilencesOfASourceCostOneCutAtMost` in `test/feeds` holds it to that answer. It replaces a marked test, which demanded that 330 ms cost no cut.
+**Test.** `TestBriefSilencesOfASourceCostOneCutAtMost` in `test/feeds` holds it to that answer. `TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup` demands no cut at all, as P5 does, and is marked.

@@ -103,3 +103,19 @@ func TestAWaitingViewerGetsTheFirstGroupOfAPairsFragmentsOfAGOP(t *testing.T) {
 		return lost
 	})
 }
+
+func TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup(t *testing.T) {
+	showsIn(t, func() (cut bool) {
+		onAir(t, pal, usualStart, func(st *station) {
+			sc := st.newScreenWith(st.sites[2], client.SubscribeOptions{Early: true})
+			defer sc.close()
+			st.play(9880 * ms)
+			st.main.stall(330*ms, 1000)
+			st.play(4 * s)
+			sc.mu.Lock()
+			defer sc.mu.Unlock()
+			cut = slices.ContainsFunc(sc.got["video"], func(g showing) bool { return g.source == "cut" })
+		})
+		return cut
+	})
+}

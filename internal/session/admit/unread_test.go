@@ -2,12 +2,14 @@ package admit_test
 
 import (
 	"context"
+	"net/netip"
 	"os"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/hitless/hitless/internal/check/hubtest"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/core/contract"
 	"github.com/hitless/hitless/internal/format/lite"
 	"github.com/hitless/hitless/internal/format/media"
@@ -50,6 +52,15 @@ func TestManySessionsThatReadNothingKeepNobodyOut(t *testing.T) {
 }
 
 func TestSessionsThatKeepComingAndReadNothingKeepNobodyOut(t *testing.T) {
+	joinBesideUnreadSessions(t, home(1))
+}
+
+func TestSessionsThatKeepComingAndReadNothingKeepNobodyAtTheirAddressOut(t *testing.T) {
+	knownbug.Always(t, `a newcomer had \[\], and then "overloaded"`)
+	joinBesideUnreadSessions(t, netip.MustParseAddr("127.0.0.1"))
+}
+
+func joinBesideUnreadSessions(t *testing.T, from netip.Addr) {
 	hubtest.Run(t, viewer.Options{Capacity: 200 * hubtest.Bitrate}, func(r *hubtest.Rig) {
 		sink := r.Sink("video")
 		for seq := range media.Seq(4) {
@@ -58,7 +69,7 @@ func TestSessionsThatKeepComingAndReadNothingKeepNobodyOut(t *testing.T) {
 			r.TakeEverySeat()
 		}
 		hubtest.Sleep(10 * ms)
-		r.From = home(1)
+		r.From = from
 		other := r.Connect(0, false)
 		control := other.Watch("video", lite.Terms{})
 		if hubtest.Play(sink, 4, 5); control.Ending() != "" {

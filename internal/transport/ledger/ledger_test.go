@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/transport/ledger"
 )
 
@@ -204,6 +205,24 @@ func TestAListedCacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame(t *testing
 		l := ledger.New(memory, runtime.GOMAXPROCS(0))
 		all := open(l, 2)
 		all[1].Listed()
+		for _, c := range all {
+			c.KeptWaiting()
+			c.Add(30 * cost)
+		}
+		open(l, 1000)
+		closed = all[1].closed.Load()
+	})
+	if closed {
+		t.Error("the cache was closed")
+	}
+}
+
+func TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame(t *testing.T) {
+	knownbug.Always(t, "the cache was closed")
+	var closed bool
+	synctest.Test(t, func(*testing.T) {
+		l := ledger.New(memory, runtime.GOMAXPROCS(0))
+		all := open(l, 2)
 		for _, c := range all {
 			c.KeptWaiting()
 			c.Add(30 * cost)
