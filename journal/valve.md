@@ -11,14 +11,37 @@ The virtual world now has the same port (`tunnel: {shared: true}`), collapses in
 `core/valve` decides. In `session/admit`, `deliveries` measures, and `door` and `hush` apply it.
 
 - **One measure.** Up to 200 writes a second are followed until they are acknowledged. A queue that all share delays every client, so one timely answer disproves it. When answers stop,
-  clients who lately answered at once are pinged as witnesses. They are collected over time, one a tick, so no crowd's burst crowds them out. That is why an audience that vanishes or holds back its acknowledgements closes nothing.
+  clients who lately answered at once are pinged as witnesses. That is why an audience that vanishes or holds back its acknowledgements closes nothing.
+- **It has three levels.** At 50 ms a queue is *forming*, and the brake slows groups, so that links need not wait. At 130 ms it *stands*: a rush of handshakes gets turns, and the port's packets are counted. At 400 ms it is a *jam*.
 - **In a jam** handshakes get turns, the newest first. Most SYNs are ignored, but for known peers' and sources'. A refusal is one packet. Sessions that never had a seat get no groups, and after 3 s nor do most of the rest.
-- **It opens on proof,** for as long as writes are answered within 130 ms.
-- **After a pause** it starts closed, and opens in about half a second if it meets no queue. The relay's first second otherwise put two seconds of packets in the queue, before anything could be measured.
+- **It opens a step for each proof** that the last left no jam. A short queue halves the step, and does not stop it, since a library that is left out costs more than one that plays.
+- **After a pause it is mute until its links bring a group,** for 2.5 s at most, or 5 s behind a queue. QUIC acknowledges each connection's backlog once, and drops strangers'. The links need a dozen round trips, and used to make them through the crowd's queue.
+- **A relay that has just started** closes its door when a rush of viewers say that they were watching.
+- **Packets are admitted like bits.** While a queue stands the port carries all that it can, so the machine's count is then its limit, and the count in quiet times is what viewers cost (`room/packets.go`).
+  For two minutes movers may fill 85% of that, or 68% within 10 s of a jam, or a tenth more than has been carried in quiet. Steered players beyond that leave at once. Without `egress` the limit also paces the bursts.
+  This replaced three guesses: the brake's own probes, `deafness` and `overflows`.
 - **A dark viewer is cheap.** In a crowd it gets a sign of life every 3 s, and a request that follows `unavailable` is held for 30 s. That needs nothing of the library.
-  The Go library knocks at a relay that was silent, with one packet a second in place of four, and a jammed relay answers no knocks.
+  A library is also told how large the crowd is, even if it came before the rest. It then waits out an outage at one relay, keeps a silent connection for as long as a dial would take, and spaces its dials at a dead site. The Go library knocks first, with one packet.
+- **Time that a host withholds** counts against a relay only once a queue forms, packets drop or a burst is late.
 
-## What each step gained
+[HLS players' seats](hls-seats.md) and [who gives way](who-gives-way.md) have their own entries.
+
+## Where it stands
+
+Seconds until 99% play, on the real rig. Most are one run, on a busy machine.
+
+| Trigger | At first | First valve | Now | Now, without `egress` |
+|---|---|---|---|---|
+| Pause, libraries | Never | 10 to 14 | 4 | 6 |
+| The same, with the libraries of 2bde6d45 | Never | | 8 | |
+| Pause, a third on HLS | Never | 22 to 28 | 10 | 10 |
+| Outage of 14 s, libraries; mixed | Never | 10, mixed | 4; 10 | |
+| All edges restart, libraries; mixed | Never | | 10; 16 | 12, libraries |
+| One edge of three is down, at 4,000 packets | Never | Not cured | 15, 25 and 33 | |
+
+On four real edges of 8 cores, with 80,000 viewers, a pause went from 46 s to 18 s with the first valve, and is now 8 s with or without `egress`.
+
+## What each step of the first valve gained
 
 One run each, after a pause of 6 s, and in order. Runs differ by about 4 s.
 
@@ -44,10 +67,33 @@ An outage of 14 s went from never to 18 s with the valve alone, and to 10 s in t
 - **Leaving out connections whose least round trip is long.** One that is made during a jam has no other.
 - **Pinging witnesses throughout a queue** took a twentieth of a full port, and kept about 150 movers out for 4 s.
 - **Telling libraries of a larger crowd by the port's rate as found** gained nothing.
+- **Stepping only with no queue at all** stuck at a low share, where the dark kept a short one standing.
+- **Holding a restarted relay mute,** as after a pause, gained nothing. Keeping libraries away from it at once harmed a lone relay's restart.
+- **A floor for the brake at the viewers' need** harmed a slow host that drops nothing. With no floor, the brake itself starved a full port's viewers into a collapse. It now goes below for 300 ms, or while the host is slow or drops.
+- **Ignoring withheld time altogether:** 323 breaches of P2 at a host that loses 68% in 12 s.
+- **A pace from the load alone** stalled the handshakes of a relay that was nearly empty.
 
 ## Why it is not yet 10 s
 
-1. An ignored dial is repeated by its kernel, and a player adds another every 1.5 s. That is about 600 SYNs a second at each edge, and when they are let in most have nobody waiting for them.
-2. Shaka waits out the gap after it has come back, so the relay's own time without groups counts twice.
-3. Without `egress` 333 viewers are no crowd to a library, which then does not back off. The world takes 36 s, and the rig 26.
-4. Admission counts no packets, so an edge takes more of a dead neighbour's viewers than its port carries.
+**An edge's death that overfills the others.** In the rig the survivors would need 95% of their packets, and they know no limit until the movers are in. TCP's needless repeats then add a tenth, and the jam runs its course.
+
+| Tried, in the world | Seconds, by seed |
+|---|---|
+| Movers fill 85% | over 22, 20, over 22, 20 |
+| 75%, and players beyond it leave | over 22, 22, over 22, 18 |
+| 68%, likewise | 22, 18, 20, 16 |
+| And the cost of a viewer is not measured for 10 s after a queue (kept, for after a jam) | 18, 18, 20, 16, over 22, over 22 |
+| And the seated are not cut while the queue is under 0.7 s | 18, 18, 22, 16, over 22, over 22 |
+
+Libraries that are left out there dial the neighbours, who are as full, and the players' return is then bound by open files. A limit that is known before the first queue would prevent it.
+
+**Restarts, and players without `egress`,** are bound by handshakes: each player needs one or two, and the door finds their rate from a slow start.
+
+**The marks about crowds stay on.** Counting packets was the attempt for all of them.
+
+| Test | Why it did not cure it |
+|---|---|
+| `TestARushDoesNotOverfillARelayThatIsShortOfPackets` | 60 viewers are no crowd, so no queue is measured, and drops come after they are in. |
+| `TestHalfASitesPauseLeavesTheOtherHalfPlaying`, `TestACrowdWithoutSparesMovesInTime`, `TestRecoveryFromOverload` | The harm is done in the first seconds, before a limit is known. The first had 179 and 212 breaches of P2 in two builds, so its bound stays at 200. |
+| `TestTwiceWhatFitsDoesNotDarkenASite`, `TestASiteThatIsCutOffMovesToTheOthers` | They pass at the first seed, as they sometimes did before. |
+| `TestAFullRelayPacesItsRefusalsOfOtherClients`, `TestARelayThatIsOutOfFilesTellsEveryStockViewerSo` | Not changed: `overloaded` takes a handshake, and so a file. |

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hitless/hitless/internal/check/drill/judge"
+	"github.com/hitless/hitless/internal/check/knownbug"
 	"github.com/hitless/hitless/internal/check/world"
 )
 
@@ -14,7 +15,7 @@ duration: %ds
 sample: 60s
 over_capacity: true
 mesh:
-  machine: {cores: 1, files: 420, tunnel: {packets: 4400, backlog: 2500ms, shared: true}, links: 25%%, mtu: 60000%s}
+  machine: {cores: 1, files: 420, tunnel: {packets: %d, backlog: 2500ms, shared: true}, links: 25%%, mtu: 60000%s}
   regions: {count: 1, relays: 3, gateways: 2, inside: {rtt: 1ms}}
   public: true
   relays: [a, b]
@@ -28,10 +29,10 @@ faults: [{at: 22s, %s}]
 `
 
 // recovery runs such a site through a fault that ends at some second, and returns how many later 99% play for good, or -1.
-func recovery(t *testing.T, egress, viewers, fault string, ends, watched int) (int, *judge.Report) {
+func recovery(t *testing.T, packets int, egress, viewers, fault string, ends, watched int) (int, *judge.Report) {
 	t.Helper()
-	r := run(t, world.Run{Scenario: saved(t, fmt.Sprintf(sharedQueue, ends+watched, egress, viewers, fault)), Seed: *firstSeed})
-	if h := harmOf(r); playingBy(r, 20) < 1500 || h.p1+h.p5 > 0 {
+	r := run(t, world.Run{Scenario: saved(t, fmt.Sprintf(sharedQueue, ends+watched, packets, egress, viewers, fault)), Seed: *firstSeed})
+	if playingBy(r, 20) < 1500 {
 		t.Fatal(r)
 	}
 	took := -1
@@ -41,11 +42,20 @@ func recovery(t *testing.T, egress, viewers, fault string, ends, watched int) (i
 	return took, r
 }
 
+// expectBack fails unless that took at most so many seconds, and nobody was given a wrong group.
+func expectBack(t *testing.T, within, took int, r *judge.Report) {
+	t.Helper()
+	if h := harmOf(r); took < 0 || took > within || h.p1+h.p5 > 0 {
+		t.Errorf("99%% played again after %d s:\n%v", took, r)
+	}
+}
+
 const (
-	withEgress = ", egress: 24Mbit"
-	sitePauses = "do: pause, relays: [r0], for: 6s"
-	sourcesDie = "do: kill, sources: {role: both}, for: 14s"
-	thirdOnHLS = "hls: 33%, tuned: true"
+	usualPackets = 4400
+	withEgress   = ", egress: 24Mbit"
+	sitePauses   = "do: pause, relays: [r0], for: 6s"
+	sourcesDie   = "do: kill, sources: {role: both}, for: 14s"
+	thirdOnHLS   = "hls: 33%, tuned: true"
 )
 
 func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
@@ -62,16 +72,27 @@ func TestASiteThatIsShortOfPacketsClimbsOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if took, r := recovery(t, c.egress, c.viewers, c.fault, c.ends, c.within+4); took < 0 || took > c.within {
-				t.Errorf("99%% played again after %d s:\n%v", took, r)
-			}
+			took, r := recovery(t, usualPackets, c.egress, c.viewers, c.fault, c.ends, c.within+4)
+			expectBack(t, c.within, took, r)
 		})
 	}
 }
 
 func TestPlayersAreBackWithinTenSecondsOfSuchASitesPause(t *testing.T) {
 	t.Parallel()
-	if took, r := recovery(t, withEgress, thirdOnHLS, sitePauses, 28, 32); took < 0 || took > 10 {
-		t.Fatalf("99%% played again after %d s:\n%v", took, r)
+	took, r := recovery(t, usualPackets, withEgress, thirdOnHLS, sitePauses, 28, 32)
+	expectBack(t, 10, took, r)
+}
+
+func TestSuchASiteIsBackWithinTenSecondsOfARestart(t *testing.T) {
+	t.Parallel()
+	for relays, packets := range map[string]int{"r0-2": 4000, "r0": usualPackets} {
+		t.Run(relays, func(t *testing.T) {
+			t.Parallel()
+			knownbug.Always(t, "99% played again after")
+			if took, r := recovery(t, packets, withEgress, thirdOnHLS, "do: kill, relays: ["+relays+"], for: 4s", 26, 12); took < 0 || took > 10 {
+				t.Fatalf("99%% played again after %d s:\n%v", took, r)
+			}
+		})
 	}
 }

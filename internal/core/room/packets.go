@@ -16,6 +16,8 @@ const (
 	// The limit sets the pace for pacedFor after the last queue. It keeps viewers out for refusedFor once queues have stood for
 	// tellingQueue in all, and until then only for a cycle: a hiccup of the network looks like a limit at whatever was being sent.
 	pacedFor, refusedFor, tellingQueue = 15 * time.Minute, 2 * time.Minute, time.Second
+	// For unsettledFor after a queue much of the count is of those who have no picture.
+	unsettledFor = 10 * time.Second
 )
 
 // count is the packets until some time.
@@ -32,6 +34,7 @@ type packets struct {
 	limit               float64       // a second
 	stood               time.Duration // the queues that it comes from
 	queuedAt, droppedAt time.Time
+	jammedAt            time.Time
 
 	// These are of the time since the last reading.
 	read         count
@@ -72,7 +75,9 @@ func (p *packets) glance(g Glance, now time.Time) {
 	// The longer a queue stands, the less its ends matter.
 	p.stood = min(p.stood+GlanceEvery, 2*tellingQueue)
 	p.limit += (rate - p.limit) * GlanceEvery.Seconds() / p.stood.Seconds()
-	p.queuedAt = now
+	if p.queuedAt = now; g.Queue == LongQueue {
+		p.jammedAt = now
+	}
 }
 
 // readPackets follows a reading.
@@ -80,8 +85,9 @@ func (r *Room) readPackets(now time.Time) {
 	p := &r.packets
 	latest, bits := p.trail[len(p.trail)-1], r.backlog.sent.bits-p.bitsBefore
 	if span := latest.at.Sub(p.read.at); !p.disturbed && span > 0 && span < 2*ReadEvery && bits > r.mean.bits*span.Seconds()/2 {
-		perBit := max(latest.packets-p.read.packets-p.ofErrands, 0) / bits
-		p.perBit, p.last = min(perBit, p.last), perBit
+		if perBit := max(latest.packets-p.read.packets-p.ofErrands, 0) / bits; p.perBit == 0 || now.Sub(p.queuedAt) > unsettledFor {
+			p.perBit, p.last = min(perBit, p.last), perBit
+		}
 		p.carried = max(p.carried*math.Exp(-span.Seconds()/pacedFor.Seconds()), min(r.mean.bits, r.pastBits[1]))
 		p.limit = max(p.limit, (latest.packets-p.read.packets)/span.Seconds())
 	}
@@ -99,18 +105,39 @@ func (p *packets) rate() float64 {
 	return p.limit / p.perBit
 }
 
-// packetsUsed is portUsed for them. Those who fitted before a queue fit again after it.
-func (r *Room) packetsUsed(t trial, now time.Time) float64 {
-	// The rest is for the handshakes and requests that any fault brings.
-	const fullestOfPackets = 0.85
-	p := &r.packets
+// The rest is for the handshakes, requests and repeats that any fault brings. A jam brings most.
+const fullestOfPackets, fullestAfterAJam = 0.85, 0.68
+
+// fit is the bit/s that movers may fill, or 0 if there is no limit. Those who fitted before a queue fit again after it.
+func (p *packets) fit(now time.Time) float64 {
 	if since := now.Sub(p.queuedAt); p.rate() == 0 || since > refusedFor || since > cycle && p.stood < tellingQueue {
 		return 0
 	}
-	if t == asIs {
-		return r.mean.bits / max(fullestOfPackets*p.rate(), min(leastReserve*p.carried, p.rate()), p.carried)
+	share := fullestOfPackets
+	if now.Sub(p.jammedAt) < unsettledFor {
+		share = fullestAfterAJam
 	}
-	return r.mean.bits * leastReserve / (fullestOfPackets * p.rate())
+	return max(share*p.rate(), min(leastReserve*p.carried, p.rate()), p.carried)
+}
+
+// packetsUsed is portUsed for them.
+func (r *Room) packetsUsed(t trial, now time.Time) float64 {
+	switch fit := r.packets.fit(now); {
+	case fit == 0:
+		return 0
+	case t == asIs:
+		return r.mean.bits / fit
+	}
+	return r.mean.bits * leastReserve / (fullestOfPackets * r.packets.rate())
+}
+
+// beyondPackets is the bit/s that should leave at once, since they keep a queue standing.
+func (r *Room) beyondPackets(now time.Time) float64 {
+	fit := r.packets.fit(now)
+	if fit == 0 || now.Sub(r.packets.queuedAt) > queueLag {
+		return 0
+	}
+	return max(r.mean.bits-fit, 0)
 }
 
 // packetsPace holds the bursts of a relay that has no rate set to what its port carries, as far as the promises allow. It is 0 for no limit.

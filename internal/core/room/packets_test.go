@@ -30,7 +30,8 @@ func TestAPortThatHasShownItsPacketsTakesOnlyThoseWhoFitThem(t *testing.T) {
 		queue       room.Glance
 		least, most int
 	}{
-		"a queue at twice the load": {2 * time.Second, room.Glance{Packets: 2 * quiet.Packets, Queue: room.LongQueue, Delay: ms}, 55, 70},
+		"a queue at twice the load": {2 * time.Second, room.Glance{Packets: 2 * quiet.Packets, Queue: room.ShortQueue, Delay: ms}, 55, 70},
+		"a jam at twice the load":   {2 * time.Second, room.Glance{Packets: 2 * quiet.Packets, Queue: room.LongQueue, Delay: ms}, 25, 36},
 		"drops at twice the load":   {2 * time.Second, room.Glance{Packets: 2 * quiet.Packets, Dropped: true}, 55, 70},
 		"a queue at the load":       {2 * time.Second, room.Glance{Packets: quiet.Packets, Queue: room.LongQueue, Delay: ms}, 0, 1},
 		"a hiccup":                  {500 * ms, room.Glance{Packets: quiet.Packets, Queue: room.ShortQueue, Delay: ms}, 150, 150},
@@ -49,6 +50,31 @@ func TestAPortThatHasShownItsPacketsTakesOnlyThoseWhoFitThem(t *testing.T) {
 		if e.seat(150-seated) != 150-seated {
 			t.Errorf("three minutes after %s it still refuses some", name)
 		}
+	}
+}
+
+func TestPlayersWhoKeepAQueueStandingLeaveAtOnce(t *testing.T) {
+	const viewers, each = 100, group / 2
+	quiet := room.Glance{Packets: viewers * packetsEach}
+	for movers, want := range map[int]bool{0: false, 50: true} {
+		e := newEdge(viewers)
+		e.carry(10*time.Second, viewers, quiet)
+		e.SetPlayers(room.Players{Seated: float64(movers) * each}, 0, e.now)
+		e.carry(1500*ms, viewers, room.Glance{Packets: 1.5 * quiet.Packets, Queue: room.LongQueue, Delay: ms})
+		if beyond := e.PlayersBeyond(e.now); beyond > 0 != want {
+			t.Errorf("of %d players who came, %.0f must leave", movers, beyond/each)
+		}
+	}
+}
+
+func TestDarkViewersPacketsAreNotTakenForTheCostOfThoseWhoPlay(t *testing.T) {
+	const viewers = 100
+	e := newEdge(viewers)
+	e.carry(10*time.Second, viewers, room.Glance{Packets: viewers * packetsEach})
+	e.carry(2*time.Second, viewers, room.Glance{Packets: 2 * viewers * packetsEach, Queue: room.ShortQueue, Delay: ms})
+	e.carry(8*time.Second, viewers, room.Glance{Packets: 1.7 * viewers * packetsEach})
+	if seated := e.seat(150); seated < 35 {
+		t.Errorf("it took %d movers", seated)
 	}
 }
 

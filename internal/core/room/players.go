@@ -76,10 +76,10 @@ func (r *Room) FitsPlayer(rate, claims float64, mover bool, now time.Time) bool 
 }
 
 // PlayersBeyond returns the bit/s of the seats that players must give up: their part of what has not fitted at two readings
-// in a row, even with no fault. Call it after each.
+// in a row, even with no fault, or all of what the port has no packets for, since they take the most. Call it after each.
 func (r *Room) PlayersBeyond(now time.Time) float64 {
 	p := &r.players
 	before := p.overfull
 	p.overfull = p.Seated * (1 - 1/max(min(r.sums(asIs), r.used(asIs, now)), 1))
-	return min(before, p.overfull)
+	return max(min(before, p.overfull), min(r.beyondPackets(now), p.Seated))
 }

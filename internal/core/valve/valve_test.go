@@ -45,8 +45,11 @@ func (r *relay) run(d time.Duration, dialling bool, delays ...time.Duration) (ha
 					r.HeardLate(waited)
 				}
 			default:
-				if kept = append(kept, w); waited >= valve.Quick && waited < valve.Quick+valve.TickEvery {
-					r.Unanswered(w.at, valve.Quick)
+				kept = append(kept, w)
+				for _, limit := range []time.Duration{valve.Prompt, valve.Quick} {
+					if waited >= limit && waited < limit+valve.TickEvery {
+						r.Unanswered(w.at, limit)
+					}
 				}
 			}
 		}
@@ -115,6 +118,16 @@ func TestItOpensOnceEverybodyHasVanished(t *testing.T) {
 	}
 	if r.Limiting() || r.Served() != 1 {
 		t.Errorf("in state %d, %v are served", r.State(), r.Served())
+	}
+}
+
+func TestAQueueIsSeenToFormBeforeItWouldCostALinkItsGrace(t *testing.T) {
+	r := newRelay()
+	if r.run(time.Second, false, append(all(120*time.Millisecond), 0)...); r.Forming() {
+		t.Error("one forms though somebody is answered at once")
+	}
+	if r.run(150*time.Millisecond, false, all(120*time.Millisecond)...); !r.Forming() || r.Limiting() {
+		t.Errorf("forming: %v; limiting: %v", r.Forming(), r.Limiting())
 	}
 }
 

@@ -1,0 +1,13 @@
+# An ingress's crowd delays its links
+
+**Found by** an independent test of a relay's limits.
+
+**How it showed.** A port with one queue of 300 ms slowed to 55%, and a far edge left healthy sources.
+
+**Cause.** Viewers' groups filled the queue before anything slowed them, and links waited in it for longer than the edge's grace of 190 ms.
+
+**Fix.** In part. The brake acts once all clients' answers are 50 ms late. The queue still peaks at about 180 ms, so some runs still change a source.
+
+**Tests.** `TestAQueueIsSeenToFormBeforeItWouldCostALinkItsGrace`. None shows the change of source.
+
+**Cost.** A hiccup of 50 ms that all clients share slows a crowd's groups for a moment.
