@@ -35,9 +35,10 @@ Seconds until 99% play, on the real rig. Most are one run, on a busy machine.
 | Pause, libraries | Never | 10 to 14 | 4 | 6 |
 | The same, with the libraries of 2bde6d45 | Never | | 8 | |
 | Pause, a third on HLS | Never | 22 to 28 | 10 | 10 |
+| The same, with the libraries and presets of 2bde6d45 | Never | | 8 | |
 | Outage of 14 s, libraries; mixed | Never | 10, mixed | 4; 10 | |
 | All edges restart, libraries; mixed | Never | | 10; 16 | 12, libraries |
-| One edge of three is down, at 4,000 packets | Never | Not cured | 15, 25 and 33 | |
+| One edge of three is down, at 4,000 packets | Never | Not cured | 15, 25, 29 and 33 | |
 
 On four real edges of 8 cores, with 80,000 viewers, a pause went from 46 s to 18 s with the first valve, and is now 8 s with or without `egress`.
 
@@ -86,6 +87,8 @@ An outage of 14 s went from never to 18 s with the valve alone, and to 10 s in t
 | And the seated are not cut while the queue is under 0.7 s | 18, 18, 22, 16, over 22, over 22 |
 
 Libraries that are left out there dial the neighbours, who are as full, and the players' return is then bound by open files. A limit that is known before the first queue would prevent it.
+
+**Links still wait behind a crowd** for up to about 180 ms when a port slows suddenly, so a far edge can leave a healthy source: 7, 3, 0 and 2 of 30, the first without the brake at 50 ms.
 
 **Restarts, and players without `egress`,** are bound by handshakes: each player needs one or two, and the door finds their rate from a slow start.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Viewers' groups filled the queue before anything slowed them, and links waited in it for longer than the edge's grace of 190 ms.
 
-**Fix.** In part. The brake acts once all clients' answers are 50 ms late. The queue still peaks at about 180 ms, so some runs still change a source.
+**Fix.** Tried, and not cured. The brake acts once all clients' answers are 50 ms late. The queue still peaks at about 180 ms, and in three runs 3, 0 and 2 of 30 sources were left, which is no better than before.
 
 **Tests.** `TestAQueueIsSeenToFormBeforeItWouldCostALinkItsGrace`. None shows the change of source.
 

@@ -8,6 +8,6 @@
 
 **Fix.** It counts only once a queue forms, packets drop or a burst is late. Dropping it altogether harmed a host that really slows: see [the valve](../valve.md#what-failed).
 
-**Tests.** `TestWithheldTimeThatDelaysNothingMovesNobody`.
+**Tests.** `TestWithheldTimeThatDelaysNothingMovesNobody`. On real processes, one relay of six was stopped half the time in slices of up to 100 ms, and nobody froze, skipped or moved.
 
 **Cost.** A host that does slow down is noticed at its first queue, and not before.
