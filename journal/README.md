@@ -67,6 +67,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [one-penalty](one-penalty.md), [one-grace](one-grace.md) | One decaying memory of a source's failures, and one of false alarms |
 | [splicer-rules](splicer-rules.md) | Which of the splicer's rules can go |
 | [one-test](one-test.md) | One demand test admits newcomers, movers and HLS players |
+| [hls-seats](hls-seats.md) | A steered HLS player holds a seat, and caches are listed |
 | [one-queue](one-queue.md) | Every write to a viewer goes by its deadline, HLS included |
 | [burst-order](burst-order.md) | A thin burst goes in the order of its groups' ends, behind stock viewers and movers |
 | [latch](latch.md) | The senders' locks never hand over the core |
@@ -101,6 +102,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | [pools](pools.md) | Edges that join by a pattern, and are routed as if unlisted |
 | [hls](hls.md) | Playlists that any relay can answer, and that never go back |
 | [keeping-admission](keeping-admission.md) | Admission is tested again after it was given |
+| [who-gives-way](who-gives-way.md) | When room is short, the address that holds most gives way |
 | [hls-parts](hls-parts.md) | Whole groups are listed as parts, at their own pace |
 | [hls-speed](hls-speed.md) | Where the CPU for an HLS player goes, and what HTTP/2 adds |
 | [hls-periods](hls-periods.md) | A player's playlist after a change of period |
@@ -156,6 +158,7 @@ were laid out then; [docs/](../docs) describes today's product. The patches and 
 | Entry | The decision |
 |---|---|
 | [region](region.md) | Every run of one region on real machines, and [its breaches](region-breaches.md) |
+| [site-on-real-machines](site-on-real-machines.md) | How long a site of real machines takes to climb out of an overload |
 | [load-cost](load-cost.md) | What a viewer costs the load, and why its timers must wait for the network |
 | [stalled-load](stalled-load.md) | A stalled load dials only as it has time, and withheld cores count as lateness |
 | [test-time](test-time.md) | Tests that compute run first, and timed ones in lanes |
@@ -205,6 +208,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A backlog on a narrow link costs a fresh group](bugs/backlog-on-a-narrow-link-costs-a-fresh-group.md)
 - [A backlog teaches a young track its pace, and the live source then looks slow (partly open)](bugs/backlog-teaches-a-young-track-its-pace.md)
 - [A backlog that outlasts the opening 40 ms is dated before its end (partly open)](bugs/opening-backlog-is-dated-before-its-end.md)
+- [A backup that is unpacked over a new recording hides it](bugs/backup-hides-a-new-recording.md)
 - [A black source got its viewers back each time that its publisher restarted](bugs/black-source-gets-its-viewers-back-at-a-restart.md)
 - [A bridge outlives its removal from the line-up](bugs/bridge-outlives-its-removal.md)
 - [A bridge stays on the source that it should avoid](bugs/bridge-stays-on-the-source-that-it-should-avoid.md)
@@ -230,6 +234,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A client keeps newcomers out by reloading a playlist](bugs/playlist-loop-keeps-newcomers-out.md)
 - [A client that acknowledges only some packets grows a relay's memory without end](bugs/lost-packets-are-remembered-for-ever.md)
 - [A client that keeps reconnecting for the index keeps HLS players out](bugs/index-requests-keep-players-out.md)
+- [A cold edge started a mover on the other encoder](bugs/cold-edge-starts-a-mover-on-the-other-encoder.md)
 - [A cold edge starts on a misaligned source (open in part)](bugs/cold-edge-starts-on-a-stray-count.md)
 - [A confirmed take is lost when relays and publishers restart](bugs/take-is-lost-at-a-reboot.md)
 - [A congested receiver takes its feed for restarted, and doubles every cue](bugs/congested-receiver-passes-for-a-restart.md)
@@ -280,6 +285,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A failover on a narrow link can resume late (open)](bugs/failover-on-a-narrow-link-resumes-late.md)
 - [A failover outlives manual failback](bugs/failover-outlives-manual-failback.md)
 - [A failover prefers a source that is seconds late to a healthy one](bugs/failover-prefers-a-late-source.md)
+- [A failover to an unlocked encoder that had fallen behind repeated pictures](bugs/failover-to-a-late-unlocked-encoder-repeats.md)
 - [A failover withdraws the copy that would be in time](bugs/failover-withdraws-the-copy-that-is-in-time.md)
 - [A fault in the first rendition takes the others off the air](bugs/first-rendition-takes-the-others-off-the-air.md)
 - [A feed that is away for 10 s ends the publisher](bugs/feed-outage-ends-the-publisher.md)
@@ -290,6 +296,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A flapping source without a fixed name is never damped](bugs/flapping-source-without-a-name-is-never-damped.md)
 - [A flood closes a cache's connection](bugs/a-flood-closes-a-caches-connection.md)
 - [A flood of newcomers harms the viewers of a weak relay](bugs/a-flood-of-newcomers-harms-a-weak-relay.md)
+- [A folder that is closed for a moment hides all later recording](bugs/closed-folder-hides-later-recording.md)
 - [A forgetful NAT loses the spare connection (partly open)](bugs/a-forgetful-nat-loses-the-spare.md)
 - [A frame that never comes keeps the standby out for good](bugs/frame-that-never-comes-keeps-the-standby-out.md)
 - [A fresh cue is not sent with its pictures](bugs/fresh-cue-is-not-sent-with-its-pictures.md)
@@ -308,6 +315,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A group whose pictures the feed lost is published as whole](bugs/group-that-lost-pictures-is-published-as-whole.md)
 - [A half-upgraded mesh fails back under manual failback](bugs/half-upgraded-mesh-fails-back-under-manual.md)
 - [A handshake that has queued is thrown away as it ends](bugs/a-queued-handshake-is-thrown-away-as-it-ends.md)
+- [A health record that was held up made the slate late for minutes](bugs/held-up-health-record-makes-the-slate-late.md)
 - [A healthy RTMP pair raised `misaligned`](bugs/healthy-rtmp-pair-raises-misaligned.md)
 - [A healthy channel is `off_air` for six minutes after a track is removed](bugs/removed-track-raises-off-air.md)
 - [A healthy ring raises `shared_path`](bugs/healthy-ring-raises-shared-path.md)
@@ -316,6 +324,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A joiner behind a narrow link starts late, beside a source with another count](bugs/joiner-behind-a-narrow-link-starts-late-beside-another-count.md)
 - [A joiner changes path behind a narrow link, and skips a group](bugs/joiner-changes-path-behind-a-narrow-link.md)
 - [A joiner gets a stale group just after the main source has withdrawn its track](bugs/joiner-gets-a-stale-group-after-a-track-is-withdrawn.md)
+- [A joiner got an older cue after a newer one](bugs/joiner-gets-an-older-cue-after-a-newer.md)
 - [A joiner leaves a source that is on time, in its first second](bugs/joiner-leaves-a-source-that-is-on-time.md)
 - [A joiner loses a whole first group when the standby's report is slow](bugs/joiner-loses-a-whole-first-group-to-a-slow-report.md)
 - [A joiner makes another edge's viewers skip behind a narrow link](bugs/joiner-makes-another-edge-skip-on-a-narrow-link.md)
@@ -350,6 +359,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A late source whose groups get shorter looks younger than it is](bugs/late-source-whose-groups-get-shorter-looks-younger.md)
 - [A late source's dates crept younger](bugs/late-sources-dates-creep-younger.md)
 - [A late standby costs viewers every group that a scene cut shortens](bugs/late-standby-costs-groups-that-a-scene-cut-shortens.md)
+- [A late standby took its jitter for drift](bugs/late-standby-takes-jitter-for-drift.md)
 - [A line that once seemed too slow is never tried again](bugs/line-that-seemed-too-slow-is-never-tried-again.md)
 - [A late standby ends a viewer with a tight budget for good, as `too long`](bugs/late-standby-gives-a-false-too-long.md)
 - [A leap in the timestamps takes a healthy channel off the air for 24 s](bugs/leap-in-the-timestamps-darkens-a-channel.md)
@@ -363,6 +373,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A link that was once narrow counts as narrow for good](bugs/link-that-was-once-narrow-counts-as-narrow-for-good.md)
 - [A link that was slow loses a cue, and brings its pictures](bugs/slow-link-loses-a-fresh-cue.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
+- [A link's padding jams a small port](bugs/a-links-padding-jams-a-small-port.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lite-04 source that stalls for 10 s as it connects is never announced](bugs/source-that-stalls-as-it-connects-is-never-announced.md)
 - [A live group is dated too old after a stall and a reconnect (partly open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
@@ -404,7 +415,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A pair of single frames goes dark after a rest](bugs/pair-of-single-frames-goes-dark-after-a-rest.md)
 - [A pair that starts together gives `audio` two languages](bugs/pair-that-starts-together-splits-the-names.md)
 - [A parameter set that ends early darkens the channel](bugs/cut-off-parameter-set-darkens-the-channel.md)
-- [A part outlasts `PART-TARGET` when a picture is held (open)](bugs/part-outlasts-its-target.md)
+- [A part outlasts `PART-TARGET` when a picture is held](bugs/part-outlasts-its-target.md)
 - [A partner's slate keeps the programme out of a recording](bugs/partners-slate-keeps-the-programme-out-of-a-recording.md)
 - [A passing rise in the round trip brings a false `too long`](bugs/long-round-trip-brings-a-false-too-long.md)
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
@@ -422,46 +433,66 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A player's freeze is not counted after an outage](bugs/freeze-after-an-outage-is-not-counted.md)
 - [A player's tracks stay at two relays after an outage](bugs/players-tracks-stay-at-two-relays.md)
 - [A player's further connection is refused at its hello](bugs/players-further-connection-is-refused.md)
+- [A playlist depends on whether anybody asked for it (open)](bugs/playlist-depends-on-who-asked.md)
 - [A pool's edge can write a take, or fail a source, for the whole mesh](bugs/pools-edge-moves-the-whole-mesh.md)
 - [A programme that ends early never ends in a browser](bugs/programme-that-ends-early-never-ends.md)
 - [A publisher exited if it started while its encoder was skipping pictures](bugs/publisher-exits-if-it-starts-while-its-encoder-skips.md)
+- [A publisher exited if its pictures stopped in its first group](bugs/publisher-exits-if-its-pictures-stop-in-its-first-group.md)
 - [A receiver that started at a splice kept its sound out of step](bugs/receiver-that-starts-at-a-splice-has-its-sound-out-of-step.md)
 - [A receiver that started on a late word shifted its feed by a group](bugs/late-word-shifts-a-receiver-that-starts.md)
 - [A receiver's gap at a step repeated pictures, where groups have several keyframes](bugs/gap-at-a-step-repeats-pictures.md)
+- [A receiver's own overflow could go unnoticed](bugs/receivers-own-overflow-can-go-unnoticed.md)
 - [A recorder denies a channel that it has saved](bugs/recorder-denies-a-channel-that-it-has-saved.md)
+- [A recorder learns no revocation beside a public certificate, or once its relay is removed](bugs/a-recorder-learns-no-revocation.md)
 - [A recorder misses a revocation, or obeys half a mesh file](bugs/recorder-misses-a-revocation.md)
 - [A recorder saves no sound after a change of language](bugs/recorder-saves-no-sound-after-a-change-of-language.md)
 - [A recorder with a fast clock removes listed groups](bugs/recorder-with-a-fast-clock-removes-listed-groups.md)
 - [A recorder writes under an absent volume](bugs/recorder-writes-under-an-absent-volume.md)
 - [A recording lists a break twice after a stall](bugs/recording-lists-a-break-twice.md)
+- [A recording lists gaps just as its backlog drains](bugs/gaps-as-a-backlog-drains.md)
+- [A recording's gap is filled after it was listed](bugs/recordings-gap-is-filled.md)
 - [A recording's playlist goes back while no relay can be reached](bugs/recordings-playlist-goes-back-without-a-relay.md)
 - [A recording's sound turns into another language](bugs/recorded-sound-turns-into-another-language.md)
+- [A recording's target duration rises](bugs/recordings-target-duration-rises.md)
+- [A region with HLS players collapses](bugs/a-region-with-hls-players-collapses.md)
 - [A relay that restarts into an overload lists a gap for a segment that it had listed (open)](bugs/restarted-relay-lists-a-gap-for-a-segment.md)
-- [A region with HLS players collapses (open)](bugs/a-region-with-hls-players-collapses.md)
 - [A relay that was paused blames its peer](bugs/paused-relay-blames-its-peer.md)
 - [A request for lost sound spoils every player's parts](bugs/request-for-lost-sound-spoils-the-parts.md)
+- [A restart costs a lone recorder groups that its relay still has](bugs/restart-costs-a-lone-recorder-groups.md)
 - [A restart of MPEG-TS out is not marked](bugs/restart-of-the-output-is-not-marked.md)
 - [A restart of every relay undoes a manual failover](bugs/staggered-restart-undoes-a-manual-failover.md)
 - [A retired channel stays off the air for an hour](bugs/retired-channel-stays-off-air.md)
 - [A revocation ends with the relay that listed it, or at a restart](bugs/revocation-ends-with-the-relay-that-listed-it.md)
+- [A revoked edge pages "off the air", and a failing recorder pages nobody](bugs/a-revoked-edge-pages-off-the-air.md)
 - [A rolling restart leaves both sources at one relay](bugs/rolling-restart-leaves-both-sources-at-one-relay.md)
 - [A short budget got a stale group while a pair's lead was in doubt](bugs/short-budget-gets-a-stale-group.md)
+- [A short group of sound is served beside a fuller copy](bugs/short-sound-is-served-beside-a-fuller-copy.md)
 - [A short period in the line-up fails healthy sources](bugs/line-ups-short-period-fails-healthy-sources.md)
 - [A silent main sound stayed on the air beside a standby with a silent spare](bugs/silent-main-sound-ties-with-a-silent-spare.md)
 - [A site that is short of packets stays dark after a fault](bugs/a-site-short-of-packets-stays-dark.md)
 - [A slate retries for ever a name that is too long for it](bugs/slate-retries-a-name-that-is-too-long.md)
+- [A slate that started in an outage took 6 s to go on the air](bugs/slate-that-starts-in-an-outage-takes-six-seconds.md)
 - [A slate's sound was lost, or drifted from its picture](bugs/slates-sound-is-lost-or-drifts.md)
+- [A slip in the mesh file drops the revocation that came with it](bugs/a-slip-in-the-mesh-file-drops-its-revocation.md)
 - [A slow link crashed the relay that sent on it](bugs/slow-link-crashes-the-relay.md)
+- [A source that is silent for a moment is left in mid-group (a limit)](bugs/brief-silence-cuts-a-group.md)
 - [A source's first captions came as fresh from a backlog](bugs/first-captions-in-a-backlog-come-as-fresh.md)
+- [A stall at a step in the timestamps lost fresh groups](bugs/stall-at-a-step-loses-fresh-groups.md)
 - [A standby that started at a break cost viewers of a healthy source](bugs/standby-that-starts-at-a-break-costs-viewers-pictures.md)
 - [A standby's slow start numbered it ahead for good](bugs/standbys-slow-start-numbers-it-ahead.md)
 - [A steered Shaka shows no subtitles](bugs/steered-shaka-shows-no-subtitles.md)
+- [A step at the end of a feed's first group lost that group](bugs/step-in-a-feeds-first-group-loses-it.md)
+- [A step just after a loss put the timestamps ahead by that loss](bugs/step-just-after-a-loss-gains-its-length.md)
 - [A stock source that fails is called ended](bugs/stock-source-that-fails-is-called-ended.md)
+- [A stock source's captions from a pause came as fresh](bugs/stock-sources-captions-from-a-pause-come-as-fresh.md)
 - [A take, or manual failback, gave way to a fault of the path](bugs/takes-and-manual-failback-give-way.md)
 - [A token in a channel's place reaches logs and metrics, and a source can be named `slate`](bugs/token-in-a-names-place-is-logged.md)
 - [A track stayed on a detour through a draining relay](bugs/track-stays-on-a-draining-transit.md)
+- [A viewer that has waited on a lossy line gets its first groups slowly](bugs/a-viewer-that-waited-on-a-lossy-line-gets-its-groups-slowly.md)
+- [A viewer was dark for good after a renumbering](bugs/viewer-is-dark-for-good-after-a-renumbering.md)
 - [A wrong language in the line-up takes the sound from every newcomer](bugs/line-up-edit-takes-the-sound.md)
 - [AAC at 96 kHz from MP4 has no sound in the player](bugs/player-has-no-sound-at-96-khz.md)
+- [An HLS player got pictures again after its relay restarted](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md)
 - [An HLS player that changes language counts twice](bugs/hls-player-that-changes-language-counts-twice.md)
 - [An SRT caller hangs up at a small MTU, or tries only one address](bugs/srt-caller-hangs-up-or-never-connects.md)
 - [An SRT output gives a protected channel to anybody](bugs/srt-output-is-open-to-anybody.md)
@@ -469,6 +500,8 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [An audience that vanishes darkens those who stay](bugs/a-vanished-audience-darkens-those-who-stay.md)
 - [An upgrade lists the slate in a recorded programme](bugs/upgrade-lists-the-slate-in-a-recorded-programme.md)
 - [Captions come twice after both sources restart](bugs/captions-come-twice-after-both-sources-restart.md)
+- [Chromium's own HLS player shows no picture on a channel with MP2 or MP3](bugs/chromiums-own-player-shows-nothing-with-mp2.md)
+- [Cues in a backlog kept a pause that was taken back](bugs/cues-in-a-backlog-keep-a-pause-that-was-taken-back.md)
 - [Drift and lateness put holes and wrong dates in a recording](bugs/drift-puts-holes-in-a-recording.md)
 - [Each change between stereo and 5.1 lost a group of sound](bugs/change-of-sound-format-loses-a-group.md)
 - [Every change to or from the slate cut a group](bugs/slate-changes-in-mid-group.md)
@@ -478,15 +511,23 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [GStreamer loses each segment's last subtitle](bugs/gstreamer-loses-each-segments-last-subtitle.md)
 - [GStreamer never starts with subtitles or MP2, past 33 bits](bugs/gstreamer-never-starts-past-33-bits.md)
 - [HLS dates leapt ahead and went back after a pause over a step](bugs/dates-go-back-after-a-pause-over-a-step.md)
+- [HLS players return late after their site's pause](bugs/hls-players-return-late-after-a-pause.md)
 - [Large blocks of sound overfill a decoder's buffer](bugs/ac3-overfills-a-decoders-buffer.md)
 - [Long groups and long budgets lost fresh groups](bugs/long-budgets-lose-fresh-groups.md)
+- [MP4 with a fragment a GOP lost its first group](bugs/fragments-of-a-gop-lose-their-first-group.md)
+- [MPEG-TS out plays sound seconds out of step when the feed multiplexes it over 2 s from its picture](bugs/output-parts-trailing-sound-from-its-picture.md)
+- [MPEG-TS out sends a thin picture late beside dense sound](bugs/thin-picture-is-late-beside-dense-sound.md)
 - [MPEG-TS out sends stale pictures after a pause, and stays late](bugs/paused-output-sends-stale-pictures.md)
 - [One bad group stops the recording of other channels](bugs/one-bad-group-stops-the-recording-of-others.md)
+- [One damaged byte stops every recorder of a store](bugs/damaged-id-stops-every-recorder.md)
 - [One early splice made every later change of source skip](bugs/early-splice-makes-every-take-skip.md)
 - [One encoder's sound played with the other's picture](bugs/one-encoders-sound-plays-with-the-others-picture.md)
 - [One file closes a recording, or stops `--keep`](bugs/one-file-closes-a-recording-or-stops-keep.md)
 - [One refused channel takes its session's others off the air](bugs/refused-channel-closes-its-whole-session.md)
+- [Players miss an end that comes after the feed has stopped](bugs/players-miss-an-end-after-an-outage.md)
+- [Players stop at another codec in a recording](bugs/players-stop-at-another-codec-in-a-recording.md)
 - [RTMP's sound tracks swapped at a reconnect](bugs/rtmp-sound-tracks-swap-at-a-reconnect.md)
+- [Removing a relay ends the HLS sessions that began there](bugs/removing-a-relay-ends-its-hls-sessions.md)
 - [Reports of freezes fill a relay's memory](bugs/freeze-reports-fill-a-relays-memory.md)
 - [Rotating the token key takes both sources off the air](bugs/key-rotation-takes-both-sources-off-the-air.md)
 - [Sessions keep rights that an edit has taken away](bugs/sessions-keep-rights-that-an-edit-took.md)
@@ -507,6 +548,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [The page shows the programme while the slate is on the air](bugs/page-shows-the-programme-while-the-slate-is-on.md)
 - [The player drops pictures when a feed's sound is multiplexed a second from them](bugs/player-drops-pictures-when-sound-trails.md)
 - [The player loses the last group of a language that the standby lacks](bugs/player-loses-a-languages-last-group.md)
+- [The player shows part of a late group when its budget is long](bugs/player-with-a-long-budget-cuts-a-late-group.md)
 - [The player shows pictures twice between encoders that share no clock](bugs/player-repeats-pictures-between-two-encoders.md)
 - [The player steps down to its lowest rendition some seconds after a failover](bugs/ladder-steps-down-after-a-failover.md)
 - [The programme went out while the slate was taken](bugs/programme-goes-out-while-the-slate-is-taken.md)
@@ -1169,6 +1211,8 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [One recorder's wrong clock spoils a shared recording](bugs/recorder-wrong-clock.md)
 - [`revoked-relays` does nothing to a relay that has its own entry](bugs/revoked-relay-with-its-own-entry-stays.md)
 - [ffmpeg gets a recording's sound years out](bugs/ffmpeg-gets-recorded-sound-years-out.md)
+- [hls.js gives up at a relay that lists an outage which it did not see](bugs/relay-lists-an-unseen-outage-slowly.md)
+- [hls.js is silent if the main sound is MP2 and another language is AAC](bugs/hls-js-is-silent-beside-another-language-in-aac.md)
 - [hls.js never reaches the end of a programme in parts](bugs/hls-js-never-ends-a-programme-in-parts.md)
 - [hls.js plays a quarter of a channel whose sound is MP2, in parts](bugs/hls-js-plays-a-quarter-of-mp2-in-parts.md)
 - [hls.js stops at a gap in a recording](bugs/hls-js-stops-at-a-gap-in-a-recording.md)

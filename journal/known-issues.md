@@ -7,16 +7,19 @@
 
 | What happens | What to do | Test |
 |---|---|---|
-| A lone source's group that has lost a frame can be delivered as whole: if raw UDP loses a multiple of 16 packets, or the loss is upstream of RTMP, or of an ffmpeg that re-encodes or lacks `hitless mend`. In a pair that happens only if the loss leaves no trace, strikes four groups in a row, or the two have different timestamps. It also does under a take or manual failback. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup`, `TestTheRecipesPublishNoGroupThatLostSixteenPackets` |
-| A damaged group [is served though the partner has it whole](bugs/group-in-doubt-is-served-though-the-partner-has-it.md) if its source loses a picture in every group, for 30 groups after the frame rate has varied, or if ffmpeg's MP4 leaves a hole at its very end. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossInEveryGroupIsNeverServedBesideAWholeCopy`, for the first |
-| If an encoder of MP4 with a fragment a GOP hangs just after its first scene cut, [that group is published short, as whole](bugs/dropped-frames-cost-whole-groups.md) (P1). | Give MP4 a fragment a picture. | `TestAFragmentThatEndsAtAFirstSceneCutIsNoWholeGroup` |
+| A lone source's group that has lost a frame can be delivered as whole: if raw UDP loses a multiple of 16 packets in the network (or, except on Linux, at the receiver's own socket), or the loss is upstream of RTMP, or of an ffmpeg that re-encodes or lacks `hitless mend`. In a pair that happens only if the loss leaves no trace, strikes four groups in a row, or the two have different timestamps. It also does under a take or manual failback. | Use SRT or RTP, or `--frame-rate constant`. | `TestALossThatLooksLikeTheEncodersOwnPauseDropsItsGroup`, `TestTheRecipesPublishNoGroupThatLostSixteenPackets` |
+| A damaged group [is served though the partner has it whole](bugs/group-in-doubt-is-served-though-the-partner-has-it.md) for 30 groups after the frame rate has varied, or if ffmpeg's MP4 leaves a hole at its very end. | Use SRT or RTP, or `--frame-rate constant`. | None |
+| If an encoder of MP4 with a fragment a GOP hangs just after its first scene cut, [its short group of sound is served](bugs/short-sound-is-served-beside-a-fuller-copy.md) though the standby has it whole, and 1 s is lost. | Give MP4 a fragment a picture. | `TestAShortGroupOfSoundGivesWayToAFullerCopy` |
 | Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. Such a pair does not follow its clocks' drift either. | Set `encoders: separate`. | `TestEncodersThatRestartTogetherRepeatNoPicture`, though locked encoders, or a late receiver, give the same input |
-| Between [encoders with keyframes of their own](two-encoders.md), an HLS player can get up to 1 s twice if it changes relay, or its relay restarts onto the other source (P1). That struck four of seven runs of `test/recorded`'s mode `apart`. If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | `TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound`, `TestAnHLSPlayerThatChangesRelayBetweenUnlockedEncodersGetsNoPictureTwice` |
+| Between [encoders with keyframes of their own](two-encoders.md), an HLS player can [get up to 1.5 s twice](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md) if it moves between two relays that are on different ones (P1). If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | `TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound`, `TestAnHLSPlayerThatMovesBetweenRelaysOnDifferentEncodersGetsNoPictureTwice` |
 | Between such encoders, a change of source [skips up to 3 s, and resumes after up to 4.5 s](two-encoders.md) (P2). An outage of the sound alone costs the picture such a skip, and another at the failback. As their clocks drift, [one leaves out a group](following-a-partners-clock.md), about twice a day at 50 ppm. | Lock their keyframes and timestamps. | None: `test/feeds/two_encoders_test.go` bounds it |
+| If both such encoders were watched in the last 20 s, a preview included, the HLS players of a relay that restarts [skip what it missed and up to 2.5 s more](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md) (P2). | Lock their keyframes and timestamps. | None: it is the price of repeating nothing |
+| With separate encoders, a standby whose picture has stopped moves its numbers up after some minutes. Its sound is then `unavailable` at a failover (P2, P4), where 2bde6d45 resumed. | Restart that standby. | None: seen on real processes |
+| If one of two separate encoders has fallen behind, and either then restarts, a failover can [repeat that lateness](bugs/failover-to-a-late-unlocked-encoder-repeats.md) (P1). | Lock the encoders. | None: nothing then shows the lateness |
 | A failover between two RTMP or SRT encoders with the same keyframes, but times of their own, [skips a group](two-encoders.md). So does one between two RTMP ingests of one encoder, in silence or on a still picture. | Set `encoders: shared`. | None: `test/feeds/two_encoders_test.go` allows the first |
-| A receiver that [starts on a late word](bugs/late-word-shifts-a-receiver-that-starts.md) shifts its feed by a group if the publishers' clocks differ by over 1.5 s. The browser library can then show that group twice (P1). | Run NTP. | None |
+| A receiver that [starts on a late word](bugs/late-word-shifts-a-receiver-that-starts.md) shifts its feed by a group if the publishers' clocks differ by over 1.5 s. | Run NTP. | None |
 | Receivers that measured a step by different tracks, or estimated it, [repeat up to 40 ms of sound](bugs/receivers-a-sample-apart-repeat-a-block-of-sound.md) at a change of source. | | None: `test/feeds` allows it |
-| Sound [came twice](bugs/gap-at-a-step-repeats-pictures.md), by 0.4 and 0.5 s, in two stories with a gap at a step. A lone UDP source's viewers once got 47 blocks twice, just after a cue was placed 1 s from its picture (P1). | | Not reproduced: the last was seed 613075 of `studio` |
+| Sound [came twice](bugs/gap-at-a-step-repeats-pictures.md), by 0.4 and 0.5 s, in two stories with a gap at a step. A lone UDP source's viewers once got 47 blocks twice, just after a cue was placed 1 s from its picture (P1). | | Not reproduced: the last was seed 613075 of `studio`, whose cue is probably mended |
 | Two unlocked encoders that first started within 0.4 s of each other twice gave a viewer 2 s again, under the other count and with no signal (P1). Related causes are fixed. | | Not reproduced: seen in seeds 810002 and 810007 of `apart` |
 | Untagged sounds [change places](bugs/sounds-with-one-label-swap-at-a-reconnect.md) if their sender reconnects with their PIDs swapped. | Tag their languages. | None: other content on those PIDs gives the same input |
 | A publisher that starts beyond a cut, with a wall clock that is slow by more than the channel's age, [renumbers the healthy source](who-gives-way-in-a-pair.md) at the heal. | Run NTP. | None |
@@ -25,15 +28,17 @@
 | A lone stock source's truncated group passes for whole if it declares no `period`, and then crashes or is held up. Without `frames`, so does a group that lacks one frame. | Declare `period` and `frames`. | `TestAnUndeclaredLoneSourcesShortGroupIsSkippedIfItThenCrashes`, `TestAShortGroupIsSkippedThoughItsSourceIsThenHeldUp`, `TestALoneSourcesGroupThatLacksOneFrameIsSkipped` |
 | [AAC with a layout of its own](bugs/aac-with-a-layout-of-its-own-is-dropped.md), such as ffmpeg's `5.1(side)`, is left out with a warning if it is in ADTS and the receiver missed the feed's start. Where it is carried, only Chromium's and ffmpeg's decoders are known to play it. | Give ffmpeg `-af aformat=channel_layouts=5.1`. | `TestAACWhoseOnlyStatementOfItsLayoutWasMissedIsCarried` |
 | [Keyframes that move](moved-keyframes.md) can still cost a group: from MP4 with a fragment a picture, at the first that is put off; in a feed with scene cuts, at its first restart of the interval with no cue; or if a source dies within seconds of its partner's start. A failover to another feed just after a move can take 5 s. | Use MPEG-TS or RTMP, and keep the regular keyframes on the clock. | `TestAFeedWithSceneCutsLosesNothingAtItsFirstBreak`. `TestOnlyTheFirstKeyframeThatIsPutOffCostsPicturesInFragmentsOfAPicture` allows the loss from MP4. |
-| An encoder that [leaves out a whole group](bugs/dropped-frames-cost-whole-groups.md#a-whole-gop-that-is-left-out) loses the one before too if it holds that one's last picture meanwhile, as ffmpeg does. On AV1, one that counts pictures between keyframes and [skips some at a boundary](bugs/dropped-frames-cost-whole-groups.md#skipped-pictures-that-move-a-keyframe) can be dark until two of those are a group apart again. With a fragment a GOP, groups of nearly 3 s can lose their sound. | Force keyframes on the clock, and give MP4 a fragment a picture. | None: the first and the last were seen with ffmpeg |
-| If a lone source whose keyframes have moved restarts with all the relays, its numbers can go back. Library viewers then wait for up to 30 s. | | None |
+| An encoder that [leaves out a whole group](bugs/dropped-frames-cost-whole-groups.md#a-whole-gop-that-is-left-out) loses the one before too if it holds that one's last picture meanwhile, as ffmpeg does. On AV1, one that counts pictures between keyframes and [skips some at a boundary](bugs/dropped-frames-cost-whole-groups.md#skipped-pictures-that-move-a-keyframe) can be dark until two of those are a group apart again. With a fragment a GOP, groups of nearly 3 s can lose their sound. | Force keyframes on the clock, and give MP4 a fragment a picture. | `TestAGroupThatIsLeftOutCostsNoOther`, for the first |
+| If a lone source whose keyframes have moved restarts with all the relays, its numbers can go back. Library viewers then wait for up to 30 s. | | `TestALoneSourceWhoseKeyframesHaveMovedRestartsWithAllTheRelays` |
 | Just after keyframes move, a library can hand groups over [up to 0.5 s early](broadcast-check.md#what-it-found), which a player's margin then pays for. | | None: it was seen on real processes |
-| The [cutter's hold](moved-keyframes.md) freezes viewers of early frames for up to 1.7 s, at a feed's first restart of the interval and its first two scene cuts. | | None |
+| The [cutter's hold](moved-keyframes.md) freezes viewers of early frames for up to 1.7 s, at a feed's first restart of the interval and its first two scene cuts. | | `TestAFeedsFirstSceneCutFreezesNoViewerOfEarlyFrames` |
 | A break often [moves viewers to a standby that has just started](bugs/standby-that-starts-at-a-break-costs-viewers-pictures.md), with no fault and no loss. | | None: seen in 7 of 30 stories |
-| [A change of the sound's format](bugs/change-of-sound-format-loses-a-group.md), as between stereo and 5.1, loses its group if it comes in the first 0.75 s of a group of 2 s, soon after another, or with groups of over 3.25 s. | | `TestAChangeOfTheSoundsFormatEarlyInAGroupLosesNothing` |
-| For up to 25 s [after such a change](bugs/two-changes-of-sound-format-silence-the-next-source.md), a failover or take to the slate, or to a receiver that has started since, can skip a group of sound. The pair can raise `misaligned`, a take of the slate can begin a group later, and a budget under 4 s can find the new source's sound stale. | | None: it was not measured again after its cause was bounded |
-| MP4 with a fragment a GOP loses its first group, for a viewer that was waiting. | Give MP4 a fragment a picture. | `TestAWaitingViewerGetsTheFirstGroupOfFragmentsOfAGOP` |
+| [A change of the sound's format](bugs/change-of-sound-format-loses-a-group.md), as between stereo and 5.1, can lose a group if it comes within 40 s of another. | | `TestAChangeOfTheSoundsFormatSoonAfterAnotherLosesNothing` |
+| For up to 40 s [after such a change](bugs/two-changes-of-sound-format-silence-the-next-source.md), a failover or take to the slate, or to a receiver that has started since, can skip a group of sound. The pair can raise `misaligned`, a take of the slate can begin a group later, and a budget under 4 s can find the new source's sound stale. | | `TestAFailoverToAReceiverThatStartedAfterAChangeOfFormatSkipsNoSound`, for the first |
+| In those 40 s, any failover can leave [a hole of up to 2 s in HLS's sound](bugs/change-of-sound-format-loses-a-group.md), with no gap or silence listed. hls.js then skips, and Shaka freezes. 2bde6d45 lost the change's own group instead. | | `TestHLSHasNoHoleInItsSoundAtAFailoverAfterAChangeOfFormat` |
+| A pair of MP4 with a fragment a GOP that starts together [loses its first group](bugs/fragments-of-a-gop-lose-their-first-group.md), for a viewer that was waiting. | Give MP4 a fragment a picture. | `TestAWaitingViewerGetsTheFirstGroupOfAPairsFragmentsOfAGOP` |
 | Seen once each, and not traced: a gap of 0.7 s over an MP4 source's keyframe made groups of sound that were numbered unlike the partner's, and after restarts in a feed with breaks one rendition was dated 1.4 s too old, and lost groups. | | Not reproduced |
+| When two receivers started together, their dates once stepped back by their skew, and a cue at that boundary kept the old origin. | | Not reproduced: seen in seed 921003 of `feeds` |
 | An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |
 | A source other than `hitless publish` that restarts its numbering may be served only after 20 s. If its relays restart too, and it goes back by under 30 s, library viewers wait until it catches up. | Number groups by the clock. | `TestASourceThatRestartsALittleLowerIsServedAtOnce`, `TestALowerNumberAfterASignalIsANewCountIfItIsNewer` |
 | Without `rests`, a stock source's groups that are short on purpose, or fall to one frame, are lost. | Declare `rests`. | `TestTheFirstGroupsThatAreMeantToBeShortAreDelivered`, `TestAFallToOneFrameAGroupLosesNoGroup` |
@@ -50,11 +55,6 @@
 | A programme starts at a cut-off relay, and crashes with it. If its numbers began lower, or under two groups higher, a stock viewer that names a start group gets [the earlier programme's `ended`](bugs/earlier-finish-ends-a-programme-that-crashed.md). | Number groups by the clock. | None: its request is that of the earlier one's viewer |
 | After an outage, a web player's picture and sound can [stay at two relays](bugs/players-tracks-stay-at-two-relays.md), which both count it. | | "the player is back at one relay" in `test/interop/page-outage.test.ts` |
 | A taken stock source that returns with other group numbers than its partner's [is not played](bugs/taken-source-waits-minutes-to-return.md). | Stop the partner. | `TestATakenSourceThatReturnsWithAnotherCountIsPlayed` |
-| Under a take of the slate, a source that turns 3 to 7 s late for good [puts the programme on the air](bugs/programme-goes-out-while-the-slate-is-taken.md) some 30 s later, for about four groups, or leaves viewers with nothing for 10 to 19 s (P2, P4). 2bde6d45 aired the programme, after at most 5 s. | Stop that source. | `TestATakeOutlastsItsSourcesBecomingLateForGood`, now and then |
-| A programme that starts under a taken slate [goes out for two or three groups](bugs/programme-goes-out-while-the-slate-is-taken.md), in 10 of 23 runs on a busy machine. 2bde6d45 let one through. One cause is fixed, and the other is not traced. | Start the source before the take. | None: seen on real processes |
-| A relay that restarts just after [a take of the slate](bugs/programme-goes-out-while-the-slate-is-taken.md) has ended can give a long budget groups that the take kept off the air. | | `TestARelayThatRestartsJustAfterATakeOfTheSlateKeepsTheProgrammeOutOfItsPast` |
-| A monitor's word that a source is blank is lost when that source moves to another ingress, and viewers go back to it. | Report it again there. | `TestAMonitorsWordGoesWithItsSourceToAnotherIngress` |
-| With `blank` over about 7 s, a black source that restarts [gets its viewers back](bugs/black-source-gets-its-viewers-back-at-a-restart.md) for a time. | Take the standby first. | `TestABlackSourceThatRestartsGetsNoViewersBackThoughItIsSlowlyJudged` |
 | A take of a source that lags by just under 1 s can leave [just over 3 s between two groups](bugs/four-seeds-of-the-sweep-with-events.md) (P2). | | `TestATakeOfASourceThatLagsByASecondLeavesNoLongWait` |
 | A stock source that changes a track's language before it sends a new catalog is heard in the wrong language meanwhile. | Send the catalog first, or use a new track name. | `TestAStockSourceThatChangesItsLanguageBeforeItsCatalog` |
 | A finished channel is `unavailable`, not `ended`, while a relay listed for its sources is down. Without a line-up, any relay counts. | Bring it back, or take it out of the mesh file. | `TestAChannelEndsWhileARelayIsDead` |
@@ -63,37 +63,35 @@
 | A stock publisher whose relay is cut off serves only that side. | Use a hitless publisher with several relays, or a standby. | `TestAStockSourceLeavesAnIngressThatIsCutOff` |
 | Without a mesh file, a lone source serves only its own side if every relay there started during the partition. | Use a mesh file. | `TestRelaysThatAllStartDuringACutWithNoMeshFileKnowOfIt` |
 | In a handover to an unlisted standby that started beyond a partition, groups of one frame [come up to 1.7 s late](bugs/handover-beyond-a-cut-skips-a-group.md). A group can be skipped if the standby has no catalog or declarations, and its relay has not served the channel for an hour. | List it in the line-up. | `TestSequences/hands-over-to-a-standby-beyond-a-cut` |
-| At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced |
+| At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced: `TestIngressesThatAreShortOfCPUChangeTheSourceTwiceAtMost` passes |
 | The source can [change in mid-group](bugs/lost-packets-cut-a-group.md) with no fault (P5) if a packet between relays is lost three times, if a publisher's own line loses packets, or on a lossy path through a relay of 2bde6d45. Only viewers of early frames see it. | | None: `TestLostPacketsCutNoGroup` has the cases that are fixed |
-| A source that is [silent for 0.2 s](independent-check.md), with no fault, is left in mid-group (P5). Full size had 316,557 needless changes of source, counted by viewer. | Give ingresses cores that are not shared. | `TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup` |
-| If an ingress that has a crowd of its own finds its network slowed, behind a queue of 300 ms, far edges leave its healthy sources. | Keep crowds off ingresses, or keep that queue short. | None: seen on real processes |
-| Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | `TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour` |
-| If a shared feed comes in batches of 0.9 s, a source that also trails [takes about a minute to fail back](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md). | | None |
-| An edge's own manual failover is not saved, so its viewers change source again when it restarts. | Take the source that they should stay on. | None: seen once |
+| A source that is [silent for over 0.19 s](bugs/brief-silence-cuts-a-group.md) across a group's end, with no fault, is left in mid-group (P5), once in half an hour. Only viewers of early frames see it. Full size had 316,557 needless changes of source, counted by viewer. | Give ingresses cores that are not shared. | None: `TestBriefSilencesOfASourceCostOneCutAtMost` allows it, since a death begins alike |
+| If an ingress that has a crowd of its own finds its network slowed, behind a queue of 300 ms, far edges can [leave its healthy sources](bugs/an-ingresss-crowd-delays-its-links.md). | Keep crowds off ingresses, or keep that queue short. | None: seen on real processes |
+| Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | `TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour`, `TestAnEdgeThatMissedASourcesEarlierStallsFailsBackWithItsNeighbour` |
+| If a shared feed comes in batches of 0.9 s, a source that also trails [takes about a minute to fail back](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md). | | `TestViewersFailBackSoonToASourceThatTrailsThoughTheFeedOfBothComesInLongBatches` |
+| An edge's own manual failover is not saved, so its viewers change source again when it restarts. | Take the source that they should stay on. | `TestAnEdgesOwnFailoverUnderManualFailbackOutlastsItsRestart` |
 | In a rollback to c47ae07b, a viewer [changed source three times in 4 s](independent-check.md) (P5). A publisher with two connections once stopped sending on its first in mid-group, with no fault. | | Not reproduced: seen in seeds 99201 and 96110 |
-| At an edge that nobody watched, a viewer whose budget a trailing source only just meets can [change source in mid-group](bugs/failback-to-a-trailing-source-cuts-its-first-group.md#at-a-cold-edge), with no fault (P5). Only viewers of early frames see the cut. | Use the default budget. | `TestAShortBudgetAtAColdEdgeKeepsASourceThatJustMeetsIt` |
+| With a budget of 2.4 s, a trailing source whose feed comes in batches can be [left in mid-group](bugs/failback-to-a-trailing-source-cuts-its-first-group.md), with no fault (P5). Only viewers of early frames see the cut. | Use the default budget. | None: `bench/sim -budget 2400ms -trace 743357` shows it, on one seed in 1,000 |
 | With groups of over 7 s, a failover can bring a passing `unavailable`. From 10 s, so can any group. | Use shorter groups. | `TestALongGroupThatAFailoverDelaysBringsNoSignal` |
 
 ## Cues, captions and state
 
 | What happens | What to do | Test |
 |---|---|---|
-| A cue that comes just before the first picture after a step of under 12 s [can be out by that step](bugs/cue-at-a-step-lands-on-another-picture.md), if the step is a whole number of pictures, and the cue is no repeat and has a notice that the feed has not lately given. If only one receiver has seen earlier cues, a pair [can deliver it twice](bugs/cue-at-a-step-back-comes-twice.md), unless the step goes back by more than the notice. | | `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` |
-| A joiner can get an older cue after a newer one, with a raised number, which could put a break's end before its start. | Go by cues' timestamps. | None: seen in eight recorded runs, such as seed 613073 of `more` |
+| A cue that comes just before the first picture after a step of under 12 s [can be out by that step](bugs/cue-at-a-step-lands-on-another-picture.md), if the step is a whole number of pictures, and the cue is no repeat and has a notice that the feed has not lately given. If only one receiver has seen earlier cues, a pair [can deliver it twice](bugs/cue-at-a-step-back-comes-twice.md), unless it is a break or the step goes back by more than the notice. | | `TestACueJustAheadOfTheFirstPictureAfterAStepKeepsItsPicture` |
 | A cue that is [first announced over 4 s after its splice](bugs/cue-after-a-gap-comes-as-fresh.md), or two groups if those are longer, does not go out on `scte35`. | | None: it is over the default budget |
 | If a source's media has no clock and it returns late, its captions pass for fresh. | Declare a period. | `TestUnevenCaptionsOfASourceThatReturnsLateKeepTheirAge` |
-| If a standby words its captions differently, with other timestamps, and sends them seconds late, [a few can come twice](events-by-content.md#what-it-costs). | Give both copies one timestamp. | None: it is like a standby that counts lower |
+| If a standby words its captions differently, with other timestamps, and sends them seconds late, [a few can come twice](events-by-content.md#what-it-costs), and the next be lost. | Give both copies one timestamp. | `TestLateCaptionsInOtherWordsComeOnce` |
 | If a source's media has no clock, up to five captions are lost after it reconnects. | Declare a period. | `TestCaptionsGoOnWhenTheirSourceReturns` |
 | Evenly spaced captions that nothing declares are dated an interval too old, so a budget of 1 s gets none. | List them as events, or publish a catalog. | `TestEvenCaptionsCoverNoTimeWithoutACatalog` |
-| If a standby counts its captions lower, one that only it has [can be lost](bugs/captions-of-a-standby-with-its-own-count-are-lost.md) until the two have sent one in common. | Number captions alike at both sources. | None: it arrives as a late copy would |
+| If a standby counts its captions lower, one that only it has [can be lost](bugs/captions-of-a-standby-with-its-own-count-are-lost.md) until the two have sent one in common. | Number captions alike at both sources. | `TestACaptionOfAStandbyThatCountsLowerFillsAGapBeforeTheTwoHaveOneInCommon` |
 | An event that is waiting for a standby [is lost](bugs/caption-beyond-a-cut-is-overtaken.md) if its edge pauses for the whole budget. | | `TestACaptionComesWithItsPicturesThoughItsEdgeThenPauses` |
-| A caption is lost if its track [goes back from events to a period](bugs/caption-is-repeated-when-its-track-changes-kind.md). | | None: found by reading |
 | If a library viewer's events are at another relay than its video, a partition lies between the two, and the events' source stalls, [up to 4 s of them are lost](bugs/captions-stay-at-a-relay-that-the-video-has-left.md). | | None: seen once, before events followed a failover's move |
 | Sound with no period can stop with no signal while the picture flows. | Declare its period. | `TestSoundWithNoPeriodThatStopsBesideItsPictureGetsASignal` |
 | Captions from a source that has no media are `unavailable` after each 6 s of rest, if the video comes from a stock source with no catalog and nobody at that edge watches it. | List the track as events in the line-up. | `TestEventsFromASourceOfTheirOwnMayRest` |
 | A change of teletext that comes just after its group's last picture shows from the next group, up to a second late. | | `TestASubtitleThatComesJustAfterItsGroupsLastPictureIsInThatGroup` |
 | Teletext in [other alphabets than Western ones](bugs/teletext-in-another-alphabet-is-misread.md) is left out with a warning. It is misread if neither its language nor its packets show that. A cue [loses its pre-roll](bugs/cue-loses-its-pre-roll.md), and comes 0.5 s before its picture. | | None: by design |
-| Seen once each [under random faults](independent-check.md): a standby whose input had a gap over a step sent two cues again, and viewers that kept moving lost a caption. A restarted receiver's sound was `unavailable` for 50 s, and [the likely cause of that](bugs/receiver-that-starts-at-a-splice-has-its-sound-out-of-step.md) is fixed. | | Not reproduced |
+| Seen once each [under random faults](independent-check.md): a standby whose input had a gap over a step sent two cues again, and viewers that kept moving lost a caption. A restarted receiver's sound was `unavailable` for 50 s. The likely causes of [that](bugs/receiver-that-starts-at-a-splice-has-its-sound-out-of-step.md) and of [the cues](bugs/cues-in-a-backlog-keep-a-pause-that-was-taken-back.md) are fixed. | | Not reproduced |
 
 ## Stale groups
 
@@ -101,7 +99,7 @@
 |---|---|---|
 | A lone source that is late from its first frame, or a stock source that is late when it is first asked for a track, [is served as live](bugs/lag-that-no-frame-shows.md). | Run a standby | `TestALoneSourceThatIsLateFromItsFirstFrameIsNotServedAtOnce`, `TestTheFirstViewerOfASourceWithNoPeriodStartsWell` |
 | A stock source's [opening backlog](bugs/opening-backlog-is-dated-before-its-end.md) passes for live if it comes at under 1.1 times real time, or takes over a minute without a line-up period. With a period and no media time, the limit is 10 s, and it also passes if its first group is served before the period is contradicted. | Use `hitless publish`, or declare media time and a line-up period | `TestABacklogThatOpensAListedTrackIsOld` |
-| A lone hitless publisher's [opening backlog](bugs/opening-backlog-is-served-as-live.md) passes for live too if it comes at under 1.12 times real time. | Run a standby | `TestALoneSourcesSlowOpeningBacklogIsNotServedAsLive`, though a fast clock gives the same input |
+| A lone hitless publisher's [opening backlog](bugs/opening-backlog-is-served-as-live.md) passes for live too if it comes at under 1.12 times real time. With a fragment a GOP, its first group does at up to 1.4 times. | Run a standby | `TestALoneSourcesSlowOpeningBacklogIsNotServedAsLive`, though a fast clock gives the same input |
 | If both sources were always late and one restarts on time, [the late one stays the live edge](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md). | Restart the other when `misaligned` shows | `TestASourceThatRestartsOnTimeShowsThatItsPairWasAlwaysLate` |
 | When a source that had become the live edge catches up, [the first group of its burst](bugs/backlog-of-a-forgiven-source-is-replayed.md) is still served. With no clock, several are. | | `TestTheBacklogOfASourceThatWasCalledLiveAgainIsNotReplayed` |
 | After the earlier source has gone, a late group can be [0.5 s over the budget](bugs/survivor-loses-groups-within-the-budget.md) if no relay knows of that source. While its lead is unmeasured, [so can](bugs/short-budget-gets-a-stale-group.md) groups of under 0.25 s, or of over 3 s with the default budget. | List both sources in the line-up | None: `TestAShortBudgetHoldsLongAfterTheEarlierSourceHasGone` has the cases that are fixed |
@@ -115,16 +113,17 @@
 |---|---|---|
 | With group numbers that rise in steps and share a low byte, a long budget's past [can have a hole](bugs/long-budgets-lose-fresh-groups.md). | Number groups one by one | None: `TestAGroupFromThePastDoesNotOustAnOpenOne` demands that choice |
 | A mover who comes just after a track's first delivery [gets nothing from before it](bugs/mover-loses-a-group-that-the-standby-has.md), which costs short groups. | | None |
-| Of viewers with long budgets who move to an edge that nobody watched, within moments of each other, those furthest behind can [skip up to three groups that are within their budget](bugs/long-budgets-lose-fresh-groups.md) (P2). | | None: seen on real processes |
-| A viewer's long budget [fetches no past captions](bugs/long-budgets-lose-fresh-groups.md) at an edge that nobody watched. | | None |
+| A lone source that opens behind, and catches up at 1.12 to about 1.5 times real time, [is `unavailable` until it has](bugs/opening-backlog-is-served-as-live.md), even if its groups fit the budget: 12 s for a backlog of 1.7 s at 1.14 times. 2bde6d45 played it, stale or not. | Run a standby | None: `TestALoneSourcesOpeningBacklogIsNotServedAsLive` demands it, for P3 |
+| A mover with a long budget [gets no captions from over 4 s ago](bugs/long-budgets-lose-fresh-groups.md) at an edge that has had shorter budgets, nor always at one that nobody watched. | | `TestAMoverWithALongBudgetGetsPastCaptionsAtAnEdgeThatHadShorterOnes` |
+| With groups of over 2 s whose numbers rise in steps, or while the source is stalled, a joiner with a long budget at an edge that nobody watched [waits for the next group](bugs/long-budgets-lose-fresh-groups.md). | Number groups one by one | None: seen on real processes |
 | A first stock standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
 | If a lone publisher dies just after a picture's group, and within 10 s of a hiccup, that group can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md). | Use a silent slate. | `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture` |
 | A slate that restarts during an outage has only `video` and `audio`, so other renditions and languages go dark. One that is back at once can be spared. | Run a second slate | `TestASlateThatRestartsInAnOutageKeepsEveryRendition` |
 | A source that returns from the slate [can be on the air a group later](bugs/slate-changes-in-mid-group.md) than P2 and P4 allow. When a taken slate dies, players can freeze or skip a group. | | None: `bench/sim -slate` shows the first, on about one seed in 300 |
-| A taken slate that can't follow its channel, as with a stock source, leaves it `unavailable`. With a taken slate dead, a joiner at an edge that nobody watched waits 2.7 s. With groups of 4 s, a joiner under a take once got a slate's group from before `ended`. When only the sound stalls, the slate may cover just a group or two of it. | End the take. | None |
-| Seen with a slate before its changes came between groups, and not tried since: one that started in an outage took 6 s to go on the air, a budget of 2.5 s got none while the source was stalled, and an encoder's restart under a take left a hole of 1.5 s. | | Not reproduced |
-| Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
+| With a taken slate dead, a joiner at an edge that nobody watched waits 2.7 s. With groups of 4 s, a joiner under a take once got a slate's group from before `ended`. | End the take. | None |
+| When a channel's boundaries move by nearly a group, the slate makes one group of up to 4 s, which the default budget can skip. | | None: seen in one of 500 stories of `TestATakenSlateIsAllThatViewersGetInRandomStories` |
+| Viewers who leave the slate for a source that is about 2 s late or more [wait over 3 s for a group](returning-from-the-slate.md#a-source-that-is-late-for-good). If it is 3.2 to 3.8 s late they wait 5 to 6 s, a second longer than with 2bde6d45. | Run a standby | `TestViewersReturnToALateSourceWithNoGapOfThreeSeconds` |
 | While its partner is missing, a source's groups are [dropped once they are 1.5 s late](bugs/survivor-loses-groups-within-the-budget.md), unless they have periods and the channel has been watched since both ran. | Raise the budget | `TestASurvivorsLateGroupsAreServedIfTheyAreWithinTheBudget` |
 | While a partner is missing and its lead is unmeasured, a budget of under a group and 0.5 s [gets nothing](bugs/short-budget-gets-a-stale-group.md). | Raise the budget | None: `TestDoubtAboutAgeIsHeldBackFromEveryBudget` demands it, for P3 |
 | An HLS feed that ffmpeg reads without `-re` [is `unavailable` for 20 s](bugs/hls-feed-without-re-misses-the-budget.md) after its start or a stall. If a segment holds several groups, most are lost for as long as it runs. | Add `-re` | `TestAFeedOfSegmentsMeetsTheDefaultBudget` |
@@ -142,19 +141,18 @@
 |---|---|---|
 | A relay whose [whole disk is old](revocations.md) accepts keys and tokens that were revoked since, until it reaches a peer. What only one relay's own entry or flags revoke is not saved. A removed relay's take that it obeyed [can spread](bugs/old-mesh-file-undoes-a-revocation.md) once it has today's files. | Give it today's files, and take again. Revoke under `defaults`. | None |
 | At a start or SIGHUP, a relay [loads a half-copied mesh file](bugs/half-a-mesh-file-is-obeyed.md), though at a start that lifts no revocation of `defaults`. Any reload takes a half that lacks only minor settings, or a PEM file cut between two blocks. | Keep the first and last lines that `hitless init` writes, and rename files into place. | `TestARelayDoesNotStartWithHalfAFileThatPromisesNoEndMarker` |
-| An HLS client can keep others out, by [fetching segments in a loop](bugs/one-hls-client-takes-all-the-room.md) (P2) or [reconnecting for the index](bugs/index-requests-keep-players-out.md). It arrives as a crowd behind a balancer does. On many connections, a loop can fill the network and cost other viewers groups. | Let only a cache reach `/hls/`. | `TestASegmentThatIsFetchedInALoopTakesLittleRoom`, `TestAClientThatReconnectsForTheIndexIsNoCrowd` |
-| Clients can keep newcomers out by [subscribing repeatedly and reading nothing](bugs/session-that-reads-nothing-takes-every-seat.md). | Limit tokens' `seats`. | `TestSessionsThatKeepComingAndReadNothingKeepNobodyOut` |
-| Any client that sends `Via` or `CDN-Loop`, or skips the index, passes HLS admission. A token's `seats` don't apply to HLS. | Let only a cache reach `/hls/`. | None |
+| A client with many addresses can [keep others out](who-gives-way.md#limits), since room is shared by address. Without `egress`, nothing paces an HLS client that [fetches in a loop](bugs/one-hls-client-takes-all-the-room.md) until the network's rate is found. | Limit tokens' `seats`, set `egress`, and let only a cache reach `/hls/`. | None: found by reading |
+| A token's `seats` [don't apply to HLS](hls-seats.md#what-is-left). A player that is not steered is never refused after its index, so one that skips the index passes admission. | Let only a cache reach `/hls/`. | None |
 | Any client can claim to be a mover, and take the room that is kept for a dead neighbour's viewers. | Limit tokens' `seats`. | None |
-| Sessions that never subscribe [can hold the quarter of memory](bugs/refused-stock-viewers-take-the-movers-memory.md) that is kept for movers. | | None |
+| Sessions that never subscribe [can hold the quarter of memory](bugs/refused-stock-viewers-take-the-movers-memory.md) that is kept for movers. They hold files too, and [don't give way](who-gives-way.md#limits). | | None |
 | A QUIC connection whose hello waits can [queue 256 packets that nothing counts](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md). The kernel's buffers are not counted either. | | None: found by reading |
 | A crowd that is nearly all of an audience, came before the rest and then delays every acknowledgement can close [the valve](valve.md) until an honest write is followed. An audience that [vanishes](bugs/a-vanished-audience-darkens-those-who-stay.md) rations handshakes for up to 2 s. Beside a few clients that answer late, it once made the relay serve a quarter of its viewers. | | None: found by reading, or seen in one run of six |
 | Over about 5,000 forged first packets a second per core [keep newcomers on QUIC out](quic-gate.md#what-stays-open). | Let clients fall back to TCP. | `TestForgedAddressesCannotKeepOthersOut` |
-| A flood of authorized HLS clients can get [a cache's new connection closed](bugs/a-flood-closes-a-caches-connection.md). | | `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame` |
+| A flood of authorized HLS clients can get [an unlisted cache's new connection closed](bugs/a-flood-closes-a-caches-connection.md). | List it in `caches`. | None: it arrives as the flood does |
 | SRT stream ids and plain RTMP carry a token or stream key in the clear. | Use RTMPS, or a stream key with an SRT passphrase. | None: those protocols do so |
 | Forged packets with a live QUIC connection ID each cost a decryption (under 1 µs), at any rate. | | `TestABurstOfForgedPacketsIsNotAllDecrypted` |
 | Two running relays with one name, key and listening address give out each other's QUIC reset tokens. | Give each relay its own name. | `TestATwinOnAnotherMachineGivesOutNoResetToken` |
-| [Replacing the authority ends every HLS session](bugs/runbook-omits-what-ends-hls-sessions.md), and a rollback refuses tokens with a claim that the older release lacks. | Follow the runbook's steps. | None: both are on purpose |
+| [Replacing the authority ends every HLS session](bugs/runbook-omits-what-ends-hls-sessions.md), [removing a relay](bugs/removing-a-relay-ends-its-hls-sessions.md) ends those that it gave for a token of more than one channel, and a rollback refuses tokens with a claim that the older release lacks. | Follow the runbook's steps. | None: all are on purpose |
 | A relay that restarts while every name server is down [stays `starting`](names.md) until one answers. | | None |
 | A channel whose ingest encoder hung up before `finish` was set [keeps `off_air` for an hour](bugs/retired-channel-stays-off-air.md), unless the line-up named it exactly. | Set `finish` first. | None: that hang-up counts as a failure |
 | A source [never goes back to its first relay](bugs/rolling-restart-leaves-both-sources-at-one-relay.md), so a rolling restart leaves both of a pair at one. | Restart it when `shared_path` shows. | `TestAfterARollingRestartEachSourceGoesHomeUnnoticed` |
@@ -167,10 +165,9 @@
 
 | What happens | What to do | Test |
 |---|---|---|
-| After a pause of a site that is short of packets, HLS players [take about 25 s to return](valve.md#why-it-is-not-yet-10-s), and libraries about 12, where the target is 10. Without `egress` and with under 500 viewers a relay, it takes 26 to 36 s, and so it can with only HLS players. Libraries that wait at three relays get the first group from each. | Set `egress`, and put a cache in front of HLS. | `TestPlayersAreBackWithinTenSecondsOfSuchASitesPause` |
+| When one edge of a site that is short of packets dies, its neighbours [take more movers than their ports carry](valve.md#why-it-is-not-yet-10-s), and the site recovers in 15 to 35 s. After a restart of all its edges it takes about 16 s. The target is 10. | Lower `capacity` or `egress` to what the machine carries. | `TestSuchASiteIsBackWithinTenSecondsOfARestart` |
 | A crowd that is being refused [can still make a core admit too many](bugs/a-refused-crowd-overfills-a-core.md), if other work shares it. | Give the relay its own cores. | None: seen once on real processes |
-| When one edge of such a site restarts, its neighbours [take more movers than their ports carry](valve.md#why-it-is-not-yet-10-s), and the site recovers in about 37 s. | Lower `capacity` or `egress` to what the machine carries. | None: seen on real processes |
-| After [the packaged cache restarts](bugs/a-caches-restart-darkens-its-site.md) under 2,000 players with a token each, they took from 7 s to over 30 s to play again. Direct viewers were unharmed. | | None: seen on real processes, where three runs of six missed 30 s |
+| Such a site's HLS players [take 10 to 16 s to return](bugs/hls-players-return-late-after-a-pause.md) from a pause of 16 s, or from any pause if they lack the presets or the relays lack `egress`. One that has given up is a newcomer, and at a site that was full it waits about 15 s more. | Set `egress`, and use the presets or a cache. | None: `TestASiteThatIsShortOfPacketsClimbsOut` bounds some of it |
 | During [a jam](valve.md), a source on TCP at an address that is new to the relay has one SYN in eight answered, and a new stock source queues with the players. | Publish over QUIC, or at relays with no crowd. | None |
 | A machine whose incoming packets once wait for a second [can stay so](slow-hosts.md), with hardly a viewer. The valve should end that, but was not tried there. | | Not reproduced |
 | A stock viewer on TCP that loses packets just as a group's budget runs out can be [disconnected](bugs/slow-host-gives-stock-viewers-stale-groups.md). If it has several tracks, and that is its first loss for a group's time, it can instead get the group up to a round trip over its budget (P3). One was once 0.9 s over, on a host that had lost two thirds of its speed. The likely cause of that is fixed. | | `TestALossAtTheEndOfItsBudgetGivesAStockViewerNoStaleGroup` and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, on some seeds |
@@ -178,11 +175,11 @@
 | Without `egress`, a crowd that comes within 2 s can [overfill a network of 100 Mbit/s or less](bugs/small-port-is-overfilled.md). So can a slower crowd, on 20 to 30 Mbit/s behind a token bucket. Most viewers then lose groups for 10 to 30 s, until the relay [has dismissed the excess](bugs/overfilled-port-never-recovers.md), and a few for longer. | Set `egress`. | `TestASuddenCrowdDoesNotOverfillASmallPort`, `TestASteadyCrowdDoesNotOverfillASmallPortThatLetsBurstsThrough` |
 | A bitrate that rises above any of the last 15 minutes can [use up the room that a site keeps for a dead relay's viewers](bugs/a-waiting-crowd-takes-the-whole-reserve.md). After such a rise of 70% in a full pair, a third of the viewers stay dark when one edge dies (P2). | Size for the peak bitrate. | `TestARisenBitrateLeavesRoomForANeighboursViewers` |
 | A full edge can [skip one to three second copies](mixed-lines.md#a-stall-at-a-leading-standbys-end) if its sources stall just as their standbys end a group. | | `TestAFullCoreOutlastsTheStallOfEverySourceAtItsWorstSeed`, now and then |
-| Without `egress`, HLS players [overfill](bugs/hls-players-overfill-a-port-of-unknown-rate.md) the neighbour of a full edge that dies, or a network of under 5 Mbit/s. Most then freeze or skip (P2, P4), and on the small network a few other viewers' groups go stale on the wire (P3). They don't show that `egress` is too high, and those on HTTP/3 show no rate. | Set `egress` to what the network carries. | `TestHLSPlayersNeedNoEgress` |
-| An HLS player that joins or changes relay during an outage [counts for nothing](bugs/outage-gives-away-the-room-of-hls-players.md) until it fetches, so its room can be given away. | Put a cache in front. | None |
+| Without `egress`, HLS players [overfill](bugs/hls-players-overfill-a-port-of-unknown-rate.md) a network of under 5 Mbit/s, or one whose rate was found too high. Most then freeze or skip (P2, P4), and on the small network a few other viewers' groups go stale on the wire (P3). When a full edge dies, its players skip, since no room was kept for them. Players don't show that `egress` is too high, and those on HTTP/3 show no rate. | Set `egress` to what the network carries. | `TestHLSPlayersNeedNoEgress` |
+| An HLS player that is not steered, and joins or changes relay during an outage, [counts for nothing](bugs/outage-gives-away-the-room-of-hls-players.md) until it fetches, so its room can be given away. | Use steering, or put a cache in front. | None |
 | With `egress` set, an almost idle edge with over 30 subscriptions can [take 1 Gbit/s for 23 Mbit/s](mixed-lines.md), and refuse newcomers for a minute. | | None: seen in seed 96118 of the recorded check |
 | Without `egress`, 230 viewers of 300 kbit/s who join within 6 s, on lines of 1.5 Mbit/s with 1% loss, are often refused, and skip up to 79 groups in all. 2bde6d45 refused them in one run of four, and later builds in 14 of 20. | Set `egress`. | None: seen on real processes |
-| Admission counts bits, not packets. A rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
+| Admission counts packets only once [a queue has shown their limit](bugs/an-edge-takes-more-movers-than-it-has-packets-for.md). Until then, a rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. If the queue came from its cores, the limit is too low for 2 minutes. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
 | A mesh of 60 relays on one machine that was short of CPU twice [collapsed and did not recover](bugs/a-starved-mesh-stays-collapsed.md): once from its start, and once when 400 sources died. | | Not reproduced |
 | [Full size](time-at-full-size.md) is not met. Where hosts withhold half their cores, about one viewer in a thousand freezes or skips (P2), a few stock viewers are refused (P4), and the one valid run breached P3. [One cause](bugs/short-stalls-halve-a-relays-pace.md) is fixed, but the drill has not run since. Such hosts also cause [several moves for each displaced viewer](region.md#what-is-left), and needless changes of source. At about 31,000 viewers a relay, a route that dies just after the aligned groups' end [makes some resume late](burst-order.md). | Use cores that are not shared. | Not reproduced: it needs many machines |
 | A full core [breached P2 in two of six runs](full-core.md) when all its sources died, on a host that withheld a sixth of its time. The hit is 645 to 1,170 ms, against a target of 150. | Use cores that are not shared. | None: `bench/capacity` shows it |
@@ -234,7 +231,7 @@ Speeds are in multiples of the channel's bitrate.
 | At low latency, the bridge [does not cover a source that dies within about 0.3 s of a failback](bugs/bridge-is-late-after-a-failback.md). With no bridge, any failover [can freeze](../docs/player.md#low-latency). | | "the bridge covers a source that fails at once after a failback" |
 | The bridge shows the source that was left for about 1 s after a planned change to a lagging stock source, and at a stall of the viewer's line while an ordinary source is taken. A viewer who joins under the slate has no bridge until that ends. `sourcechange` once named three sources within 0.4 s. | | None: found by reading, or seen once |
 | Between encoders that share no clock, a bridge [begins with a still](bugs/player-repeats-pictures-between-two-encoders.md) of 0.5 s or more. | Lock the encoders. | None |
-| The web player plays sound that is [multiplexed over 2.5 s from its picture](bugs/player-drops-pictures-when-sound-trails.md) out of step by that much. With a smaller offset, the earlier track can be that much over the budget. | | "sound that is multiplexed 3 s behind its picture is in step" |
+| The web player plays sound that is [multiplexed over 8 s from its picture](bugs/player-drops-pictures-when-sound-trails.md), or over 2.5 s by a stock source, out of step by that much. With a smaller offset, the earlier track can be that much over the budget. | | "a stock source's sound that is multiplexed 3 s behind its picture is in step" |
 | If its rendition dies, and is the lowest or has no sound beside it, the web player [freezes for 2 to 6 s](bugs/player-freezes-when-its-rendition-dies.md). | Run a standby. | "leave a rendition that dies in time, with no sound" |
 | Browsers [lose groups numbered from 2^53](bugs/browsers-cannot-read-negative-timestamps.md), and stock players lose those with negative timestamps. | Use `hitless publish`, which sends neither. | "whose group numbers are over 2^53" |
 | If a stock viewer's line collapses, a group is reset part-way, or arrives over the budget. | Use a library, or show a group only once it has finished. | `TestAStockViewerWhoseLineCollapsesGetsOnlyWholeFreshGroups` (the reset) |
@@ -267,6 +264,8 @@ Speeds are in multiples of the channel's bitrate.
 | Two edges behind a link of under 2× can [take a source each](bugs/two-edges-fill-a-link-with-two-sources.md), and skip groups. | Give links 2.5× | `TestTwoEdgesBehindANarrowLinkDoNotFillItWithTwoSources` |
 | If the channel's own count is held up for 1.5 s as an edge gets its first newcomer, that edge [stays on a misaligned source](bugs/cold-edge-starts-on-a-stray-count.md). Viewers who move to or from it get `renumbered` or `unavailable`. | Restart that source when `misaligned` shows | `TestANewcomerDoesNotLeaveItsEdgeOnAStrayCount` |
 | If the cached groups take over 1 s to arrive, a relay's first viewer [starts behind live](bugs/first-viewer-starts-behind-on-a-slow-backlog.md). | | `TestATracksFirstViewerStartsAtTheEndOfASlowBacklog`, `TestAFirstViewerBehindASlowLinkGetsItsFirstGroupWhateverTheJitter` |
+| An HLS player's first request at an edge that nobody watched, or a standby that is asked before a long budget's first delivery, [brings the whole past](bugs/long-budgets-lose-fresh-groups.md) over a narrow link. On 3×, a first playlist then takes about 5 s. | Widen the link | None: found by reading, and seen on real processes |
+| With a slate running, a join at an edge that nobody watched can take down a link of 3× that has a queue of 100 ms. | Widen the link | None: seen on real processes, where the rig's link is not ruled out |
 | A joiner behind a link with a round trip of 1.3 s [can lack its first group](bugs/two-saved-scenarios-fail-on-some-seeds.md). | | `TestSavedScenarios/first-viewer-while-a-slow-link-returns`, on about one seed in eight |
 | An edge that wakes just as its only ingress pauses [sends over 150 requests in a second](bugs/two-rare-seeds-of-overlapping-faults.md). | | `TestAnEdgeThatWakesLaterAsksLittleToo` |
 | Seen once each [on an overloaded machine](bugs/track-stops-on-an-overloaded-machine.md): a signal 0.3 s late, a join 0.14 s late, a starved stock viewer's last group cut short, and a muted track that never returned. | | Not reproduced |
@@ -284,49 +283,57 @@ Speeds are in multiples of the channel's bitrate.
 | At a busy edge, a player of parts can freeze briefly with no fault. | Use whole segments. | `TestNoPlayerOfPartsFreezesAtABusyEdge`, on about one seed in 30 |
 | Native players, and Shaka at a relay that still has a neighbour, [stay at a relay that is cut off](bugs/hls-viewers-stay-dark-at-a-relay-that-is-cut-off.md) (P2, P4). | Put a cache in front. | None |
 | After an outage hls.js can [freeze once more](hls-viewers.md#a-reload-that-just-misses-a-segment), for up to 1 s, or if it is steered for as long as its source trails the other. | | `TestDrillsWithHLSViewers/outage` |
-| With its defaults, Shaka [stops for good](bugs/shaka-stops-at-a-long-outage.md) at an outage of over 900 groups, or 30 minutes of usual ones. | Set its [`failureCallback`](../docs/hls.md#what-a-player-gets). | `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` |
-| Shaka that [joins a few groups into an outage](bugs/shaka-that-joins-in-an-outage-never-starts.md) fails to load, with error 1001. | Load it again until that succeeds. | "Shaka that joins in an outage plays after it" |
-| Without steering or a balancer, hls.js [stops when its relay dies](bugs/hls-js-gives-up-at-a-refused-connection.md), since it does not retry a refused connection. | Set `public-address`, or put a cache in front. | "hls.js with no steering plays on when its relay restarts" |
+| After an outage that [its relay did not see](bugs/relay-lists-an-unseen-outage-slowly.md), Shaka resumes after 22 s and not 10, and stays that far behind. | Reload the index. | `TestAPlaylistSlidesAtOnceAfterAnOutageThatItsRelayDidNotSee` |
+| Without its preset, Shaka [stops for good](bugs/shaka-stops-at-a-long-outage.md) at an outage of over 900 groups, or 30 minutes of usual ones. | [Use the preset](../docs/hls.md#when-the-players-relay-goes). | `TestAPlaylistKeepsItsStartThroughAnHourOfOutage` |
+| Without its preset, Shaka that [joins a few groups into an outage](bugs/shaka-that-joins-in-an-outage-never-starts.md) fails to load, with error 1001. | Use the preset, and give it the player. | "Shaka that joins in an outage plays after it" |
+| Without steering or a balancer, hls.js [stops when its relay dies](bugs/hls-js-gives-up-at-a-refused-connection.md), since it does not retry a refused connection. With its preset it asks for half a minute. | Set `public-address`, or put a cache in front. | "hls.js with no steering plays on when its relay restarts" |
+| If a publisher is stopped over 2 s after its feed, hls.js and Shaka [stand at the last picture](bugs/players-miss-an-end-after-an-outage.md), and never say that it has ended. | Stop the two together. | `TestAPlaylistThatEndsInAnOutageHasALastSegmentToPlay` |
 | In an outage, a relay that was not serving the channel [answers 503](bugs/steered-hls-js-stops-at-an-outage.md), if it is a lone relay that has restarted, or the source is not `hitless publish`. A player that is kept there gives up. Steered players are spared, and so are browsers with no cache in front that have seen a gap. | Keep a player on one relay, or use steering. | `TestAPlayerWithNoSteeringOrTagGetsAPlaylistInAnOutage` |
 | If a channel's numbering restarts, as with a source other than `hitless publish`, a relay that missed that [refuses the playlist](bugs/hls-playlist-of-a-live-channel-ends.md) with 410. A player that began in Unix time is spared. 410 also comes from a relay that [missed a change to much shorter groups](bugs/periods-in-urls-take-all-of-hls-memory.md), as from over 6.5 s to 2 s. | Reload the index. | `TestAPlayerGoesOnAtARelayThatMissedANewCount` |
 | After a failover to a standby with another codec of sound, players [get silence](bugs/hls-js-stops-at-a-new-sound-codec.md) until the failback. They get gaps if their sound is AC-3 or there is no picture. AC-3 also gets 404 at a relay that has seen only a standby without it. | Name the codec in the line-up. Reload the index. | `TestAStandbysSoundThatSilenceCannotReplaceIsGapsUntilTheFailback` |
+| If the main sound is MP2 and another language is AAC, [hls.js starts silent](bugs/hls-js-is-silent-beside-another-language-in-aac.md), and Shaka freezes if that language is chosen. | Send AAC for every language. | `TestHLSJSStartsWithMainSoundInMP2BesideAnotherLanguageInAAC` |
+| Chromium's own player [has no sound with MP2 or MP3](bugs/chromiums-own-player-shows-nothing-with-mp2.md), and plays nothing of such a radio channel. | Send AAC, or use hls.js or Shaka. | None: seen with the real player |
 | A relay that starts [serves an ended playlist's URL as live](bugs/ended-playlist-is-live-at-a-relay-that-starts.md), once the channel is back. | | `TestAPlaylistThatHasEndedStaysSoAtARelayThatStarts` |
 | A relay that is cut off just after a channel ends refuses the index. But for two target durations it [gives that end](bugs/cut-off-edge-repeats-ended.md) to a new player that has the index from elsewhere, though the channel may be back. | Reload the index. | None: it arrives as a reload does, which is owed the end |
 | At a relay that starts serving a channel, a moq-lite viewer with a long budget [lacks recent groups](bugs/starting-relay-lacks-the-other-sources-past.md) that only the other source has. | | `TestAViewerWithALongBudgetGetsRecentGroupsThatOnlyTheStandbyHas` |
 | For 12 s after a lone source, a stock source or an unlocked encoder has restarted, or its ingress has, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). So it does if the past takes over 0.6 s to come. A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | `TestARelayThatRestartsKeepsTheSegmentsOfItsLoneSource` |
 | If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
-| With 8,000 HLS players among 25,000 viewers a relay, a region [collapsed and stayed so](bugs/a-region-with-hls-players-collapses.md) once slow hosts or a crash filled the other relays. Its libraries on QUIC got no more groups either. [The valve](valve.md) ends such a collapse on one machine, but the region has not run with it, and HLS players still hold no seats. | Put a cache in front. | None: seen in `scale/region-hls` |
-| A relay that restarts into an overload can [list a gap for a segment that it had listed](bugs/restarted-relay-lists-a-gap-for-a-segment.md) (P1). | | None: seen in `scale/region-hls` |
-| After a lone source finishes and starts again, a player's first playlist can come 0.1 to 2 s later than the recorded check allows. | | None: seen in seeds 880001 and 880003 of `feeds` |
+| With 8,000 HLS players among 25,000 viewers a relay, a region [collapsed and stayed so](bugs/a-region-with-hls-players-collapses.md) once slow hosts or a crash filled the other relays. Its libraries on QUIC got no more groups either. [A site of four](site-on-real-machines.md) now climbs out of that, but the region has not run again. | Put a cache in front. | None: seen in `scale/region-hls` |
+| A relay that restarts into an overload can [list a gap for a segment that it had listed](bugs/restarted-relay-lists-a-gap-for-a-segment.md) (P1). When every edge of a small site restarted, that struck 15 to 48 of 500 players. After a paused source's backlog, a restarted relay once did the reverse. | Restart relays one at a time. | None: seen in `scale/region-hls`, in the virtual world, and in seed 7304 of `wide` |
+| A late group [is a gap only at a relay that was asked meanwhile](bugs/playlist-depends-on-who-asked.md), so two relays' playlists can differ. | | `TestAPlaylistIsTheSameHoweverOftenItWasAskedFor` |
+| Just after a channel starts, or starts again, a new player waits for three segments. That is up to 3.3 s longer than the recorded check allows. | | None: seen in seeds 880001, 880003, 920005 and 920010 of `feeds` |
 | GStreamer [plays later by the length of each outage](bugs/gstreamer-aborts-at-a-gap.md) on a channel with AC-3 or AV1. | Start it again. | None |
 | hls.js in parts, behind the cache, gives up after a host's stall of about 5 s. It once [did not reach the end of a programme in parts](bugs/hls-js-never-ends-a-programme-in-parts.md), on a loaded machine. | Allow it more than two retries. | None |
 | hls.js loses 2 to 4 s of subtitles at each change of pathway. Players of parts stall briefly when a stand-in begins. | | None: seen with real players |
-| A picture that is held for over 0.5 s [makes a part longer than its target](bugs/part-outlasts-its-target.md), which Apple's players may refuse. At 5 fps, parts are under 85% of it. | Use whole segments. | `TestAPictureThatIsHeldMakesNoPartLongerThanItsTarget` |
+| At 5 fps, or around a held picture, [parts are under 85% of their target](bugs/part-outlasts-its-target.md), which Apple's players may refuse. | Use whole segments. | None |
 | Playlists bend four rules: an update can be 4 s late, a new size or codec has no discontinuity, a segment can exceed the target duration if it has no declared period or a keyframe came late, and the first playlist can have under six segments. On the later steering pathways, which native players are not given, they also stand still in an outage. Apple's players are untested. | | `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity`, `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` |
 
 ## Recordings and MPEG-TS out
 
 | What happens | What to do | Test |
 |---|---|---|
-| A recorder that [starts before its volume is mounted](bugs/recorder-writes-under-an-absent-volume.md) records beneath it. Once the volume is there it saves nothing, and `/healthz` fails. What it had listed stays beneath. | Start it after the mount, or restart it. | `TestARecorderThatStartsBeforeItsVolumeIsMountedSavesThere` |
-| If a store dates objects by the start of their upload, a slow upload of another source's copy [replaces a listed segment](bugs/late-copy-replaces-a-recorded-segment.md). | | `TestASlowUploadReplacesNoListedCopy` |
-| A listed gap [is filled](recording.md) if its only copy comes over 12 s late, as from a paused recorder. A browser's silence is replaced after 4 s. | | `TestAListedGapStays` |
+| A recorder that [starts before its volume is mounted](bugs/recorder-writes-under-an-absent-volume.md) records beneath it, and what it saved stays there. If the volume has no recording yet, it then saves nothing, and `/healthz` fails. | Start it after the mount, or restart it. | None: such a volume is like another store |
+| A backup that is [unpacked over a new recording](bugs/backup-hides-a-new-recording.md) hides that recording, and stops `--keep`. | Restore only into an empty place. | `TestABackupThatIsUnpackedOverANewRecordingHidesNoneOfIt` |
+| If the store is full while a channel gets a new count, and a partner restarts and reaches the store first, a recorder drops its backlog. With two new counts, the recording can be out of order, and repeat. | Restart no recorder while the store is failing. | None: seen on real processes |
+| If a store dates objects by the start of their upload, a slow upload of another source's copy [replaces a listed segment](bugs/late-copy-replaces-a-recorded-segment.md) after a recorder's restart, or at one that had not read that folder. | | `TestASlowUploadReplacesNoCopyThatWasListedBeforeARestart` |
+| A listed gap [is filled](bugs/recordings-gap-is-filled.md) from the backlog of another recorder than the one that listed it. A browser's silence is replaced by sound that is 4 to 11 s late. | | `TestAGapStaysWhenAPartnersBacklogDrains`, for the first |
+| A recording [lists an outage after 32 s](recording.md), where 2bde6d45 took 10. So a programme that ends early ends 32 s after its `end`. | | None: a late feed looks the same until then |
 | Two recorders of separate encoders can [mix their copies](bugs/two-recorders-repeat-pictures.md) while both drain a backlog, and so repeat pictures. A run's file has no checksum, so a wrong digit in it can misdate or hide a recording. | | None: found by reading |
-| With `encoders: separate`, stopping one of two recorders [can leave a gap of one group](bugs/two-recorders-repeat-pictures.md), though the other had it. | Lock the encoders. | None: seen in two runs of three |
+| With `encoders: separate`, stopping one of two recorders within two groups of the other's return [can leave a gap of one group](bugs/two-recorders-repeat-pictures.md). | Leave 10 s between their restarts. | None |
 | If one recorder saves the slate, and its partner saves the programme over 1 s later, the recording [lists the slate](bugs/late-copy-replaces-a-recorded-segment.md). | | None: a listed copy must stay |
-| ffmpeg's `-ss` into a recording gives nothing, GStreamer stops at a recording's gap, and hls.js stops in a span that has both AAC and MP2. | Choose the span with `start` and `end`. | None: seen with real players |
+| ffmpeg's `-ss` into a recording gives nothing. GStreamer stops at an outage that comes while it plays. Browsers [stop at another codec of picture](bugs/players-stop-at-another-codec-in-a-recording.md), or in a span that is mostly AC-3. | Choose the span with `start` and `end`. | None: seen with real players |
 | A recorder's downloads share 256 MiB, so about 170 slow readers of 1.5 MB segments bring 503. A cue that is no break, announced just before a recorder restarts, is probably lost. | Put a cache in front, and run two recorders. | None: found by reading |
 | On a local folder, a recorder with [a wrong clock](bugs/recorder-wrong-clock.md) that begins a channel's recording dates it wrongly, until a partner with a right clock joins. | Run NTP. | None: there is no third clock |
 | Of two recorders with different `--keep`, the shorter removes the other's past. `--keep` frees nothing in a versioned bucket. | Give both one value, and have the bucket expire old versions. | `TestARecorderRemovesNothingThatItsPartnerKeeps`, for the first |
-| A recording's target duration rises for a group of over 1.75 periods, or for a much longer period. | | `TestATargetDurationOutlastsAGroupOfTwoPeriods` |
+| A recording's [target duration rises](bugs/recordings-target-duration-rises.md) for a much longer period. A single long group's length is understated, for players that began before it. | | `TestATargetDurationOutlastsALongerPeriod`, for the first |
 | With `--keep`, a browser's `start=` playlist drops `EVENT` when its start expires. | | `TestABrowsersEventPlaylistOutlastsKeep` |
-| With `--keep`, once the programme has stopped, a playlist's first number [goes back by 6 or 7](bugs/recordings-playlist-goes-back-without-a-relay.md) if its recorder restarts, or loses its relay again. Nothing is lost. 2bde6d45 did not do that. | | `TestAPlaylistGoesNoFurtherBackAfterARestartOffTheAir` |
 | In a run that 2bde6d45 began, a late copy of the programme [can still replace a listed slate](bugs/upgrade-lists-the-slate-in-a-recorded-programme.md) or a shorter group, until the channel's count changes. | | None |
-| If a rendition's codec changes, the index names only its usual one. | | `TestAnIndexNamesEveryCodecOfItsSpan` |
 | After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |
 | hls.js seeks for ever if it is sent to 0 in a `window` that is longer than the recording. | Seek to 0.05 s, or use `start=`. | None: ffmpeg's playlists hang it too |
-| When an output restarts with other sound, GStreamer's `playbin3` or a fixed pipeline that stayed tuned [has none](bugs/new-map-keeps-its-version-after-a-restart.md), though the map has a new version. | Tune again. | None |
-| When it follows an encoder's clock, MPEG-TS out [changes its rate](bugs/pcr-runs-fast-after-a-change-of-delay.md) faster than the standard's 0.003 ppm a second. A [pause of 2 s](bugs/paused-output-sends-stale-pictures.md) loses 1.7 s of pictures, and cuts a group short. | | None |
+| When an output restarts with other sound, GStreamer's `playbin3` or a fixed pipeline that stayed tuned [has none](bugs/new-map-keeps-its-version-after-a-restart.md), though the map has a new version. | Tune again. | `TestPlaybin3HasTheSoundOfAnOutputThatRestarts`, where GStreamer is installed |
+| After a failover between encoders that multiplex their sound over 2 s differently, MPEG-TS out is 2 to 3 s out of step for about 18 s. | Multiplex both alike. | None: seen on real processes |
+| MPEG-TS out [plays tracks that come over 8 s apart out of step](bugs/output-parts-trailing-sound-from-its-picture.md). So it does for up to 20 s if it starts while only some tracks have come to a step of 2 to 8 s. With E-AC-3 at 3 Mbit/s, [two frames leave late](bugs/thin-picture-is-late-beside-dense-sound.md). | | None |
+| MPEG-TS out [changes its rate](bugs/pcr-runs-fast-after-a-change-of-delay.md) faster than the standard's 0.003 ppm a second if its encoder is over 30 ppm from the machine's clock, or after several small steps in the feed's delay. A [pause of 2 s](bugs/paused-output-sends-stale-pictures.md) loses 1.7 s of pictures, and cuts a group short. A restart, which a new token needs, loses 0.7 to 2.1 s. | | None |
 
 ## Sources with no clock
 
@@ -353,14 +360,14 @@ Speeds are in multiples of the channel's bitrate.
 | Tests in real time can fail on a shared host. `TestFloodOfRequestsFromACacheIsServed` once missed its 30 s, and a stall in the relay is not ruled out. | Give them idle cores. | Not reproduced |
 | Five drills keep the promises but miss a target: `last-resort`, `narrow-link`, `tight-links`, `viewers` and `successors/pair`. `starved-edge`, `starved-failover` and `real-bitrate` may. | | `TestDrills` |
 | The published runs of the region and of full size gave relays 1 Gbit/s, not the scenarios' 750 Mbit/s, and the machines whose hosts had withheld least. | | None |
-| CI runs only some of the faults on real processes. A plain `go test` also skips the floods, the Rust client without `moq`, and cases that need idle cores. | See test/promises/README.md. | None |
+| CI runs only some of the faults on real processes. A plain `go test` also skips the floods, the Rust client without `moq`, GStreamer's cases where it is absent, and cases that need idle cores. | See test/promises/README.md. | None |
 | The drill's judge lets a third change of source by, owes nothing to a line that is slower than the bitrate, and forgives a stock viewer a whole burst when its relay dies. The simulator's demands no taken source during a slow link, a starved relay or a drain. | | None |
 | The simulator makes takes that the command refuses, of a source over 1 s behind. Viewers then wait over 3 s, so about one seed in 2,500 of `-takes` fails. | | None |
 | `TestViewersStayOnTheStandbyUnderManualFailback` fails one seed of `-operated 300`, in which both sources are out and the return is as documented. | | None |
 | Under the race detector, the client's tests of names can crash Go's runtime, in a timer of virtual time. So CI does not run them there. | Run `scripts/test race_names`. | The tests that use `inZone`, now and then |
-| [Several eased checks](eased-checks.md#since-2bde6d45) are only partly restored. An overfull site's restart is allowed 140 breaches and not 100, half a site's pause 200 and not 150, and HLS on a tiny port 12 of P3. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). Marks in the world's `sweep` whose seed can pass are `Sometimes`, so a fix there goes unnoticed. | | None |
+| [Several eased checks](eased-checks.md#since-2bde6d45) are only partly restored. An overfull site's restart is allowed 140 breaches and not 100, half a site's pause 200 and not 150, HLS on a tiny port 12 of P3, and HLS at a full edge's crash 330 of P2 and not 250. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). Marks in the world's `sweep` whose seed can pass are `Sometimes`, so a fix there goes unnoticed. | | None |
 | The simulator's judge [leaves the events' bytes out](bugs/four-seeds-of-the-sweep-with-events.md) of a narrow link's load, so it can demand too many groups of a very thin channel. | | `TestALinkThatIsJustTooSlowCarriesMostGroupsBesideEvents` |
-| [The recorded check](../test/recorded/README.md) is not run by CI, and had six rules changed after failing runs. Its 17 strictest rules have no planted faults to test them. It has no loss on TCP, no Firefox, and at most 740 viewers. | | None |
+| [The recorded check](../test/recorded/README.md) is not run by CI, and had six rules changed after failing runs. Its 17 strictest rules have no planted faults to test them. It has no loss on TCP, no Firefox, and at most 740 viewers. It counts breaches when a drain times out on a client that has no other relay. | | None |
 | A drill's one forwarder carries under 900 Mbit/s, so `full-ports.yaml` skips groups on one machine. | Use several machines. | None |
 | On a narrow uplink in a partition, a source shows as stalled on the side that it has left. | | `TestNarrowUplinks`, now and then |
 | Never run: the container, the units [under systemd itself](first-runs.md), RTMP from anything but ffmpeg and GStreamer, hardware encoders, HE-AAC from a real encoder or in a browser, real teletext, Safari, Apple's players, phones, and the player's H.265 decoding. | | None |

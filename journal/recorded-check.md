@@ -106,16 +106,16 @@ In 4403 and 4406, a taken source that had failed several times was not back afte
 
 Seven more runs had the browser library and @moq/net as viewers, in Chromium or Node. The library's picture and sound kept P1 to P4. Node's own delays make its three runs void for timing.
 
-It also judged 46 rows of the list of promises that nobody had judged, once or twice each: **42 held, and 4 were broken.** Most were tried only in part.
+It also judged 46 of the manual's statements that nobody had judged, once or twice each: **42 held, and 4 were broken.** Most were tried only in part.
 
 | Subject | Held | Broken |
 |---|---|---|
-| Tokens | SE-1, 2, 7 to 13, 15 to 17 | |
-| The browser library and `hitless watch` | VW-18, 19, 21, 22, 25 | VW-20, by the captions above. VW-24: [an unread copy is never withdrawn](bugs/unread-copy-is-never-withdrawn.md). VW-23: a missing token is `unauthorized`, not `unavailable`, if any prefix is `public`. |
-| The player | PL-1, 4, 6, 8 to 10, 12 | |
-| @moq/net, `<moq-watch>` and the Rust `moq` | ML-2 to 4, 7, 8, 12, 13 | ML-9: by design, a stock joiner on QUIC waits for the next group if the newest has little of its budget left. |
-| Stock sources' timing and captions | LT-21, 23 to 25, 27 | |
-| HLS and its cues | HL-1, 8, 12, 14, 15, 17 | |
+| Tokens | 12 | |
+| The browser library and `hitless watch` | 5 | One by the captions above. [An unread copy is never withdrawn](bugs/unread-copy-is-never-withdrawn.md). A missing token is `unauthorized`, not `unavailable`, if any prefix is `public`. |
+| The player | 7 | |
+| @moq/net, `<moq-watch>` and the Rust `moq` | 7 | By design, a stock joiner on QUIC waits for the next group if the newest has little of its budget left. |
+| Stock sources' timing and captions | 5 | |
+| HLS and its cues | 6 | |
 
 P3 had been judged before, and broke in a new way: [a paused stock source's captions pass for fresh](bugs/captions-behind-a-backlog-pass-for-fresh.md).
 If @moq/net is forced to moq-lite-04 on WebSocket, it sees neither `unavailable` nor `ended`. It waits on a stream that it does not read, so that fault is its own.
