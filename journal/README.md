@@ -261,6 +261,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A cue that opens a step in the timestamps lands on another picture](bugs/cue-at-a-step-lands-on-another-picture.md)
 - [A cut ends one of two encoders that share a name](bugs/cut-ends-one-of-two-encoders-with-one-name.md)
 - [A cut that frames still cross is noticed only when the link closes](bugs/one-way-cut-is-noticed-late.md)
+- [A dark library waits at three relays](bugs/a-dark-library-waits-at-three-relays.md)
 - [A day's cues stall the recorder](bugs/a-days-cues-stall-the-recorder.md)
 - [A dead channel's viewers fill every relay that they ask](bugs/a-dead-channel-fills-every-relay.md)
 - [A dip of a wide link slows a later failover](bugs/dip-of-a-wide-link-slows-a-later-failover.md)
@@ -420,6 +421,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A passing rise in the round trip brings a false `too long`](bugs/long-round-trip-brings-a-false-too-long.md)
 - [A path that recovers unseen waits out its backoff](bugs/path-that-recovers-unseen-waits-out-its-backoff.md)
 - [A pause during an outage keeps a viewer connected to every relay](bugs/pause-in-an-outage-keeps-a-viewer-at-every-relay.md)
+- [A paused site's links return behind its crowd](bugs/a-paused-sites-links-return-behind-its-crowd.md)
 - [A paused stock source's captions pass for fresh](bugs/captions-behind-a-backlog-pass-for-fresh.md)
 - [A paused viewer's state track never ends](bugs/paused-viewers-state-track-never-ends.md)
 - [A period that is stated too long darkens a channel that has begun to play](bugs/period-stated-too-long-darkens-a-playing-channel.md)
@@ -470,6 +472,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A short period in the line-up fails healthy sources](bugs/line-ups-short-period-fails-healthy-sources.md)
 - [A silent main sound stayed on the air beside a standby with a silent spare](bugs/silent-main-sound-ties-with-a-silent-spare.md)
 - [A site that is short of packets stays dark after a fault](bugs/a-site-short-of-packets-stays-dark.md)
+- [A site without `egress` collapses at its first burst](bugs/a-site-without-egress-collapses-at-its-first-burst.md)
 - [A slate retries for ever a name that is too long for it](bugs/slate-retries-a-name-that-is-too-long.md)
 - [A slate that started in an outage took 6 s to go on the air](bugs/slate-that-starts-in-an-outage-takes-six-seconds.md)
 - [A slate's sound was lost, or drifted from its picture](bugs/slates-sound-is-lost-or-drifts.md)
@@ -498,6 +501,8 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [An SRT output gives a protected channel to anybody](bugs/srt-output-is-open-to-anybody.md)
 - [An advert break cost a lower rendition two groups](bugs/advert-break-costs-a-lower-rendition-two-groups.md)
 - [An audience that vanishes darkens those who stay](bugs/a-vanished-audience-darkens-those-who-stay.md)
+- [An edge takes more movers than it has packets for](bugs/an-edge-takes-more-movers-than-it-has-packets-for.md)
+- [An ingress's crowd delays its links](bugs/an-ingresss-crowd-delays-its-links.md)
 - [An upgrade lists the slate in a recorded programme](bugs/upgrade-lists-the-slate-in-a-recorded-programme.md)
 - [Captions come twice after both sources restart](bugs/captions-come-twice-after-both-sources-restart.md)
 - [Chromium's own HLS player shows no picture on a channel with MP2 or MP3](bugs/chromiums-own-player-shows-nothing-with-mp2.md)
@@ -519,6 +524,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [MPEG-TS out sends a thin picture late beside dense sound](bugs/thin-picture-is-late-beside-dense-sound.md)
 - [MPEG-TS out sends stale pictures after a pause, and stays late](bugs/paused-output-sends-stale-pictures.md)
 - [One bad group stops the recording of other channels](bugs/one-bad-group-stops-the-recording-of-others.md)
+- [One client holds every seat](bugs/one-client-holds-every-seat.md)
 - [One damaged byte stops every recorder of a store](bugs/damaged-id-stops-every-recorder.md)
 - [One early splice made every later change of source skip](bugs/early-splice-makes-every-take-skip.md)
 - [One encoder's sound played with the other's picture](bugs/one-encoders-sound-plays-with-the-others-picture.md)
@@ -1189,6 +1195,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [With groups of over 4 s, the signal comes after more than 10 s](bugs/long-groups-get-a-late-signal.md)
 - [With half the viewers on poor lines, a trial of the pace builds a queue of over 100 ms](bugs/trial-of-the-pace-runs-long-past-poor-lines.md)
 - [With no fault, the recipes lose a group a minute at 29.97 frames a second, and exit at 59.94](bugs/keyframes-on-the-clock-lose-groups-at-29.97.md)
+- [Withheld time moves viewers who are served in time](bugs/withheld-time-moves-viewers-who-are-served-in-time.md)
 - [`--keep` removes groups that have no run](bugs/keep-removes-groups-that-have-no-run.md)
 - [`Publisher.Close` gives up after a second, and loses the last group](bugs/close-loses-the-last-group.md)
 - [`certs --new-token-key` drops every earlier key](bugs/new-token-key-drops-earlier-keys.md)

@@ -65,7 +65,7 @@
 | In a handover to an unlisted standby that started beyond a partition, groups of one frame [come up to 1.7 s late](bugs/handover-beyond-a-cut-skips-a-group.md). A group can be skipped if the standby has no catalog or declarations, and its relay has not served the channel for an hour. | List it in the line-up. | `TestSequences/hands-over-to-a-standby-beyond-a-cut` |
 | At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced: `TestIngressesThatAreShortOfCPUChangeTheSourceTwiceAtMost` passes |
 | The source can [change in mid-group](bugs/lost-packets-cut-a-group.md) with no fault (P5) if a packet between relays is lost three times, if a publisher's own line loses packets, or on a lossy path through a relay of 2bde6d45. Only viewers of early frames see it. | | None: `TestLostPacketsCutNoGroup` has the cases that are fixed |
-| A source that is [silent for over 0.19 s](bugs/brief-silence-cuts-a-group.md) across a group's end, with no fault, is left in mid-group (P5), once in half an hour. Only viewers of early frames see it. Full size had 316,557 needless changes of source, counted by viewer. | Give ingresses cores that are not shared. | None: `TestBriefSilencesOfASourceCostOneCutAtMost` allows it, since a death begins alike |
+| A source that is [silent for over 0.19 s](bugs/brief-silence-cuts-a-group.md) across a group's end, with no fault, is left in mid-group (P5), once in half an hour. Only viewers of early frames see it. Full size had 316,557 needless changes of source, counted by viewer. | Give ingresses cores that are not shared. | `TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup`, though a death begins alike |
 | If an ingress that has a crowd of its own finds its network slowed, behind a queue of 300 ms, far edges can [leave its healthy sources](bugs/an-ingresss-crowd-delays-its-links.md). | Keep crowds off ingresses, or keep that queue short. | None: seen on real processes |
 | Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | `TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour`, `TestAnEdgeThatMissedASourcesEarlierStallsFailsBackWithItsNeighbour` |
 | If a shared feed comes in batches of 0.9 s, a source that also trails [takes about a minute to fail back](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md). | | `TestViewersFailBackSoonToASourceThatTrailsThoughTheFeedOfBothComesInLongBatches` |
@@ -142,13 +142,14 @@
 | A relay whose [whole disk is old](revocations.md) accepts keys and tokens that were revoked since, until it reaches a peer. What only one relay's own entry or flags revoke is not saved. A removed relay's take that it obeyed [can spread](bugs/old-mesh-file-undoes-a-revocation.md) once it has today's files. | Give it today's files, and take again. Revoke under `defaults`. | None |
 | At a start or SIGHUP, a relay [loads a half-copied mesh file](bugs/half-a-mesh-file-is-obeyed.md), though at a start that lifts no revocation of `defaults`. Any reload takes a half that lacks only minor settings, or a PEM file cut between two blocks. | Keep the first and last lines that `hitless init` writes, and rename files into place. | `TestARelayDoesNotStartWithHalfAFileThatPromisesNoEndMarker` |
 | A client with many addresses can [keep others out](who-gives-way.md#limits), since room is shared by address. Without `egress`, nothing paces an HLS client that [fetches in a loop](bugs/one-hls-client-takes-all-the-room.md) until the network's rate is found. | Limit tokens' `seats`, set `egress`, and let only a cache reach `/hls/`. | None: found by reading |
+| A client can keep out newcomers who share its address, by [subscribing repeatedly and reading nothing](bugs/one-client-holds-every-seat.md). | Limit tokens' `seats`. | `TestSessionsThatKeepComingAndReadNothingKeepNobodyAtTheirAddressOut` |
 | A token's `seats` [don't apply to HLS](hls-seats.md#what-is-left). A player that is not steered is never refused after its index, so one that skips the index passes admission. | Let only a cache reach `/hls/`. | None |
 | Any client can claim to be a mover, and take the room that is kept for a dead neighbour's viewers. | Limit tokens' `seats`. | None |
 | Sessions that never subscribe [can hold the quarter of memory](bugs/refused-stock-viewers-take-the-movers-memory.md) that is kept for movers. They hold files too, and [don't give way](who-gives-way.md#limits). | | None |
 | A QUIC connection whose hello waits can [queue 256 packets that nothing counts](bugs/pings-and-tiny-frames-run-a-relay-out-of-memory.md). The kernel's buffers are not counted either. | | None: found by reading |
 | A crowd that is nearly all of an audience, came before the rest and then delays every acknowledgement can close [the valve](valve.md) until an honest write is followed. An audience that [vanishes](bugs/a-vanished-audience-darkens-those-who-stay.md) rations handshakes for up to 2 s. Beside a few clients that answer late, it once made the relay serve a quarter of its viewers. | | None: found by reading, or seen in one run of six |
 | Over about 5,000 forged first packets a second per core [keep newcomers on QUIC out](quic-gate.md#what-stays-open). | Let clients fall back to TCP. | `TestForgedAddressesCannotKeepOthersOut` |
-| A flood of authorized HLS clients can get [an unlisted cache's new connection closed](bugs/a-flood-closes-a-caches-connection.md). | List it in `caches`. | None: it arrives as the flood does |
+| A flood of authorized HLS clients can get [an unlisted cache's new connection closed](bugs/a-flood-closes-a-caches-connection.md). | List it in `caches`. | `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame` |
 | SRT stream ids and plain RTMP carry a token or stream key in the clear. | Use RTMPS, or a stream key with an SRT passphrase. | None: those protocols do so |
 | Forged packets with a live QUIC connection ID each cost a decryption (under 1 µs), at any rate. | | `TestABurstOfForgedPacketsIsNotAllDecrypted` |
 | Two running relays with one name, key and listening address give out each other's QUIC reset tokens. | Give each relay its own name. | `TestATwinOnAnotherMachineGivesOutNoResetToken` |
