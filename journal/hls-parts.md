@@ -16,7 +16,7 @@ A model of two edges, played by hls.js 1.7.5 and Shaka 5.3.8 through three death
 
 ## What was built
 
-Parts are a view of the same segments, so editions, stand-ins, silence and subtitles have them with no code of their own. A part is half a second whatever the period, and shares the group's bytes. A group of 0.5 s is a segment of one part.
+Parts are a view of the same segments, so editions, stand-ins and silence have them with no code of their own. [Subtitles stay whole](bugs/hls-js-loses-subtitles-in-parts.md). A part is half a second whatever the period, and shares the group's bytes. A group of 0.5 s is a segment of one part.
 
 | Question | Chosen | What lost |
 |---|---|---|

@@ -124,7 +124,7 @@ func unknownOutage(n name, l links) file {
 	target := targetFor(cmp.Or(n.period, usualPeriod))
 	l.subtitles = n.subtitles
 	gap := &segment{number: n.floor, duration: target}
-	f := playlistFile(appendSegment(playlistHead(target, gap.number), gap, 0, l.to(n.track, "."+strconv.FormatUint(uint64(gap.number), 10)+l.suffix(segmentSuffix))), 0)
+	f := playlistFile(appendSegment(l.playlistHead(target, gap.number), gap, 0, l.to(n.track, "."+strconv.FormatUint(uint64(gap.number), 10)+l.suffix(segmentSuffix))), 0)
 	f.substitute = true
 	return f
 }
@@ -157,7 +157,7 @@ func outageOf(t media.Timeline, n name, l links) (f file, known bool) {
 	if n.joined < stop {
 		first = max(first, n.joined)
 	}
-	b := playlistHead(targetFor(t.Period), first)
+	b := l.playlistHead(targetFor(t.Period), first)
 	if l.subtitles == "" && !l.packs(quiet) {
 		b = fmt.Appendf(b, "#EXT-X-MAP:URI=\"%s\"\n", l.to(n.track, ".init"+initSuffix))
 	}

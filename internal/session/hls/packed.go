@@ -19,8 +19,9 @@ const (
 // packs reports whether the links lead to packed audio. Some do not; see wholeTimes.
 func (l links) packs(h *header) bool { return h.mpegAudio() != nil && l.timescale == 0 }
 
-// inParts reports whether segments with a header are listed in parts. hls.js appends every part of packed audio at its segment's start.
-func (l links) inParts(h *header) bool { return l.low && (l.subtitles != "" || !l.packs(h)) }
+// inParts reports whether segments with a header are listed in parts. hls.js appends every part of packed audio at its segment's start,
+// and loses subtitles that come in parts.
+func (l links) inParts(h *header) bool { return l.low && l.subtitles == "" && !l.packs(h) }
 
 // mpegAudio returns the codec if it is MP2 or MP3, and otherwise nil.
 func (h *header) mpegAudio() *codecs.MPEG1Audio {

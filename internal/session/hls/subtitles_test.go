@@ -1,7 +1,9 @@
 package hls
 
 import (
+	"regexp"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hitless/hitless/internal/format/fmp4"
@@ -39,4 +41,20 @@ func TestLinksToSubtitlesLeadBackToTheirPicture(t *testing.T) {
 			t.Errorf("%s is read as %+v", link, got)
 		}
 	}
+}
+
+// See journal/bugs/hls-js-loses-subtitles-in-parts.md.
+func TestSubtitlesAreListedWholeBesideAPictureInParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := carrying("main", runFrom(1, 100))
+		r.recatalog(withSubtitles)
+		broadcast(100, 103, r)
+		subtitles := r.parsed(t, regexp.MustCompile(`video\.\w+\.subtitles[^"]*`).FindString(r.get("low.m3u8").Body.String()))
+		picture := r.parsed(t, "video.list.m3u8?delay=low")
+		equal(t, len(picture.Parts), 1)
+		equal(t, subtitles.DiscontinuitySequence == nil && picture.DiscontinuitySequence == nil, true)
+		equal(t, subtitles.MediaSequence+len(subtitles.Segments), 104)
+		equal(t, len(subtitles.Parts) == 0 && len(subtitles.Segments[2].Parts) == 0 && subtitles.PreloadHint == nil, true)
+		equal(t, *subtitles.ServerControl.PartHoldBack, *picture.ServerControl.PartHoldBack)
+	})
 }
