@@ -14,6 +14,7 @@ type timing struct {
 	asks   int64 // the shift that suits that group's age
 	steady int64 // from when every other track must have come to its last step too
 	ahead  int64 // of the track that comes last
+	shift  int64 // of its last group
 }
 
 // asked returns the shift that suits a group's age.
@@ -50,6 +51,23 @@ func (p *Programme) allowForOthers(t *track, now int64) {
 		}
 	}
 	if ahead != never {
-		t.ahead = ahead
+		t.ahead, p.times.spread = ahead, max(p.times.spread, ahead)
 	}
+}
+
+// knownShift returns the shift that keeps a group in step with the other tracks, unless the channel's times have stepped.
+func (p *Programme) knownShift(a arrival, least int64) (shift int64, known bool) {
+	t, times := a.track, &p.times
+	least = max(least, t.asks-astray)
+	// Groups with one number have one time, so a track takes another's step there, whatever it had measured.
+	if newest := times.shifts[0]; t.shift != newest && a.group.Seq >= times.from && least <= newest && newest <= t.asks+maxApart+astray {
+		t.ahead = max(0, newest-t.asks)
+		return newest, true
+	}
+	if shift, known = times.find(max(least, t.asks+t.ahead-astray), t.asks+t.ahead+astray); known {
+		return shift, true
+	}
+	// The next source may send its tracks closer together, or the other way round.
+	goesOn := a.units[0].dts+t.shift > t.lastDTS-astray/2
+	return t.shift, goesOn && least <= t.shift && t.shift <= t.asks+times.spread+astray
 }

@@ -9,32 +9,47 @@ import (
 )
 
 // apart plays a clip whose sound trails its picture, or leads it. The output starts at some time of the story,
-// with the latest group of each track, and the channel's times step before group 12.
-func apart(t *testing.T, c *clip, trails, joins, step time.Duration) *studio {
+// with the latest group of each track, and the channel's times and that distance change before group 12.
+// It counts the numbers whose picture and sound got different shifts.
+func apart(t *testing.T, c *clip, before, after, joins, step time.Duration) (s *studio, astray int) {
 	type due struct {
 		name string
 		n    int
 		born time.Duration
+		turn time.Duration // a track's groups come in order
 	}
 	const age = 1100 * time.Millisecond
 	var groups []due
 	for _, name := range c.names {
+		latest := -time.Hour
 		for n := range 40 {
+			trails := map[bool]time.Duration{true: before, false: after}[n < 12]
 			born := time.Duration(n)*time.Second + max(0, map[bool]time.Duration{true: -trails, false: trails}[name == "video"]) - joins
-			if born+age > -time.Second {
-				groups = append(groups, due{name, n, born})
+			if latest = max(latest, born); born+age > -time.Second {
+				groups = append(groups, due{name, n, born, latest})
 			}
 		}
 	}
-	slices.SortStableFunc(groups, func(a, b due) int { return cmp.Compare(a.born, b.born) })
-	return broadcast(t, Config{}, func(s *studio) {
+	slices.SortStableFunc(groups, func(a, b due) int { return cmp.Compare(a.turn, b.turn) })
+	shifts := map[int][]int64{}
+	s = broadcast(t, Config{}, func(s *studio) {
 		s.list(c)
 		for _, g := range groups {
 			one := *c
 			one.names = []string{g.name}
-			s.deliver(&one, g.n, time.Hour+map[bool]time.Duration{true: step}[g.n >= 12], g.born, age)
+			track := s.tracks[g.name]
+			was := track.lastDTS
+			if s.deliver(&one, g.n, time.Hour+map[bool]time.Duration{true: step}[g.n >= 12], g.born, age); track.lastDTS != was {
+				shifts[g.n] = append(shifts[g.n], track.shift)
+			}
 		}
 	})
+	for _, used := range shifts {
+		if slices.Max(used)-slices.Min(used) > 100*ms {
+			astray++
+		}
+	}
+	return s, astray
 }
 
 func TestTracksThatAFeedSendsSecondsApartPlayInStep(t *testing.T) {
@@ -47,7 +62,7 @@ func TestTracksThatAFeedSendsSecondsApartPlayInStep(t *testing.T) {
 		}{{7 * sec, 0, 0}, {7500 * milli, 5 * sec, 1}, {7 * sec, -3 * sec, 1}, {0, time.Hour, -1}, {13300 * milli, 5 * sec, -1}, {13300 * milli, -3 * sec, -1}} {
 			t.Run(fmt.Sprint(trails, story), func(t *testing.T) {
 				t.Parallel()
-				s := apart(t, c, trails, story.joins, story.step)
+				s, _ := apart(t, c, trails, trails, story.joins, story.step)
 				if by := duration(s.tracks["audio"].lastPTS - s.picture.lastPTS); by.Abs() > 100*milli {
 					t.Errorf("the sound plays %v after its picture", by)
 				}
@@ -57,6 +72,26 @@ func TestTracksThatAFeedSendsSecondsApartPlayInStep(t *testing.T) {
 					want(t, "steps", s.times.steps, story.steps)
 				}
 			})
+		}
+	}
+}
+
+func TestTracksStayInStepAtASourceThatSendsThemOtherwiseApart(t *testing.T) {
+	const milli = time.Millisecond
+	c := encode(t, "40", plain)
+	distances := []time.Duration{-4000 * milli, -1600 * milli, 0, 800 * milli, 2400 * milli}
+	for _, before := range distances {
+		for _, after := range distances {
+			for _, step := range []time.Duration{0, 700 * milli, -700 * milli} {
+				t.Run(fmt.Sprint(before, after, step), func(t *testing.T) {
+					t.Parallel()
+					_, astray := apart(t, c, before, after, 7*time.Second, step)
+					// What the earlier track had queued can't be moved if the later one now needs more time.
+					if allowed := map[bool]int{true: 3 + int(after.Abs()/time.Second), false: 1}[step != 0 || after.Abs() > before.Abs()]; astray > allowed {
+						t.Errorf("%d groups are out of step", astray)
+					}
+				})
+			}
 		}
 	}
 }

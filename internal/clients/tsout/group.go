@@ -106,7 +106,7 @@ func (p *Programme) place(a arrival) (reason string, err error) {
 	now := p.catchUp()
 	t.arrived(now, p.asked(a))
 	p.allowForOthers(t, now)
-	ideal, least := t.asks+t.ahead, now+pictureLead/2-units[0].dts
+	least := now + pictureLead/2 - units[0].dts
 	if p.lost() > 0 { // the queues must not grow while a write is held up
 		p.dropLate(p.mux.now + p.lost())
 	}
@@ -118,7 +118,8 @@ func (p *Programme) place(a arrival) (reason string, err error) {
 	if t == p.picture && t.lastPTS != never {
 		follows = t.lastPTS + ms - slices.MinFunc(units, func(a, b unit) int { return cmp.Compare(a.pts, b.pts) }).pts
 	}
-	shift, known := p.times.find(max(least, ideal-astray), ideal+astray)
+	shift, known := p.knownShift(a, least)
+	ideal := t.asks + t.ahead
 	if !known {
 		shift = ideal
 	}
@@ -142,7 +143,9 @@ func (p *Programme) place(a arrival) (reason string, err error) {
 	if !known {
 		p.warn("the channel's times have stepped; the programme's go on", "by", duration(p.times.shifts[0]-shift))
 		p.times.use(shift)
+		p.times.from = a.group.Seq
 	}
+	t.shift = shift
 	for _, u := range units {
 		t.lastDTS, t.lastPTS, p.times.end = u.dts, max(t.lastPTS, u.pts), max(p.times.end, u.pts)
 	}

@@ -20,7 +20,9 @@ const (
 // Earlier shifts are kept, since the tracks come to a step one by one.
 type timeline struct {
 	shifts []int64 // the newest first
+	from   uint64  // the number of the group that began it
 	steps  int64
+	spread int64 // the furthest that tracks have come apart
 	end    int64 // the latest time that has been placed
 
 	behind, drift int64
