@@ -28,5 +28,5 @@
 
 ## A library that moves
 
-The recorded check then showed 0.2 s twice at a library, which moved relay just after both encoders had restarted. It compared the two groups by the relays' dates, and those go by the earliest source, so the last had seemed 0.46 s older than it was. A library now takes an unlocked group for as young as its arrival allows, by up to 0.5 s.
-The tests are `TestAnUnlockedGroupIsNoOlderThanItsArrivalShows` in `internal/format/fmp4`, and its twin in `web/test/stretch.test.ts`.
+The recorded check then showed 0.2 s twice at a library, which moved relay just after both encoders had restarted. It compared the two groups by the relays' dates, and those go by the earliest source, so the last had seemed 0.46 s older than it was. That is still open.
+Taking the last group for as young as its arrival allowed was built and undone. The next group's date can be too old by as much, so viewers skipped a whole group more, and `TestAViewerThatMovesToAnotherEncoderGetsNothingTwice` failed. The next group's arrival says nothing, since the move delays it.

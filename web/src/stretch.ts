@@ -44,12 +44,6 @@ export function stretchOf({ frames, born, doubt = 0 }: { frames: readonly Frame[
   return { run: box.getUint32(4), at: millis(first) - shift, shift, period, reach, born: born + doubt, seam: seamOf(first) };
 }
 
-/** Corrects the date of a group that has just come, if only the clock compares it with others. A relay's may be too old for its source. */
-export function wholeAt(group: Stretch | undefined, now: number): Stretch | undefined {
-  const transit = 150;
-  return group?.seam?.ownClock ? { ...group, born: group.born + Math.min(Math.max(now - group.born - group.reach - transit, 0), maxSkew) } : group;
-}
-
 function seamOf({ payload }: Frame): Seam | undefined {
   const box = tagged(payload, hsem, 17);
   if (!box) return undefined;

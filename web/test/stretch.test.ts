@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { repeats, type Stretch, wholeAt } from "../src/stretch.ts";
+import { repeats, type Stretch } from "../src/stretch.ts";
 
 function group(run: number, born: number, shift: number, seam: Partial<Stretch["seam"]>, at = 100_000): Stretch {
   return { run, at, shift, period: 2000, reach: 1960, born, seam: { ownClock: false, picture: true, reorder: 0, sum: 0, before: 0, forgiven: 0, ...seam } };
@@ -16,10 +16,4 @@ void test("an unlocked encoder's group is as old as it was before it was forgive
   const last = group(1, 0, 0, { ownClock: true });
   assert.equal(repeats(group(2, 3000, 500, { ownClock: true }, 900_000), last, true), false);
   assert.equal(repeats(group(2, 3000, 500, { ownClock: true, forgiven: 1500 }, 900_000), last, true), true);
-});
-
-void test("an unlocked encoder's group is no older than its arrival shows", () => {
-  const [last, next] = [group(1, -460, 0, { ownClock: true }), group(2, 2100, 500, { ownClock: true }, 900_000)];
-  assert.equal(repeats(next, wholeAt(last, 2120), true), true);
-  assert.equal(repeats(next, wholeAt(last, 1560), true), false);
 });

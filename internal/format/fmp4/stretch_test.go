@@ -42,14 +42,3 @@ func TestTimesAreNotComparedAcrossALossOfTime(t *testing.T) {
 		t.Error("the later group would seem 1.4 s late")
 	}
 }
-
-// The relay has dated the first by a source that was 0.46 s earlier, and the second begins before it has ended.
-func TestAnUnlockedGroupIsNoOlderThanItsArrivalShows(t *testing.T) {
-	group := func(run uint32, born int64) Stretch {
-		frame := WithSeam(WithRun(nil, Run{ID: run, Period: 2 * time.Second}), Seam{OwnClock: true})
-		return StretchOf(frame, time.Duration(run)*time.Hour, 1960*time.Millisecond, time.UnixMilli(born))
-	}
-	if last, next := group(1, -460), group(2, 2100); !next.Repeats(last.WholeAt(time.UnixMilli(2120))) || next.Repeats(last.WholeAt(time.UnixMilli(1560))) {
-		t.Error("the next repeats only the group that came later than its date says")
-	}
-}
