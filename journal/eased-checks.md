@@ -1,5 +1,39 @@
 # Were the checks eased?
 
+## Since 6aee4f1b
+
+A model that wrote none of the changes read the diff of every older test, rig and model, and tried the old limits on the new code. No older scenario or judge changed. Checks not listed here are as strict or stricter, or only follow a new signature.
+
+### Lost or eased without need, and put back
+
+| Check | Change | Now |
+|---|---|---|
+| The browser library's eight tests of repeats | New tests overwrote their file. | They pass unchanged, in `web/test/repeats.test.ts`. |
+| `TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup` | Replaced by a test that allows the cut, though [the bug](bugs/brief-silence-cuts-a-group.md) is open. | Both stay, and this one is marked. |
+| `TestACacheThatWaitsOutlivesEarlierConnectionsThatDoTheSame` | Its cache was listed, and its mark came off. | Both stay. The unlisted cache's is marked. |
+| `TestSessionsThatKeepComingAndReadNothingKeepNobodyOut` | Its newcomer moved to another address, and its mark came off. | Both stay. The one at the same address is marked. |
+| P4 in `TestHLSPlayersNeedNoEgress/crash` | 75 breaches, for 60. | 60. The run has 57. |
+
+### Still looser
+
+| Check | Change | Why |
+|---|---|---|
+| `TestHLSPlayersNeedNoEgress/crash` | It allows 330 breaches of P2, for 250, and 150 viewers who skip, for 100. The run has 328 and 128. It now also demands 13,500 groups, where 12,956 came. | More players are admitted than one edge carries. This seed is worse than it was. Over six seeds, its author counted 3,210 skipped groups, against 3,247. |
+| `TestAPauseInASiteOfThreeFillsTheOtherPorts` | 47 must be seated, for 48, so the run is a little milder. The bounds on harm stand. | The reserves leave room for 47. The last got in only ahead of a report. |
+| `TestStolenTimeCostsSeatsOnlyOnceSendsAreHeldUp`, and the test of withheld cores | Stolen time alone had to cost seats. Now it must not, until packets drop or a queue forms. | The rule was reversed on purpose: time that delays nothing moves nobody. |
+| `TestItClosesOnlyIfNobodyInACrowdIsAnsweredInTime` | Nobody dials while answers take 300 ms. The old story fails. | A short queue now limits a rush of handshakes, which `TestAShortQueueLimitsARushOfHandshakesAndNothingElse` demands. |
+| The valve's test of a pause | It had to open within 0.6 s. Now that counts from its first group, or it has 3.1 s in an outage. | A relay that wakes has nothing to give until its links bring groups. |
+| `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` | A joiner's first request brings 4 s of the past, and not its whole budget. | That past [filled narrow links](bugs/long-budgets-lose-fresh-groups.md). With numbers that rise in steps, such a joiner at a cold edge can now wait for the next group, which no test shows. |
+| Loops of HLS requests | At most 10 of 1,000 answers could count as load. `TestOneClientKeepsNoPlayerOut` lets a looping client cost a tenth of the newcomers, and more if it holds seats. | The old tests read a stub's counts. This one has real admission, and covers segments and reconnections, which were marked. |
+| `TestAFragmentThatEndsAtAFirstSceneCutIsNoWholeGroup`, which was marked | Deleted, though its story ends as before. | A lone source's short group is now whole by definition, if its input shows no loss. Beside a partner the fuller copy is demanded. |
+| `TestKeepBoundsTheStore` | Nine files that are no groups, for eight. | The store has one more fixed file. |
+| Tests of deafness, and of a port that overflows | Deleted. | Their mechanisms are gone. `internal/core/room/packets_test.go` tests what replaced them. |
+
+The drills' model of tuned hls.js now waits longer after a run of timeouts, and goes on asking at its last pathway. So does the preset, with the same numbers, and the untuned model is as it was. So a tuned audience's recovery is owed partly to the preset.
+No test runs the model beside the real player through a pause of a whole site.
+
+`TestPlaybin3HasTheSoundOfAnOutputThatRestarts` is marked as one that may pass, since it depends on GStreamer's version. `TestARecorderThatStartsBeforeItsVolumeIsMountedSavesThere` is skipped where it can't have a mount namespace.
+
 ## Since 2bde6d45
 
 A model that wrote none of the changes read the diff of every older test, judge and rig, and tried old limits on today's code. No scenario file changed. Checks not listed here are as strict or stricter, or only follow a new signature.

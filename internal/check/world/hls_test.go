@@ -124,7 +124,7 @@ func TestHLSPlayersNeedNoEgress(t *testing.T) {
 		if r.Groups < 13500 { // more are admitted than one edge carries, and those who are refused then skip
 			t.Errorf("only %d groups were delivered", r.Groups)
 		}
-		harmOf(r).expectNone(t, r, harm{breaches{p2: 330, p4: 75}, 150, 650})
+		harmOf(r).expectNone(t, r, harm{breaches{p2: 330, p4: 60}, 150, 650})
 	})
 	// A port that is overfull for good is late with some groups too.
 	sweep(t, "tiny-port", world.Run{Scenario: "testdata/hls-tiny-port.yaml"}, 1, withinKnownHarm, harmsNobody(harm{breaches{p2: 180, p3: 12, p4: 35}, 70, 310}))
