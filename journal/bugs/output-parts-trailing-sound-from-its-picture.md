@@ -11,6 +11,7 @@ The measure stands for 16 s after a step in the channel's times, since the track
 
 **A regression.** An independent test then failed over to an encoder that sent its tracks another distance apart. That passed for a step, so the old measure stood, and the output was out of step for 18 s.
 Now a track takes any shift that another has begun, from that group's number on, and keeps its own if it only comes sooner by as much as the tracks have been apart.
+That still failed where one track stepped forward and the other came too late to follow, so the later one's shift then becomes the newest again. Seven of nine pairs of distances were then never out of step, and two for 2 and 4 s.
 
 **Tests.** `TestTracksThatAFeedSendsSecondsApartPlayInStep`: from 5.3 s ahead to 4 s behind, with steps in the times, and outputs that start within one. `TestTracksStayInStepAtASourceThatSendsThemOtherwiseApart` has the change of distance.
 

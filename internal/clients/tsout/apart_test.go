@@ -11,7 +11,7 @@ import (
 // apart plays a clip whose sound trails its picture, or leads it. The output starts at some time of the story,
 // with the latest group of each track, and the channel's times and that distance change before group 12.
 // It counts the numbers whose picture and sound got different shifts.
-func apart(t *testing.T, c *clip, before, after, joins, step time.Duration) (s *studio, astray int) {
+func apart(t *testing.T, c *clip, before, after, joins, step time.Duration, sooner bool) (s *studio, astray int) {
 	type due struct {
 		name string
 		n    int
@@ -25,23 +25,29 @@ func apart(t *testing.T, c *clip, before, after, joins, step time.Duration) (s *
 		for n := range 40 {
 			trails := map[bool]time.Duration{true: before, false: after}[n < 12]
 			born := time.Duration(n)*time.Second + max(0, map[bool]time.Duration{true: -trails, false: trails}[name == "video"]) - joins
+			if sooner && n >= 12 { // the earlier track gains, after a failover that skips some groups
+				if born -= after.Abs(); n < 16 {
+					continue
+				}
+			}
 			if latest = max(latest, born); born+age > -time.Second {
 				groups = append(groups, due{name, n, born, latest})
 			}
 		}
 	}
 	slices.SortStableFunc(groups, func(a, b due) int { return cmp.Compare(a.turn, b.turn) })
-	shifts := map[int][]int64{}
+	shifts, placed := map[int][]int64{}, map[string]int64{}
 	s = broadcast(t, Config{}, func(s *studio) {
 		s.list(c)
 		for _, g := range groups {
 			one := *c
 			one.names = []string{g.name}
-			track := s.tracks[g.name]
-			was := track.lastDTS
-			if s.deliver(&one, g.n, time.Hour+map[bool]time.Duration{true: step}[g.n >= 12], g.born, age); track.lastDTS != was {
-				shifts[g.n] = append(shifts[g.n], track.shift)
+			s.deliver(&one, g.n, time.Hour+map[bool]time.Duration{true: step}[g.n >= 12], g.born, age)
+			s.mu.Lock()
+			if track := s.tracks[g.name]; track.lastDTS > placed[g.name] {
+				shifts[g.n], placed[g.name] = append(shifts[g.n], track.shift), track.lastDTS
 			}
+			s.mu.Unlock()
 		}
 	})
 	for _, used := range shifts {
@@ -62,7 +68,7 @@ func TestTracksThatAFeedSendsSecondsApartPlayInStep(t *testing.T) {
 		}{{7 * sec, 0, 0}, {7500 * milli, 5 * sec, 1}, {7 * sec, -3 * sec, 1}, {0, time.Hour, -1}, {13300 * milli, 5 * sec, -1}, {13300 * milli, -3 * sec, -1}} {
 			t.Run(fmt.Sprint(trails, story), func(t *testing.T) {
 				t.Parallel()
-				s, _ := apart(t, c, trails, trails, story.joins, story.step)
+				s, _ := apart(t, c, trails, trails, story.joins, story.step, false)
 				if by := duration(s.tracks["audio"].lastPTS - s.picture.lastPTS); by.Abs() > 100*milli {
 					t.Errorf("the sound plays %v after its picture", by)
 				}
@@ -85,10 +91,15 @@ func TestTracksStayInStepAtASourceThatSendsThemOtherwiseApart(t *testing.T) {
 			for _, step := range []time.Duration{0, 700 * milli, -700 * milli} {
 				t.Run(fmt.Sprint(before, after, step), func(t *testing.T) {
 					t.Parallel()
-					_, astray := apart(t, c, before, after, 7*time.Second, step)
-					// What the earlier track had queued can't be moved if the later one now needs more time.
-					if allowed := map[bool]int{true: 3 + int(after.Abs()/time.Second), false: 1}[step != 0 || after.Abs() > before.Abs()]; astray > allowed {
-						t.Errorf("%d groups are out of step", astray)
+					// What the earlier track has queued can't be moved when the later one shows what it needs.
+					allowed := 3 + int(max(before.Abs(), after.Abs())/time.Second)
+					if step == 0 && min(before, 0) <= after && after <= max(before, 0) { // they only come closer
+						allowed = 1
+					}
+					for _, sooner := range []bool{false, true} {
+						if _, astray := apart(t, c, before, after, 7*time.Second, step, sooner); astray > allowed {
+							t.Errorf("%d groups are out of step, if the earlier track gains: %v", astray, sooner)
+						}
 					}
 				})
 			}

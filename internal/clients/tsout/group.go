@@ -144,6 +144,9 @@ func (p *Programme) place(a arrival) (reason string, err error) {
 		p.warn("the channel's times have stepped; the programme's go on", "by", duration(p.times.shifts[0]-shift))
 		p.times.use(shift)
 		p.times.from = a.group.Seq
+	} else if i := slices.Index(p.times.shifts, shift); i > 0 && a.group.Seq >= p.times.from {
+		// It comes too late for another track's step, so that one must come back.
+		p.times.shifts, p.times.from = slices.Insert(slices.Delete(p.times.shifts, i, i+1), 0, shift), a.group.Seq
 	}
 	t.shift = shift
 	for _, u := range units {
