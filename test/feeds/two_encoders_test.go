@@ -315,3 +315,20 @@ func TestLatenessFromBeforeAPartnerStartedMakesNoFailoverDark(t *testing.T) {
 		}
 	})
 }
+
+func TestTheSoundOfAnUnlockedStandbyWhosePictureHasLongStoppedStandsIn(t *testing.T) {
+	t.Parallel()
+	onAir(t, pal, usualStart, func(st *station) {
+		st.backup.kill()
+		st.state(media.SeparateEncoders)
+		st.play(2900 * ms)
+		st.backup.startOwnEncoder(9000 * s)
+		st.play(10 * s)
+		st.backup.loses = func(sample *fmp4.Sample) bool { return sample.Track.Codec.IsVideo() }
+		st.play(160 * s)
+		st.viewer.excuseTrack("video", st.now()-2*s, time.Hour)
+		st.viewer.excuseTrack("audio", st.now()-2*s, st.now()+3*s)
+		st.main.kill()
+		st.play(10 * s)
+	})
+}

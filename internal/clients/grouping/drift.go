@@ -58,6 +58,10 @@ func (l *timeline) keepAbreast(partner client.Timeline, now time.Time) bool {
 	if r.total != l.total() {
 		*r = race{total: l.total()}
 	}
+	if l.steps.flowing() != l.steps.lead { // the times that it goes by stand still, which says nothing of the clock
+		r.since = time.Time{}
+		return true
+	}
 	zero := now.Add(-l.steps.reached() - r.total)
 	if r.own.at.IsZero() {
 		r.own.take(now.Add(-l.steps.promptest()-r.total), now)
