@@ -124,7 +124,8 @@ func (t *trial) watchPlayhead(played []record.Turn, begun record.Begun) {
 				t.freeze(outcome{group: group, due: dry, at: resumed, late: resumed - dry, froze: true, pace: last.Event, relay: relay}, t.strikeAt(strikes, dry))
 			}
 		}
-		if turn.Group >= 0 && !slices.ContainsFunc(t.deliveries, func(e record.Event) bool { return e.Group == turn.Group }) {
+		// Deliveries are recorded only until the stay's end, and a player takes a moment to stop.
+		if turn.Group >= 0 && turn.Came <= t.To && !slices.ContainsFunc(t.deliveries, func(e record.Event) bool { return e.Group == turn.Group }) {
 			next++ // it was played with silence
 		}
 		for ; group < next; group++ {

@@ -88,6 +88,11 @@ func TestPlantedHarmToAnHLSViewerIsCaught(t *testing.T) {
 		"a false end":                {"", func(v *viewing) { v.add(record.Ended, 30*time.Second) }, "P4", 0, 0},
 		"a playlist that goes back":  {"", func(v *viewing) { v.Listed[5].Flaw = "it went back" }, "P1", 0, 0},
 		"pictures that come twice":   {"", func(v *viewing) { v.Events[v.index(28)].Group-- }, "P1 P2", 0, 1},
+		"a segment just after the stay": {"", func(v *viewing) {
+			last := &v.Played[len(v.Played)-1]
+			v.drop(int(last.Group), int(last.Group))
+			last.Came = v.To + ms
+		}, "", 0, 0},
 		"a relay that lists late": {killA, func(v *viewing) {
 			v.Listed = append(v.Listed, record.Listing{Asked: 23100 * ms, Relay: edge, Newest: plan.FirstSeq + 8})
 		}, "P2", 0, 0},
