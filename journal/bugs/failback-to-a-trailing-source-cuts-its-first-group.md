@@ -36,7 +36,7 @@ The same guess cut groups later on, as sweeps with `-budget 2600ms` showed. A so
 | 600 of `-budget 2600ms`, from 741000 | 9 | 0 |
 | 400 of `-budget 2400ms`, from 743000 | 10 | 1 |
 
-No other kind of failure rose. The one that is left, seed 743357, has a trailing source of batches beside a standby that has been slow, and was not traced.
+No other kind of failure rose. The one that is left, seed 743357, has a trailing source of batches beside a standby that has been slow, and was not traced. `TestAShortBudgetCutsNoGroupOfATrailingSourceOfBatches` is that seed, marked.
 
 **Cost.** If such a source does miss the budget, by under 150 ms, a cold edge's first viewer loses one more group before the track leaves it.
 

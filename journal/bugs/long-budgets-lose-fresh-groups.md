@@ -35,4 +35,4 @@ That helps only if its subscription starts the track. At an edge that has had sh
 **A joiner's past.** An independent test had a joiner with 30 s at a cold edge, behind a link of three times the bitrate. It got a group that was 30 s old and then a hole of 24 s, and movers with the default budget skipped there. Its first request had brought all the past, oldest first, though a joiner starts on the newest group.
 Every viewer's track of pictures or sound now begins with 4 s. If groups turn out to be over 2 s and none has come, the one before the open group is fetched as a mover's would be, which costs that joiner a round trip. It waits for the next group if it joins a cold edge during a stall, or if the numbers rise in steps: such a track was not steady in that test, and a feed recalls no past for those. Asking by the stride did not help. That left one edge of six failing: a mover who came before the first delivery had the request lowered to group 0, under the long budget. It is now lowered only to that mover's group. Lowering it to 4 s before the newest was tried first, and cost the mover a group.
 An HLS player's first request still brings 16 s, and a standby that is asked before the first delivery brings the whole budget.
-Tests: `TestAJoinerWithALongBudgetDoesNotFillItsEdgesLinksWithThePast` and `TestAJoinerWithALongBudgetStartsAtOnceOnTheNewestLongGroup`.
+Tests: `TestAJoinerWithALongBudgetDoesNotFillItsEdgesLinksWithThePast` and `TestAJoinerWithALongBudgetStartsAtOnceOnTheNewestLongGroup`. The two waits have marked tests, in `test/feeds/open_joiners_test.go`.
