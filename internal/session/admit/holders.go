@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"container/list"
 	"net/netip"
 	"slices"
@@ -12,10 +13,12 @@ import (
 )
 
 // One client can open any number of sessions, and nothing else tells them from a crowd's. So when room is short, an address that
-// holds a large part of it gives its newest seats up to those who have hardly any. See journal/who-gives-way.md.
+// holds a large part of it in further copies of the same channels gives the newest up to those who have hardly any.
+// A recorder or an output takes each channel once, and so has none. See journal/who-gives-way.md.
 
 const (
-	// An address with up to household sessions is one viewer's. One that has over hogsShare of all the seats' bitrate, and hogsTimes what the asker wants, is not.
+	// Up to household sessions on a channel are one viewer's share, and more are extra. An address gives way
+	// if those have over hogsShare of all the seats' bitrate, and it has hogsTimes what the asker wants.
 	household, hogsShare, hogsTimes = 4, 0.1, 8
 	// rescanEvery spaces the searches for the biggest, which may have shrunk below another.
 	rescanEvery = 500 * time.Millisecond
@@ -41,17 +44,22 @@ type holder struct {
 	from    netip.Prefix
 	listed  bool
 	rate    float64
-	parties list.List // of *tenant, the newest last
+	extra   float64        // the part of rate that can be taken back
+	shares  map[string]int // the tenants that are not extra, by channel
+	parties list.List      // of *tenant: the extra ones last, and of those the newest
 }
 
 // tenant is a session's part of a holder, or an HLS player's.
 type tenant struct {
-	*Party // nil for a player
-	from   netip.Addr
-	gone   bool // it is a player that has had to give way
-	holder *holder
-	place  *list.Element
-	rate   float64
+	*Party  // nil for a player
+	from    netip.Addr
+	channel string // the first that it took; players count as of one
+	stays   bool   // it is a player that is not steered, and would go on fetching without a seat
+	extra   bool
+	gone    bool // it is a player that has had to give way
+	holder  *holder
+	place   *list.Element
+	rate    float64
 }
 
 func (p *Party) address() netip.Addr {
@@ -59,12 +67,15 @@ func (p *Party) address() netip.Addr {
 	return from.Addr().Unmap()
 }
 
-// hold follows the bit/s of a session's seats.
+// hold follows the bit/s of a session's seats. It needs Party.seating.
 func (hs *holders) hold(p *Party, rate float64) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	if !p.tenant.from.IsValid() {
 		p.tenant.from = p.address()
+	}
+	if p.tenant.holder == nil {
+		p.tenant.channel = p.holding.channel
 	}
 	hs.set(&p.tenant, rate)
 }
@@ -87,28 +98,48 @@ func (hs *holders) set(t *tenant, rate float64) {
 		address := t.from
 		from := socket.Subscriber(address)
 		if hs.at[from] == nil {
-			hs.at[from] = &holder{from: from, listed: slices.ContainsFunc(hs.listed, func(l netip.Prefix) bool { return l.Contains(address) })}
+			hs.at[from] = &holder{from: from, shares: map[string]int{}, listed: slices.ContainsFunc(hs.listed, func(l netip.Prefix) bool { return l.Contains(address) })}
 		}
-		t.holder = hs.at[from]
-		if t.place = t.holder.parties.PushBack(t); t.Party == nil {
+		if hs.at[from].add(t); t.Party == nil {
 			hs.players++
 		}
 	}
 	h := t.holder
+	if t.extra {
+		h.extra += rate - t.rate
+	}
 	h.rate, hs.rate, t.rate = h.rate+rate-t.rate, hs.rate+rate-t.rate, rate
 	if hs.rank(h); rate == 0 {
-		if h.parties.Remove(t.place); t.Party == nil {
+		if h.remove(t); t.Party == nil {
 			hs.players--
 		}
-		if t.holder = nil; h.parties.Len() == 0 {
-			h.rate = 0
+		if h.parties.Len() == 0 {
+			h.rate, h.extra = 0, 0
 			delete(hs.at, h.from)
 		}
 	}
 }
 
+func (h *holder) add(t *tenant) {
+	if t.holder, t.extra = h, !t.stays && h.shares[t.channel] >= household; t.extra {
+		t.place = h.parties.PushBack(t)
+		return
+	}
+	t.place = h.parties.PushFront(t)
+	h.shares[t.channel]++
+}
+
+func (h *holder) remove(t *tenant) {
+	h.parties.Remove(t.place)
+	if t.holder = nil; !t.extra {
+		if h.shares[t.channel]--; h.shares[t.channel] == 0 {
+			delete(h.shares, t.channel)
+		}
+	}
+}
+
 func (hs *holders) rank(h *holder) {
-	if !h.listed && (hs.biggest == nil || h.rate > hs.biggest.rate) {
+	if b := hs.biggest; !h.listed && (b == nil || cmp.Or(cmp.Compare(h.extra, b.extra), cmp.Compare(h.rate, b.rate)) > 0) {
 		hs.biggest = h
 	}
 }
@@ -125,7 +156,7 @@ func (hs *holders) hog(asker netip.Addr, rate float64) *holder {
 	if own != nil {
 		rate += own.rate
 	}
-	if b == nil || own != nil && own.parties.Len() >= household || b.rate <= max(hogsShare*hs.rate, hogsTimes*rate) {
+	if b == nil || own != nil && own.parties.Len() >= household || b.extra <= max(hogsShare*hs.rate, rate) || b.rate <= hogsTimes*rate {
 		return nil
 	}
 	return b
@@ -150,6 +181,9 @@ func (g *Gate) makeWay(asker netip.Addr, rate float64) bool {
 	}
 	for hs.gaveWay, hs.gaveWayAt = h.from, time.Now(); rate > 0 && h.parties.Len() > 0; {
 		newest, _ := h.parties.Back().Value.(*tenant)
+		if !newest.extra {
+			break
+		}
 		rate -= newest.rate
 		if hs.set(newest, 0); newest.Party == nil {
 			newest.gone = true

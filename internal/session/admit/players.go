@@ -151,7 +151,7 @@ func (g *Gate) seat(p Player, rate float64, mover bool) *playerSeat {
 		return nil
 	}
 	ps.serial++
-	s := &playerSeat{seatKey: p.key(), client: c, tenant: tenant{from: from}, serial: ps.serial}
+	s := &playerSeat{seatKey: p.key(), client: c, tenant: tenant{from: from, stays: p.ID == 0}, serial: ps.serial}
 	ps.seats[s.seatKey] = s
 	ps.count(s, 1)
 	return s
