@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/netip"
 	"syscall"
 	"testing"
 	"time"
@@ -27,11 +28,15 @@ func TestDialsThatAPauseHasPiledUpAreResetOnlyInACrowd(t *testing.T) {
 	for name, c := range map[string]struct {
 		pressure      Pressure
 		source, reset bool
-	}{"crowd": {Sparing, false, true}, "no crowd": {Easy, false, false}, "source": {Sparing, true, false}} {
+		caches        []netip.Prefix
+	}{
+		"crowd": {Sparing, false, true, nil}, "no crowd": {Easy, false, false, nil}, "source": {Sparing, true, false, nil},
+		"cache": {Sparing, false, false, []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			woken, sources := make(chan struct{}), new(Regulars)
-			l, err := Listen("127.0.0.1:0", Config{TLS: auth.Dev("a").ServerTLS(), Handler: http.NotFoundHandler(), Sources: sources,
+			l, err := Listen("127.0.0.1:0", Config{TLS: auth.Dev("a").ServerTLS(), Handler: http.NotFoundHandler(), Sources: sources, Caches: c.caches,
 				Bind: func(addr string) (net.Listener, []net.PacketConn, error) {
 					tcp, udp, err := Bind(addr)
 					return pausedListener{tcp, woken}, udp, err

@@ -55,6 +55,7 @@ type players struct {
 	mu      sync.Mutex
 	clients map[netip.Prefix]*client
 	seats   map[seatKey]*playerSeat
+	lines   map[netip.AddrPort]line
 	total   room.Players
 	loose   float64 // bit/s
 	biggest *client // by claim
@@ -177,6 +178,7 @@ func (g *Gate) AdmitPlayer(p Player, rate float64) bool {
 	if ps.seats[p.key()] != nil {
 		return true
 	}
+	g.vacate(p.From)
 	s := g.seat(p, rate, false)
 	if s == nil {
 		g.CountRefusal()
@@ -231,6 +233,7 @@ func (g *Gate) KeepPlayer(p Player, l Reload) bool {
 		}
 		return stays
 	}
+	ps.noteLine(p)
 	ps.count(s, -1)
 	slot := &s.sound
 	if l.Video {
@@ -294,6 +297,7 @@ func (g *Gate) readPlayers(m *room.Reading) {
 		ps.loose += c.loose
 		ps.rank(c)
 	}
+	ps.forgetLines()
 	steered, away, recovering := 0, 0, g.recovering()
 	for _, s := range ps.seats {
 		if s.age, s.left = s.age+1, s.left-1; s.id != 0 {

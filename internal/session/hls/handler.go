@@ -201,7 +201,7 @@ func (h *Handler) serve(w http.ResponseWriter, r *http.Request) error {
 		if !cached {
 			p.folders = h.Steering.folders(r)
 		}
-		if p.folders != "" && !p.native {
+		if p.folders != "" && !p.native && !p.gstreamer && !isVLC(r) { // those would not move when refused
 			p.player = newPlayerID()
 		}
 		player = h.playerOf(r, p.player)
@@ -289,6 +289,8 @@ func isFFmpeg(r *http.Request) bool {
 }
 
 func isGStreamer(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "GStreamer") }
+
+func isVLC(r *http.Request) bool { return strings.Contains(r.UserAgent(), "LibVLC/") }
 
 // isNative recognises the players of Apple and Android, and a browser's own, which gives the browser's name.
 func isNative(r *http.Request) bool {
