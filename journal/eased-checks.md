@@ -2,7 +2,7 @@
 
 ## Since 6aee4f1b
 
-A model that wrote none of the changes read the diff of every older test, rig and model, and tried the old limits on the new code. No older scenario or judge changed. Checks not listed here are as strict or stricter, or only follow a new signature.
+A model that wrote none of the changes read the diff of every older test, rig and model, and tried the old limits on the new code. No older scenario changed. Checks not listed here are as strict or stricter, or only follow a new signature.
 
 ### Lost or eased without need, and put back
 
@@ -23,9 +23,12 @@ A model that wrote none of the changes read the diff of every older test, rig an
 | `TestStolenTimeCostsSeatsOnlyOnceSendsAreHeldUp`, and the test of withheld cores | Stolen time alone had to cost seats. Now it must not, until packets drop or a queue forms. | The rule was reversed on purpose: time that delays nothing moves nobody. |
 | `TestItClosesOnlyIfNobodyInACrowdIsAnsweredInTime` | Nobody dials while answers take 300 ms. The old story fails. | A short queue now limits a rush of handshakes, which `TestAShortQueueLimitsARushOfHandshakesAndNothingElse` demands. |
 | The valve's test of a pause | It had to open within 0.6 s. Now that counts from its first group, or it has 3.1 s in an outage. | A relay that wakes has nothing to give until its links bring groups. |
-| `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` | A joiner's first request brings 4 s of the past, and not its whole budget. | That past [filled narrow links](bugs/long-budgets-lose-fresh-groups.md). With numbers that rise in steps, such a joiner at a cold edge can now wait for the next group, which no test shows. |
+| `TestTheCoreIsToldOfAShortBudgetOnlyIfNoViewerHasALongerOne` | A joiner's first request brings 4 s of the past, and not its whole budget. | That past [filled narrow links](bugs/long-budgets-lose-fresh-groups.md). With numbers that rise in steps, such a joiner at a cold edge can now wait for the next group, which `test/feeds/open_joiners_test.go` shows. |
 | Loops of HLS requests | At most 10 of 1,000 answers could count as load. `TestOneClientKeepsNoPlayerOut` lets a looping client cost a tenth of the newcomers, and more if it holds seats. | The old tests read a stub's counts. This one has real admission, and covers segments and reconnections, which were marked. |
 | `TestAFragmentThatEndsAtAFirstSceneCutIsNoWholeGroup`, which was marked | Deleted, though its story ends as before. | A lone source's short group is now whole by definition, if its input shows no loss. Beside a partner the fuller copy is demanded. |
+| The drill's judge of HLS playback | A segment that comes after its viewer's stay has ended is not taken for silence. | Deliveries are recorded only during the stay, so that was a false skip. Silence within the stay is still caught, as a planted case shows. |
+| `TestTracksStayInStepAtASourceThatSendsThemOtherwiseApart`, which is itself new | Sound that stops trailing at a step back may be out of step for four groups, for three. | A later fix costs that. The bound had been widened for every case, and the others have their own again. |
+| Two new tests of dating an unlocked group by its arrival | Deleted with that change. | It made movers skip. [The repeat of 0.2 s](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md) that it was for is open, with no marked test. |
 | `TestKeepBoundsTheStore` | Nine files that are no groups, for eight. | The store has one more fixed file. |
 | Tests of deafness, and of a port that overflows | Deleted. | Their mechanisms are gone. `internal/core/room/packets_test.go` tests what replaced them. |
 

@@ -96,8 +96,12 @@ func TestTracksStayInStepAtASourceThatSendsThemOtherwiseApart(t *testing.T) {
 					if step == 0 && min(before, 0) <= after && after <= max(before, 0) { // they only come closer
 						allowed = 1
 					}
-					for _, sooner := range []bool{false, true} {
-						if _, astray := apart(t, c, before, after, 7*time.Second, step, sooner); astray > allowed {
+					usual := map[bool]int{true: 3 + int(after.Abs()/time.Second), false: 1}[step != 0 || after.Abs() > before.Abs()]
+					if before > 0 && after == 0 && step < 0 { // see journal/eased-checks.md
+						usual++
+					}
+					for sooner, most := range map[bool]int{false: min(usual, allowed), true: allowed} {
+						if _, astray := apart(t, c, before, after, 7*time.Second, step, sooner); astray > most {
 							t.Errorf("%d groups are out of step, if the earlier track gains: %v", astray, sooner)
 						}
 					}
