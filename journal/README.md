@@ -375,6 +375,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A link that was slow loses a cue, and brings its pictures](bugs/slow-link-loses-a-fresh-cue.md)
 - [A link with room to spare goes dark, and stays so](bugs/link-with-room-to-spare-goes-dark.md)
 - [A link's padding jams a small port](bugs/a-links-padding-jams-a-small-port.md)
+- [A listed cache's dial is reset after a pause](bugs/a-listed-caches-dial-is-reset-after-a-pause.md)
 - [A lite-04 source stays dark after its uplink stalls within a frame](bugs/stall-within-a-frame-darkens-a-source-without-timestamps.md)
 - [A lite-04 source that stalls for 10 s as it connects is never announced](bugs/source-that-stalls-as-it-connects-is-never-announced.md)
 - [A live group is dated too old after a stall and a reconnect (partly open)](bugs/true-timestamps-are-dated-too-old-after-a-reconnect.md)
@@ -482,6 +483,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [A source's first captions came as fresh from a backlog](bugs/first-captions-in-a-backlog-come-as-fresh.md)
 - [A stall at a step in the timestamps lost fresh groups](bugs/stall-at-a-step-loses-fresh-groups.md)
 - [A standby that started at a break cost viewers of a healthy source](bugs/standby-that-starts-at-a-break-costs-viewers-pictures.md)
+- [A standby whose picture had stopped moved its numbers up](bugs/standby-with-no-picture-moves-its-numbers.md)
 - [A standby's slow start numbered it ahead for good](bugs/standbys-slow-start-numbers-it-ahead.md)
 - [A steered Shaka shows no subtitles](bugs/steered-shaka-shows-no-subtitles.md)
 - [A step at the end of a feed's first group lost that group](bugs/step-in-a-feeds-first-group-loses-it.md)
@@ -523,6 +525,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [MPEG-TS out plays sound seconds out of step when the feed multiplexes it over 2 s from its picture](bugs/output-parts-trailing-sound-from-its-picture.md)
 - [MPEG-TS out sends a thin picture late beside dense sound](bugs/thin-picture-is-late-beside-dense-sound.md)
 - [MPEG-TS out sends stale pictures after a pause, and stays late](bugs/paused-output-sends-stale-pictures.md)
+- [Newcomers turn a recorder, or one viewer, out](bugs/newcomers-turn-a-recorder-out.md)
 - [One bad group stops the recording of other channels](bugs/one-bad-group-stops-the-recording-of-others.md)
 - [One client holds every seat](bugs/one-client-holds-every-seat.md)
 - [One damaged byte stops every recorder of a store](bugs/damaged-id-stops-every-recorder.md)
@@ -530,6 +533,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [One encoder's sound played with the other's picture](bugs/one-encoders-sound-plays-with-the-others-picture.md)
 - [One file closes a recording, or stops `--keep`](bugs/one-file-closes-a-recording-or-stops-keep.md)
 - [One refused channel takes its session's others off the air](bugs/refused-channel-closes-its-whole-session.md)
+- [Players give way, and never leave](bugs/players-give-way-and-never-leave.md)
 - [Players miss an end that comes after the feed has stopped](bugs/players-miss-an-end-after-an-outage.md)
 - [Players stop at another codec in a recording](bugs/players-stop-at-another-codec-in-a-recording.md)
 - [RTMP's sound tracks swapped at a reconnect](bugs/rtmp-sound-tracks-swap-at-a-reconnect.md)
@@ -542,8 +546,10 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [Short stalls halve a relay's pace, however idle it is](bugs/short-stalls-halve-a-relays-pace.md)
 - [Silence refuses the part that its playlist hints at](bugs/silence-refuses-its-hinted-part.md)
 - [Silence that two encoders shared made them repeat](bugs/shared-silence-makes-two-encoders-repeat.md)
+- [Steered players who change channel are refused at a half-empty relay](bugs/steered-players-who-change-channel-are-refused.md)
 - [The PCR runs fast after a feed begins to come sooner](bugs/pcr-runs-fast-after-a-change-of-delay.md)
 - [The UDP output sends nothing through a tunnel, and seems healthy](bugs/udp-output-sends-nothing-through-a-tunnel.md)
+- [The drill takes a player's last segment for silence](bugs/the-drill-takes-a-last-segment-for-silence.md)
 - [The judge of blank pictures took the first block's quantiser for the picture's](bugs/blank-judge-takes-the-first-blocks-quantiser-for-the-pictures.md)
 - [The manual's steps for pools, services and the cache fail as written](bugs/manuals-steps-fail-as-written.md)
 - [The packaged cache gives new players the last programme's end](bugs/cache-gives-new-players-the-last-end.md)
@@ -569,6 +575,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [Unlocked encoders drifted apart until a failover was dark](bugs/unlocked-encoders-drift-until-a-failover-is-dark.md)
 - [Unlocked encoders repeated pictures after their publishers restarted together](bugs/unlocked-encoders-that-restart-together-repeat.md)
 - [Unlocked encoders that started together renumbered their viewers at a failover](bugs/unlocked-encoders-that-start-together-renumber-at-a-failover.md)
+- [VLC and GStreamer are handed over with nowhere to go](bugs/vlc-and-gstreamer-are-handed-over-with-nowhere-to-go.md)
 - [Viewers behind a twin resumed late](bugs/viewers-behind-a-twin-resume-late.md)
 - [Newcomers took HLS players' open files](bugs/newcomers-take-players-open-files.md)
 - [Receivers that were a sample apart repeated a block of sound](bugs/receivers-a-sample-apart-repeat-a-block-of-sound.md)
@@ -1220,6 +1227,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [ffmpeg gets a recording's sound years out](bugs/ffmpeg-gets-recorded-sound-years-out.md)
 - [hls.js gives up at a relay that lists an outage which it did not see](bugs/relay-lists-an-unseen-outage-slowly.md)
 - [hls.js is silent if the main sound is MP2 and another language is AAC](bugs/hls-js-is-silent-beside-another-language-in-aac.md)
+- [hls.js loses subtitles that come in parts](bugs/hls-js-loses-subtitles-in-parts.md)
 - [hls.js never reaches the end of a programme in parts](bugs/hls-js-never-ends-a-programme-in-parts.md)
 - [hls.js plays a quarter of a channel whose sound is MP2, in parts](bugs/hls-js-plays-a-quarter-of-mp2-in-parts.md)
 - [hls.js stops at a gap in a recording](bugs/hls-js-stops-at-a-gap-in-a-recording.md)

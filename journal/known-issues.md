@@ -11,11 +11,11 @@
 | A damaged group [is served though the partner has it whole](bugs/group-in-doubt-is-served-though-the-partner-has-it.md) for 30 groups after the frame rate has varied, or if ffmpeg's MP4 leaves a hole at its very end. | Use SRT or RTP, or `--frame-rate constant`. | None |
 | If an encoder of MP4 with a fragment a GOP hangs just after its first scene cut, [its short group of sound is served](bugs/short-sound-is-served-beside-a-fuller-copy.md) though the standby has it whole, and 1 s is lost. | Give MP4 a fragment a picture. | `TestAShortGroupOfSoundGivesWayToAFullerCopy` |
 | Two MPEG-TS encoders that share no clock [can pass for one feed](two-encoders.md#what-no-rule-can-tell). If both count from 0 and start within 0.6 s, a change between them can repeat that much. If their timestamps are 2 to 30 s apart, and their first pictures don't tell them apart, a failover is dark for 20 s. Such a pair does not follow its clocks' drift either. | Set `encoders: separate`. | `TestEncodersThatRestartTogetherRepeatNoPicture`, though locked encoders, or a late receiver, give the same input |
-| Between [encoders with keyframes of their own](two-encoders.md), an HLS player can [get up to 1.5 s twice](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md) if it moves between two relays that are on different ones (P1). If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | `TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound`, `TestAnHLSPlayerThatMovesBetweenRelaysOnDifferentEncodersGetsNoPictureTwice` |
+| Between [encoders with keyframes of their own](two-encoders.md), an HLS player can [get up to 1.5 s twice](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md) if it moves between two relays that are on different ones, or asks for a segment that a dead relay had listed (P1). If they share timestamps, any viewer can get 0.25 s of sound twice. | Lock their keyframes. | `TestEncodersWithOneClockAndTheirOwnKeyframesRepeatNoSound`, `TestAnHLSPlayerThatMovesBetweenRelaysOnDifferentEncodersGetsNoPictureTwice` |
 | Between such encoders, a change of source [skips up to 3 s, and resumes after up to 4.5 s](two-encoders.md) (P2). An outage of the sound alone costs the picture such a skip, and another at the failback. As their clocks drift, [one leaves out a group](following-a-partners-clock.md), about twice a day at 50 ppm. | Lock their keyframes and timestamps. | None: `test/feeds/two_encoders_test.go` bounds it |
 | If both such encoders were watched in the last 20 s, a preview included, the HLS players of a relay that restarts [skip what it missed and up to 2.5 s more](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md) (P2). | Lock their keyframes and timestamps. | None: it is the price of repeating nothing |
-| With separate encoders, a standby whose picture has stopped moves its numbers up after some minutes. Its sound is then `unavailable` at a failover (P2, P4), where 2bde6d45 resumed. | Restart that standby. | None: seen on real processes |
-| If one of two separate encoders has fallen behind, and either then restarts, a failover can [repeat that lateness](bugs/failover-to-a-late-unlocked-encoder-repeats.md) (P1). | Lock the encoders. | None: nothing then shows the lateness |
+| A library that moves between relays, and between such encoders, can [get 0.2 s twice](bugs/hls-player-gets-pictures-again-after-its-relay-restarts.md#a-library-that-moves) (P1). | Lock the encoders. | None: seen in seed 922005 of `apart` |
+| If one of two separate encoders has fallen behind, and that began as they met or either has since restarted, a failover can [repeat that lateness](bugs/failover-to-a-late-unlocked-encoder-repeats.md) (P1). | Lock the encoders. | None: nothing then shows the lateness |
 | A failover between two RTMP or SRT encoders with the same keyframes, but times of their own, [skips a group](two-encoders.md). So does one between two RTMP ingests of one encoder, in silence or on a still picture. | Set `encoders: shared`. | None: `test/feeds/two_encoders_test.go` allows the first |
 | A receiver that [starts on a late word](bugs/late-word-shifts-a-receiver-that-starts.md) shifts its feed by a group if the publishers' clocks differ by over 1.5 s. | Run NTP. | None |
 | Receivers that measured a step by different tracks, or estimated it, [repeat up to 40 ms of sound](bugs/receivers-a-sample-apart-repeat-a-block-of-sound.md) at a change of source. | | None: `test/feeds` allows it |
@@ -38,7 +38,7 @@
 | In those 40 s, any failover can leave [a hole of up to 2 s in HLS's sound](bugs/change-of-sound-format-loses-a-group.md), with no gap or silence listed. hls.js then skips, and Shaka freezes. 2bde6d45 lost the change's own group instead. | | `TestHLSHasNoHoleInItsSoundAtAFailoverAfterAChangeOfFormat` |
 | A pair of MP4 with a fragment a GOP that starts together [loses its first group](bugs/fragments-of-a-gop-lose-their-first-group.md), for a viewer that was waiting. | Give MP4 a fragment a picture. | `TestAWaitingViewerGetsTheFirstGroupOfAPairsFragmentsOfAGOP` |
 | Seen once each, and not traced: a gap of 0.7 s over an MP4 source's keyframe made groups of sound that were numbered unlike the partner's, and after restarts in a feed with breaks one rendition was dated 1.4 s too old, and lost groups. | | Not reproduced |
-| When two receivers started together, their dates once stepped back by their skew, and a cue at that boundary kept the old origin. | | Not reproduced: seen in seed 921003 of `feeds` |
+| When two receivers start together, their dates can step back by their skew, and a cue at that boundary keeps the old origin. | | None: seen in seeds 921003, 922001 and 922004 of `feeds` |
 | An unmarked splice whose continuity counters don't begin again at 0 costs a group if the picture before it fills its last packet, as one in 184 does. `hitless mend` doesn't mend MPEG-2. | Have the splicer set the discontinuity flag. | `TestTheRecipesLoseNoSuchPictureWhereCountersDoNotBeginAgainAtZero` |
 | A source other than `hitless publish` that restarts its numbering may be served only after 20 s. If its relays restart too, and it goes back by under 30 s, library viewers wait until it catches up. | Number groups by the clock. | `TestASourceThatRestartsALittleLowerIsServedAtOnce`, `TestALowerNumberAfterASignalIsANewCountIfItIsNewer` |
 | Without `rests`, a stock source's groups that are short on purpose, or fall to one frame, are lost. | Declare `rests`. | `TestTheFirstGroupsThatAreMeantToBeShortAreDelivered`, `TestAFallToOneFrameAGroupLosesNoGroup` |
@@ -66,12 +66,13 @@
 | At full size, 599 and 23,038 viewers changed source four times with no fault (P5). In the one story read, their ingress's host withheld 60% of its cores. | Give ingresses cores that are not shared. | Not reproduced: `TestIngressesThatAreShortOfCPUChangeTheSourceTwiceAtMost` passes |
 | The source can [change in mid-group](bugs/lost-packets-cut-a-group.md) with no fault (P5) if a packet between relays is lost three times, if a publisher's own line loses packets, or on a lossy path through a relay of 2bde6d45. Only viewers of early frames see it. | | None: `TestLostPacketsCutNoGroup` has the cases that are fixed |
 | A source that is [silent for over 0.19 s](bugs/brief-silence-cuts-a-group.md) across a group's end, with no fault, is left in mid-group (P5), once in half an hour. Only viewers of early frames see it. Full size had 316,557 needless changes of source, counted by viewer. | Give ingresses cores that are not shared. | `TestASourceThatIsSilentForAThirdOfASecondKeepsItsGroup`, though a death begins alike |
-| If an ingress that has a crowd of its own finds its network slowed, behind a queue of 300 ms, far edges can [leave its healthy sources](bugs/an-ingresss-crowd-delays-its-links.md). | Keep crowds off ingresses, or keep that queue short. | None: seen on real processes |
+| If an ingress that has a crowd of its own finds its network slowed, behind a queue of 300 ms, far edges can [leave its healthy sources](bugs/an-ingresss-crowd-delays-its-links.md). | Keep crowds off ingresses, or keep that queue short. | `TestAnIngresssCrowdMakesNoFarEdgeChangeSource` |
 | Edges that have seen a source fail a different number of times [fail back at different times](bugs/edges-fail-back-apart.md). A viewer who moves between them then changes source again (P5). | | `TestAnEdgeThatMissedASourcesEarlierFailuresFailsBackWithItsNeighbour`, `TestAnEdgeThatMissedASourcesEarlierStallsFailsBackWithItsNeighbour` |
 | If a shared feed comes in batches of 0.9 s, a source that also trails [takes about a minute to fail back](bugs/failback-takes-minutes-when-a-shared-feed-turns-bursty.md). | | `TestViewersFailBackSoonToASourceThatTrailsThoughTheFeedOfBothComesInLongBatches` |
 | An edge's own manual failover is not saved, so its viewers change source again when it restarts. | Take the source that they should stay on. | `TestAnEdgesOwnFailoverUnderManualFailbackOutlastsItsRestart` |
 | In a rollback to c47ae07b, a viewer [changed source three times in 4 s](independent-check.md) (P5). A publisher with two connections once stopped sending on its first in mid-group, with no fault. | | Not reproduced: seen in seeds 99201 and 96110 |
-| With a budget of 2.4 s, a trailing source whose feed comes in batches can be [left in mid-group](bugs/failback-to-a-trailing-source-cuts-its-first-group.md), with no fault (P5). Only viewers of early frames see the cut. | Use the default budget. | None: `bench/sim -budget 2400ms -trace 743357` shows it, on one seed in 1,000 |
+| Seen on a starved machine, and not traced: early frames that were cut at a drain or a failback (P5), a group of 4,088 ms after a relay's pause (P3), and sound that resumed after 3.6 s (P2). | | Not reproduced: seeds 922007 and 922009 of `apart`, and 922004, 922007, 922010 and 923002 of `feeds` |
+| With a budget of 2.4 s, a trailing source whose feed comes in batches can be [left in mid-group](bugs/failback-to-a-trailing-source-cuts-its-first-group.md), with no fault (P5). Only viewers of early frames see the cut. | Use the default budget. | `TestAShortBudgetCutsNoGroupOfATrailingSourceOfBatches` |
 | With groups of over 7 s, a failover can bring a passing `unavailable`. From 10 s, so can any group. | Use shorter groups. | `TestALongGroupThatAFailoverDelaysBringsNoSignal` |
 
 ## Cues, captions and state
@@ -115,7 +116,7 @@
 | A mover who comes just after a track's first delivery [gets nothing from before it](bugs/mover-loses-a-group-that-the-standby-has.md), which costs short groups. | | None |
 | A lone source that opens behind, and catches up at 1.12 to about 1.5 times real time, [is `unavailable` until it has](bugs/opening-backlog-is-served-as-live.md), even if its groups fit the budget: 12 s for a backlog of 1.7 s at 1.14 times. 2bde6d45 played it, stale or not. | Run a standby | None: `TestALoneSourcesOpeningBacklogIsNotServedAsLive` demands it, for P3 |
 | A mover with a long budget [gets no captions from over 4 s ago](bugs/long-budgets-lose-fresh-groups.md) at an edge that has had shorter budgets, nor always at one that nobody watched. | | `TestAMoverWithALongBudgetGetsPastCaptionsAtAnEdgeThatHadShorterOnes` |
-| With groups of over 2 s whose numbers rise in steps, or while the source is stalled, a joiner with a long budget at an edge that nobody watched [waits for the next group](bugs/long-budgets-lose-fresh-groups.md). | Number groups one by one | None: seen on real processes |
+| With groups of over 2 s whose numbers rise in steps, or while the source is stalled, a joiner with a long budget at an edge that nobody watched [waits for the next group](bugs/long-budgets-lose-fresh-groups.md). | Number groups one by one | `TestAJoinerWithALongBudgetStartsAtOnceWhateverTheStepOfTheNumbers`, `TestAJoinerWithALongBudgetGetsTheNewestGroupDuringAStall` |
 | A first stock standby that is [numbered a few groups ahead](bugs/standby-that-is-numbered-ahead-darkens-the-channel.md) takes over with a skip. If it then stops, viewers wait 6 to 20 s. | Number both sources alike | `TestAStandbyThatIsNumberedAheadDisturbsNoSoundSource` |
 | A stock source that pauses, and reconnects with its next number and new timestamps, [is off the air for 20 s](bugs/lag-that-no-frame-shows.md). | Number its groups by the clock | `TestASourceThatPausesAndReconnectsWithNewTimestampsPlaysAtOnce` |
 | If a lone publisher dies just after a picture's group, and within 10 s of a hiccup, that group can [get the slate's sound](bugs/slates-sound-goes-with-a-live-picture.md). | Use a silent slate. | `TestTheSoundOfASlateThatIsRunningNeverGoesWithALivePicture` |
@@ -141,7 +142,8 @@
 |---|---|---|
 | A relay whose [whole disk is old](revocations.md) accepts keys and tokens that were revoked since, until it reaches a peer. What only one relay's own entry or flags revoke is not saved. A removed relay's take that it obeyed [can spread](bugs/old-mesh-file-undoes-a-revocation.md) once it has today's files. | Give it today's files, and take again. Revoke under `defaults`. | None |
 | At a start or SIGHUP, a relay [loads a half-copied mesh file](bugs/half-a-mesh-file-is-obeyed.md), though at a start that lifts no revocation of `defaults`. Any reload takes a half that lacks only minor settings, or a PEM file cut between two blocks. | Keep the first and last lines that `hitless init` writes, and rename files into place. | `TestARelayDoesNotStartWithHalfAFileThatPromisesNoEndMarker` |
-| A client with many addresses can [keep others out](who-gives-way.md#limits), since room is shared by address. Without `egress`, nothing paces an HLS client that [fetches in a loop](bugs/one-hls-client-takes-all-the-room.md) until the network's rate is found. | Limit tokens' `seats`, set `egress`, and let only a cache reach `/hls/`. | None: found by reading |
+| One client can [keep others out](who-gives-way.md#limits) if it reads many subscriptions on up to four sessions a channel, spreads over many channels or addresses, or has HLS players that are not steered. Without `egress`, nothing paces an HLS client that [fetches in a loop](bugs/one-hls-client-takes-all-the-room.md) until the network's rate is found. | Limit tokens' `seats`, set `egress`, and let only a cache reach `/hls/`. | `TestOneSessionThatReadsManyCopiesKeepsNobodyOut`, for the first |
+| At a full relay, a recorder [can be turned out](bugs/newcomers-turn-a-recorder-out.md) of a channel that four others at its address already watch. | List that address in `caches`. | None: found by reading |
 | A client can keep out newcomers who share its address, by [subscribing repeatedly and reading nothing](bugs/one-client-holds-every-seat.md). | Limit tokens' `seats`. | `TestSessionsThatKeepComingAndReadNothingKeepNobodyAtTheirAddressOut` |
 | A token's `seats` [don't apply to HLS](hls-seats.md#what-is-left). A player that is not steered is never refused after its index, so one that skips the index passes admission. | Let only a cache reach `/hls/`. | None |
 | Any client can claim to be a mover, and take the room that is kept for a dead neighbour's viewers. | Limit tokens' `seats`. | None |
@@ -178,6 +180,8 @@
 | A full edge can [skip one to three second copies](mixed-lines.md#a-stall-at-a-leading-standbys-end) if its sources stall just as their standbys end a group. | | `TestAFullCoreOutlastsTheStallOfEverySourceAtItsWorstSeed`, now and then |
 | Without `egress`, HLS players [overfill](bugs/hls-players-overfill-a-port-of-unknown-rate.md) a network of under 5 Mbit/s, or one whose rate was found too high. Most then freeze or skip (P2, P4), and on the small network a few other viewers' groups go stale on the wire (P3). When a full edge dies, its players skip, since no room was kept for them. Players don't show that `egress` is too high, and those on HTTP/3 show no rate. | Set `egress` to what the network carries. | `TestHLSPlayersNeedNoEgress` |
 | An HLS player that is not steered, and joins or changes relay during an outage, [counts for nothing](bugs/outage-gives-away-the-room-of-hls-players.md) until it fetches, so its room can be given away. | Use steering, or put a cache in front. | None |
+| An HLS player that changes channel is a newcomer, so it [can be refused](bugs/steered-players-who-change-channel-are-refused.md) near the limit. A steered one that dials anew for each channel holds its old seat for up to 14 s. | | None: the first was seen on real processes |
+| A player that can't be steered, and isn't known by its `User-Agent`, [can be handed over with nowhere to go](bugs/vlc-and-gstreamer-are-handed-over-with-nowhere-to-go.md) at an overfull relay. | Put a cache in front. | None: found by reading |
 | With `egress` set, an almost idle edge with over 30 subscriptions can [take 1 Gbit/s for 23 Mbit/s](mixed-lines.md), and refuse newcomers for a minute. | | None: seen in seed 96118 of the recorded check |
 | Without `egress`, 230 viewers of 300 kbit/s who join within 6 s, on lines of 1.5 Mbit/s with 1% loss, are often refused, and skip up to 79 groups in all. 2bde6d45 refused them in one run of four, and later builds in 14 of 20. | Set `egress`. | None: seen on real processes |
 | Admission counts packets only once [a queue has shown their limit](bugs/an-edge-takes-more-movers-than-it-has-packets-for.md). Until then, a rush can overfill a relay whose machine limits packets, and its viewers then keep skipping. Or the relay [keeps newcomers waiting](errands.md#each-part-by-itself) for up to 30 s. If the queue came from its cores, the limit is too low for 2 minutes. | Lower `capacity` or `egress` to what the machine carries. | `TestARushDoesNotOverfillARelayThatIsShortOfPackets`. The wait is not reproduced. |
@@ -300,7 +304,7 @@ Speeds are in multiples of the channel's bitrate.
 | For 12 s after a lone source, a stock source or an unlocked encoder has restarted, or its ingress has, a relay that starts serving HLS [lacks older segments](bugs/hls-player-gets-404-at-a-relay-with-other-viewers.md). So it does if the past takes over 0.6 s to come. A player that moves there gets 404 for them: hls.js skips, and Shaka can stop (P2). | Leave 15 s between restarts. | `TestARelayThatRestartsKeepsTheSegmentsOfItsLoneSource` |
 | If that player moves again within 10 s, or that relay restarts, its [playlist's start goes back](bugs/playlists-start-goes-back-after-a-short-one.md). No segment changes its number. | Leave 15 s between restarts. | `TestAPlaylistStartsNoEarlierAfterAVisitToAShortOne` |
 | With 8,000 HLS players among 25,000 viewers a relay, a region [collapsed and stayed so](bugs/a-region-with-hls-players-collapses.md) once slow hosts or a crash filled the other relays. Its libraries on QUIC got no more groups either. [A site of four](site-on-real-machines.md) now climbs out of that, but the region has not run again. | Put a cache in front. | None: seen in `scale/region-hls` |
-| A relay that restarts into an overload can [list a gap for a segment that it had listed](bugs/restarted-relay-lists-a-gap-for-a-segment.md) (P1). When every edge of a small site restarted, that struck 15 to 48 of 500 players. After a paused source's backlog, a restarted relay once did the reverse. | Restart relays one at a time. | None: seen in `scale/region-hls`, in the virtual world, and in seed 7304 of `wide` |
+| A relay that restarts into an overload, or behind a slow link beside a standby that has just started, can [list a gap for a segment that it had listed](bugs/restarted-relay-lists-a-gap-for-a-segment.md) (P1). When every edge of a small site restarted, that struck 15 to 48 of 500 players. After a paused source's backlog, a restarted relay once did the reverse. | Restart relays one at a time. | `TestARelayThatRestartsListsNoGapForASegmentThatItHadListed`. The reverse was in seed 7304 of `wide`. |
 | A late group [is a gap only at a relay that was asked meanwhile](bugs/playlist-depends-on-who-asked.md), so two relays' playlists can differ. | | `TestAPlaylistIsTheSameHoweverOftenItWasAskedFor` |
 | Just after a channel starts, or starts again, a new player waits for three segments. That is up to 3.3 s longer than the recorded check allows. | | None: seen in seeds 880001, 880003, 920005 and 920010 of `feeds` |
 | GStreamer [plays later by the length of each outage](bugs/gstreamer-aborts-at-a-gap.md) on a channel with AC-3 or AV1. | Start it again. | None |
@@ -332,7 +336,7 @@ Speeds are in multiples of the channel's bitrate.
 | After a seek backwards, hls.js [can stop at an outage](bugs/hls-js-stops-at-a-gap-in-a-recording.md) that came after it loaded a recording's index. | Seek again, or reload. | None: the fault is in hls.js |
 | hls.js seeks for ever if it is sent to 0 in a `window` that is longer than the recording. | Seek to 0.05 s, or use `start=`. | None: ffmpeg's playlists hang it too |
 | When an output restarts with other sound, GStreamer's `playbin3` or a fixed pipeline that stayed tuned [has none](bugs/new-map-keeps-its-version-after-a-restart.md), though the map has a new version. | Tune again. | `TestPlaybin3HasTheSoundOfAnOutputThatRestarts`, where GStreamer is installed |
-| After a failover between encoders that multiplex their sound over 2 s differently, MPEG-TS out is 2 to 3 s out of step for about 18 s. | Multiplex both alike. | None: seen on real processes |
+| After a failover to an encoder that multiplexes its tracks over 2 s further apart, MPEG-TS out is [out of step for 2 to 4 s](bugs/output-parts-trailing-sound-from-its-picture.md). | Multiplex both alike. | None: `TestTracksStayInStepAtASourceThatSendsThemOtherwiseApart` bounds it |
 | MPEG-TS out [plays tracks that come over 8 s apart out of step](bugs/output-parts-trailing-sound-from-its-picture.md). So it does for up to 20 s if it starts while only some tracks have come to a step of 2 to 8 s. With E-AC-3 at 3 Mbit/s, [two frames leave late](bugs/thin-picture-is-late-beside-dense-sound.md). | | None |
 | MPEG-TS out [changes its rate](bugs/pcr-runs-fast-after-a-change-of-delay.md) faster than the standard's 0.003 ppm a second if its encoder is over 30 ppm from the machine's clock, or after several small steps in the feed's delay. A [pause of 2 s](bugs/paused-output-sends-stale-pictures.md) loses 1.7 s of pictures, and cuts a group short. A restart, which a new token needs, loses 0.7 to 2.1 s. | | None |
 
@@ -366,7 +370,7 @@ Speeds are in multiples of the channel's bitrate.
 | The simulator makes takes that the command refuses, of a source over 1 s behind. Viewers then wait over 3 s, so about one seed in 2,500 of `-takes` fails. | | None |
 | `TestViewersStayOnTheStandbyUnderManualFailback` fails one seed of `-operated 300`, in which both sources are out and the return is as documented. | | None |
 | Under the race detector, the client's tests of names can crash Go's runtime, in a timer of virtual time. So CI does not run them there. | Run `scripts/test race_names`. | The tests that use `inZone`, now and then |
-| [Several eased checks](eased-checks.md#since-2bde6d45) are only partly restored. An overfull site's restart is allowed 140 breaches and not 100, half a site's pause 200 and not 150, HLS on a tiny port 12 of P3, and HLS at a full edge's crash 330 of P2 and not 250. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). Marks in the world's `sweep` whose seed can pass are `Sometimes`, so a fix there goes unnoticed. | | None |
+| [Several eased checks](eased-checks.md#since-2bde6d45) are only partly restored. An overfull site's restart is allowed 140 breaches and not 100, half a site's pause 200 and not 150, HLS on a tiny port 12 of P3, and HLS at a full edge's crash 330 of P2 and not 250. [Some others](eased-checks.md#still-looser) follow a changed rule. [Other seeds break the last two](bugs/a-site-short-of-packets-stays-dark.md). Marks in the world's `sweep` whose seed can pass are `Sometimes`, so a fix there goes unnoticed. | | None |
 | The simulator's judge [leaves the events' bytes out](bugs/four-seeds-of-the-sweep-with-events.md) of a narrow link's load, so it can demand too many groups of a very thin channel. | | `TestALinkThatIsJustTooSlowCarriesMostGroupsBesideEvents` |
 | [The recorded check](../test/recorded/README.md) is not run by CI, and had six rules changed after failing runs. Its 17 strictest rules have no planted faults to test them. It has no loss on TCP, no Firefox, and at most 740 viewers. It counts breaches when a drain times out on a client that has no other relay. | | None |
 | A drill's one forwarder carries under 900 Mbit/s, so `full-ports.yaml` skips groups on one machine. | Use several machines. | None |
