@@ -550,6 +550,7 @@ Those that are still open are in [the full list of known issues](known-issues.md
 - [The PCR runs fast after a feed begins to come sooner](bugs/pcr-runs-fast-after-a-change-of-delay.md)
 - [The UDP output sends nothing through a tunnel, and seems healthy](bugs/udp-output-sends-nothing-through-a-tunnel.md)
 - [The drill takes a player's last segment for silence](bugs/the-drill-takes-a-last-segment-for-silence.md)
+- [The test of promises misdates a run's end and a sample of routes](bugs/the-recorder-of-promises-misdates-two-things.md)
 - [The judge of blank pictures took the first block's quantiser for the picture's](bugs/blank-judge-takes-the-first-blocks-quantiser-for-the-pictures.md)
 - [The manual's steps for pools, services and the cache fail as written](bugs/manuals-steps-fail-as-written.md)
 - [The packaged cache gives new players the last programme's end](bugs/cache-gives-new-players-the-last-end.md)

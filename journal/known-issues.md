@@ -170,7 +170,7 @@
 |---|---|---|
 | When one edge of a site that is short of packets dies, its neighbours [take more movers than their ports carry](valve.md#why-it-is-not-yet-10-s), and the site recovers in 15 to 35 s. After a restart of all its edges it takes about 16 s. The target is 10. | Lower `capacity` or `egress` to what the machine carries. | `TestSuchASiteIsBackWithinTenSecondsOfARestart` |
 | A crowd that is being refused [can still make a core admit too many](bugs/a-refused-crowd-overfills-a-core.md), if other work shares it. | Give the relay its own cores. | None: seen once on real processes |
-| Such a site's HLS players [take 10 to 16 s to return](bugs/hls-players-return-late-after-a-pause.md) from a pause of 16 s, or from any pause if they lack the presets or the relays lack `egress`. One that has given up is a newcomer, and at a site that was full it waits about 15 s more. At a real site that was full, Shaka took 28 s, as newcomers got its room. The fix for that is shown only in the virtual world. | Set `egress`, and use the presets or a cache. | None: `TestASiteThatIsShortOfPacketsClimbsOut` bounds some of it |
+| Such a site's HLS players [take 10 to 16 s to return](bugs/hls-players-return-late-after-a-pause.md) from a pause of 16 s, or from any pause if they lack the presets or the relays lack `egress`. One that has given up is a newcomer, and at a site that was full it waits about 15 s more. At [a real site](site-on-real-machines.md) they took 8 to 22 s after a pause of 6 s, by its machines, and Shaka took 44 s when it was full. | Set `egress`, and use the presets or a cache. | None: `TestASiteThatIsShortOfPacketsClimbsOut` bounds some of it |
 | During [a jam](valve.md), a source on TCP at an address that is new to the relay has one SYN in eight answered, and a new stock source queues with the players. | Publish over QUIC, or at relays with no crowd. | None |
 | A machine whose incoming packets once wait for a second [can stay so](slow-hosts.md), with hardly a viewer. The valve should end that, but was not tried there. | | Not reproduced |
 | A stock viewer on TCP that loses packets just as a group's budget runs out can be [disconnected](bugs/slow-host-gives-stock-viewers-stale-groups.md). If it has several tracks, and that is its first loss for a group's time, it can instead get the group up to a round trip over its budget (P3). One was once 0.9 s over, on a host that had lost two thirds of its speed. The likely cause of that is fixed. | | `TestALossAtTheEndOfItsBudgetGivesAStockViewerNoStaleGroup` and `TestARelayThatDropsPacketsGivesStockViewersNoStaleGroup`, on some seeds |

@@ -40,7 +40,7 @@ Seconds until 99% play, on the real rig. Most are one run, on a busy machine.
 | All edges restart, libraries; mixed | Never | | 10; 16 | 12, libraries |
 | One edge of three is down, at 4,000 packets | Never | Not cured | 15, 25, 29 and 33 | |
 
-On four real edges of 8 cores, with 80,000 viewers, a pause went from 46 s to 18 s with the first valve, and is now 8 s with or without `egress`.
+On four real edges of 8 cores, with 80,000 viewers, a pause now takes [8 to 16 s](site-on-real-machines.md), by the machines, where 2bde6d45 takes 36 s or more.
 
 ## What each step of the first valve gained
 

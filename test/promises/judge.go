@@ -482,7 +482,7 @@ func judgeRoutes(r *Record) (findings []Finding) {
 			what = "loops"
 		case route.State == "unstable" || anyOverlaps(r.Down[relay], Span{route.At - resume, route.At}):
 		case !slices.ContainsFunc(r.Lives, func(l *Life) bool {
-			return l.Channel == route.Channel && l.Name == route.Source && l.overlaps(recently)
+			return l.Channel == route.Channel && l.Name == route.Source && l.overlaps(Span{recently.From, route.At + route.Took})
 		}):
 			what = "outlives its source"
 		case slices.ContainsFunc(route.Hops, func(hop string) bool {

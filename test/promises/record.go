@@ -125,7 +125,7 @@ const Catalog = "catalog.json"
 
 // Route is an entry of a relay's /routes, sampled at At.
 type Route struct {
-	At                     Time
+	At, Took               Time // of the question
 	Channel, Source, State string
 	Health, Timing         string
 	Hops                   []string

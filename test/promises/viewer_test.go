@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -57,7 +58,9 @@ func (w *world) note(watch *Watch, at Time, e Event) {
 	})
 }
 
-func (w *world) leave(watch *Watch) { w.locked(func() { watch.To = w.now() }) }
+func (w *world) leave(watch *Watch) {
+	w.locked(func() { watch.To = max(watch.From, cmp.Or(w.stopped, w.now())) })
+}
 
 // tour subscribes to every track of each channel in turn, and anew whenever a
 // subscription ends.

@@ -70,8 +70,9 @@ type world struct {
 	random   *rand.Rand           // the script's
 	tasks    sync.WaitGroup
 
-	mu  sync.Mutex
-	rec Record
+	mu      sync.Mutex
+	rec     Record
+	stopped Time // when the viewers were told to stop reading; 0 until then
 }
 
 func (w *world) now() Time { return time.Since(w.epoch) }
@@ -165,6 +166,7 @@ func record(t *testing.T, l layout, c cast, seed uint64, script func(*world)) *R
 		w.admit(v, &channel{name: "unknown"}, 2*sec)
 	}
 	script(w)
+	w.locked(func() { w.stopped = w.now() })
 	cancel()
 	w.tasks.Wait()
 	for _, all := range w.sources {
@@ -256,7 +258,7 @@ func (w *world) sampleRoutes(relay, admin string) {
 		_ = json.NewDecoder(resp.Body).Decode(&routes) // and here it went down meanwhile
 		resp.Body.Close()
 		for i := range routes {
-			routes[i].At, routes[i].AtTwin = at, strings.HasSuffix(relay, Twin)
+			routes[i].At, routes[i].Took, routes[i].AtTwin = at, w.now()-at, strings.HasSuffix(relay, Twin)
 		}
 		w.locked(func() { w.rec.Routes = append(w.rec.Routes, routes...) })
 	}
