@@ -74,6 +74,7 @@
 | Seen on a starved machine, and not traced: early frames that were cut at a drain or a failback (P5), a group of 4,088 ms after a relay's pause (P3), and sound that resumed after 3.6 s (P2). | | Not reproduced: seeds 922007 and 922009 of `apart`, and 922004, 922007, 922010 and 923002 of `feeds` |
 | With a budget of 2.4 s, a trailing source whose feed comes in batches can be [left in mid-group](bugs/failback-to-a-trailing-source-cuts-its-first-group.md), with no fault (P5). Only viewers of early frames see the cut. | Use the default budget. | `TestAShortBudgetCutsNoGroupOfATrailingSourceOfBatches` |
 | With groups of over 7 s, a failover can bring a passing `unavailable`. From 10 s, so can any group. | Use shorter groups. | `TestALongGroupThatAFailoverDelaysBringsNoSignal` |
+| Under manual failback, a viewer that began on the standby went to the main source with no take, when that started 1.8 s later. | | None: seed 77152 of `more`, twice |
 
 ## Cues, captions and state
 
@@ -107,6 +108,7 @@
 | If an unwatched pair's earlier source returns slightly late, its groups are dated up to 0.5 s too young, so a late one, or one on a short budget, can be [that much over the budget](bugs/earlier-source-that-returns-late-hides-its-lead.md). | | `TestAnEarlierSourceThatReturnsJustBehindItsPartnerKeepsItsLead` |
 | If a stock source's timestamps are times of sending, [its lag goes unnoticed](bugs/payloads-that-keep-no-time-darken-video.md). | Set `timestamps=none` and a period | `TestASourceThatMistakesItsTimesOfSendingForCaptureIsSeenToBeLate` |
 | With no period, a leap in the timestamps of a group that also stalled [hides that much lag](bugs/leap-hides-an-undeclared-sources-lateness.md). | | `TestALeapInTheTimestampsDoesNotHideAStallInItsGroup` |
+| A standby that opens with a backlog of 6 s, beside a healthy partner, serves a track that only it has 5.3 s old (P3). Probably nothing dates that track, since the standby no longer waits to see its backlog drain. | Give both sources the same tracks. | None: seed 77163 of `tongues`, twice |
 
 ## Sources that are not served
 
@@ -163,6 +165,7 @@
 | A source that will be refused for its format is [in the routes](line-up.md) until its catalog has been read. | | None |
 | An HLS player of a channel with no picture [counts twice](bugs/hls-player-that-changes-language-counts-twice.md) for about 10 s when it changes language. | | None |
 | A relay once exited with 1 as it started, and its log was not kept. | | Not reproduced in 500 starts |
+| An edge once raised `off_air` for 50 s while its channel played, after a fault on its path. Its viewers were asking for a language that the restarted source lacked. | | Not reproduced: one of two runs of seed 77163 of `tongues` |
 
 ## Crowds
 
@@ -253,6 +256,7 @@ Speeds are in multiples of the channel's bitrate.
 | When a second fault follows within a second, a viewer can [resume over 3 s after the first](bugs/judge-accepts-a-late-resumption.md) (P2): once after 3.4 s, and 4 s on HLS. | | `TestSequences/second-fault`, `TestPromises/three-at-once`, now and then |
 | [Seen once each under random faults](recorded-check.md#twenty-seeds-on-7eec8a9d): resumptions up to 1.3 s late, an edge that stayed on a standby, and a route that outlived its source by over 10 s. That last [came again](independent-check.md#the-check-moves-into-the-tree), for a source that died while its relay could not send. | | Not reproduced |
 | With a line-up too, single frames of sound once came 1.4 s late as viewers moved to a standby beyond a cut. | | `TestSequences/hands-over-to-a-listed-standby-beyond-a-cut`, now and then |
+| A joiner's first group, at the very end of its budget, once had its early frames withdrawn. | | Not reproduced: seed 77130 of `wide` |
 
 ## Slow links
 
@@ -312,6 +316,7 @@ Speeds are in multiples of the channel's bitrate.
 | hls.js loses 2 to 4 s of subtitles at each change of pathway. Players of parts stall briefly when a stand-in begins. | | None: seen with real players |
 | At 5 fps, or around a held picture, [parts are under 85% of their target](bugs/part-outlasts-its-target.md), which Apple's players may refuse. | Use whole segments. | None |
 | Playlists bend four rules: an update can be 4 s late, a new size or codec has no discontinuity, a segment can exceed the target duration if it has no declared period or a keyframe came late, and the first playlist can have under six segments. On the later steering pathways, which native players are not given, they also stand still in an outage. Apple's players are untested. | | `TestAChannelsFirstPlayerGetsSixSegments`, `TestAChangeOfPictureSizeHasADiscontinuity`, `TestAPlaylistMovesWithinOneAndAHalfTargetsWhileItsSourceStalls` |
+| The packaged cache passes on all requests that come together just as a segment's redirect expires. Those for a new segment share one. | | None: seen in `cdn.test.ts` on a busy machine |
 
 ## Recordings and MPEG-TS out
 

@@ -87,10 +87,16 @@ test("nginx checks each viewer's token, and fetches each segment once", { skip }
   const ffmpeg = decode(t, url(token()));
   const open = await startBrowser(t, ["test/interop/pages/hls.ts"]);
   const playOn = await followVideo(t, "hls.js", await open("hls.js", `test/interop/pages/hls.html?url=${url(token())}`));
-  const playlist = await (await fetch(url(token(), "video.list.m3u8"))).text();
-  assert.doesNotMatch(playlist, /jwt|eyJ/);
-  const segment = playlist.trim().split("\n").at(-1) ?? "";
-  const crowd = Array.from({ length: 20 }, () => token());
+  const [asker, crowd] = [token(), Array.from({ length: 20 }, () => token())];
+  const newest = async (): Promise<string> => {
+    const playlist = await (await fetch(url(asker, "video.list.m3u8"))).text();
+    assert.doesNotMatch(playlist, /jwt|eyJ/);
+    return playlist.trim().split("\n").at(-1) ?? "";
+  };
+  // A crowd asks for a segment as it is listed. Its redirect is kept for only a second.
+  const before = await newest();
+  let segment = before;
+  await until("a new segment", async () => (segment = await newest()) !== before);
   assert.deepEqual(await Promise.all(crowd.map((jwt) => status(jwt, segment))), crowd.map(() => 200));
   for (const file of [segment, "video.list.m3u8", "index.m3u8"]) {
     for (const jwt of ["none", token("sport")]) assert.equal(await status(jwt, file), 401, file);

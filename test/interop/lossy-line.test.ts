@@ -2,10 +2,10 @@
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { type AddressInfo, connect, createServer } from "node:net";
+import { connect, createServer } from "node:net";
 import { test, type TestContext } from "node:test";
 import { inPage, startBrowser } from "./harness/browser.ts";
-import { startRelay, untilRoutes } from "./harness/mesh.ts";
+import { freeAddress, startRelay, untilRoutes } from "./harness/mesh.ts";
 import { hitless, start, until } from "./harness/process.ts";
 import { channel, frameRate, startEncoder } from "./harness/studio.ts";
 
@@ -28,8 +28,8 @@ async function startLine(t: TestContext, relay: number): Promise<string> {
       if (!t.signal.aborted) udp.send(packet, port === relay ? browser : relay, "127.0.0.1");
     }, oneWayMs);
   });
-  await once(tcp.unref().listen(0, "127.0.0.1"), "listening");
-  const { port } = tcp.address() as AddressInfo;
+  const port = Number((await freeAddress()).split(":")[1]);
+  await once(tcp.unref().listen(port, "127.0.0.1"), "listening");
   await once(udp.unref().bind(port, "127.0.0.1"), "listening");
   return `127.0.0.1:${port}`;
 }

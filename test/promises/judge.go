@@ -469,12 +469,13 @@ func judgeRoutes(r *Record) (findings []Finding) {
 	for _, route := range r.Routes {
 		what := ""
 		recently := Span{route.At - routeDeath, route.At}
+		asked := Span{recently.From, route.At + route.Took}
 		relay := route.Hops[0]
 		if route.AtTwin {
 			relay += Twin
 		}
 		dead := func(relay string) bool {
-			return !anyOverlaps(r.Running[relay], recently) &&
+			return !anyOverlaps(r.Running[relay], asked) &&
 				slices.ContainsFunc(r.Down[relay], func(s Span) bool { return s.has(recently.From) && s.has(recently.To) })
 		}
 		switch {
@@ -482,7 +483,7 @@ func judgeRoutes(r *Record) (findings []Finding) {
 			what = "loops"
 		case route.State == "unstable" || anyOverlaps(r.Down[relay], Span{route.At - resume, route.At}):
 		case !slices.ContainsFunc(r.Lives, func(l *Life) bool {
-			return l.Channel == route.Channel && l.Name == route.Source && l.overlaps(Span{recently.From, route.At + route.Took})
+			return l.Channel == route.Channel && l.Name == route.Source && l.overlaps(asked)
 		}):
 			what = "outlives its source"
 		case slices.ContainsFunc(route.Hops, func(hop string) bool {
